@@ -1,0 +1,1 @@
+//! Tallyline's formats, signatures, bounds and proofs.
