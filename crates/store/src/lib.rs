@@ -1,0 +1,46 @@
+//! The append-only log that validators and witnesses keep.
+//!
+//! A [`Log`] is a run of consecutively numbered records. Each has a small head and a large payload,
+//! checksummed apart so that heads can be read without their payloads. The store knows nothing of
+//! what is in them.
+//!
+//! The promise: once [`Log::sync`] returns, every record appended before it survives any crash, and
+//! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
+//! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use tallyline_store::{Log, MemoryDisk, Options};
+//!
+//! let disk = MemoryDisk::new();
+//! let mut log = Log::open(Arc::new(disk.clone()), Options::default())?;
+//! let number = log.append(b"seal", &[b"one body, ", b"another"])?;
+//! log.sync()?;
+//!
+//! disk.crash(7);
+//! let log = Log::open(Arc::new(disk), Options::default())?;
+//! assert_eq!(log.reader().read(number)?.payload, "one body, another");
+//! # Ok::<(), tallyline_store::Error>(())
+//! ```
+
+mod catalog;
+mod disk;
+mod error;
+mod log;
+mod memory_disk;
+mod name;
+mod pruner;
+mod reader;
+mod real_disk;
+mod record;
+mod recovery;
+mod segment;
+
+pub use disk::{Disk, File};
+pub use error::{Error, Result};
+pub use log::{Log, Options};
+pub use memory_disk::{MemoryDisk, Snapshot};
+pub use pruner::Pruner;
+pub use reader::LogReader;
+pub use real_disk::RealDisk;
+pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};

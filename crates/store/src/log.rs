@@ -1,0 +1,236 @@
+//! The log's one writer.
+//!
+//! Every change is ordered so that a crash between any two steps leaves consecutive records with no hole:
+//! segments are added after their predecessor is durable, and removed from one end, one at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::catalog::{Catalog, Shared};
+use crate::name::{SegmentId, debt_name};
+use crate::record::Header;
+use crate::recovery::recover;
+use crate::segment::{MAX_RECORDS, Segment};
+use crate::{Disk, Error, LogReader, Pruner, Result};
+
+/// Appends are gathered into one write for each sync, unless they come to more than this.
+const MAX_BUFFERED_BYTES: usize = 4 << 20;
+
+/// How a log is laid out.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A segment takes no more records once it is this large. It is the unit of pruning.
+    pub segment_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { segment_bytes: 128 << 20 }
+    }
+}
+
+/// An append-only log. After any failed write or sync, every later call fails with [`Error::Poisoned`].
+pub struct Log {
+    shared: Arc<Shared>,
+    options: Options,
+    last: Arc<Segment>,
+    link: u32,
+    synced: u64,
+    /// The end of the last segment, not yet written.
+    buffer: Vec<u8>,
+    owed: u64,
+    torn_bytes: u64,
+}
+
+impl Log {
+    /// Opens the log in a folder, drops a torn tail and makes the rest durable. An empty folder gives an
+    /// empty log that starts at 0. Files that are not the log's are left alone.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        let recovered = recover(&*disk)?;
+        let last = recovered.catalog.last.clone();
+        Ok(Self {
+            shared: Arc::new(Shared::new(disk, recovered.catalog)),
+            options,
+            link: last.link()?,
+            synced: last.next(),
+            last,
+            buffer: Vec::new(),
+            owed: recovered.owed,
+            torn_bytes: recovered.torn_bytes,
+        })
+    }
+
+    /// A handle that reads synced records from any thread.
+    pub fn reader(&self) -> LogReader {
+        LogReader(self.shared.clone())
+    }
+
+    /// A handle that prunes from any thread.
+    pub fn pruner(&self) -> Pruner {
+        Pruner(self.shared.clone())
+    }
+
+    /// The number of the oldest record kept. The log is empty if this equals [`next`](Self::next).
+    pub fn first(&self) -> u64 {
+        self.shared.catalog.lock().first()
+    }
+
+    /// The number that the next appended record will get.
+    pub fn next(&self) -> u64 {
+        self.last.next()
+    }
+
+    /// The highest value ever given to [`owe`](Self::owe), or 0.
+    pub fn owed(&self) -> u64 {
+        self.owed
+    }
+
+    /// The size of the records kept.
+    pub fn bytes(&self) -> u64 {
+        self.shared.catalog.lock().bytes()
+    }
+
+    /// The room left on the disk.
+    pub fn free_bytes(&self) -> Result<u64> {
+        self.shared.check_not_poisoned()?;
+        Ok(self.shared.disk.free_bytes()?)
+    }
+
+    /// How much [`open`](Self::open) dropped from the end of the log, for the operator's information.
+    pub fn torn_bytes(&self) -> u64 {
+        self.torn_bytes
+    }
+
+    /// Adds a record and returns its number. It is neither durable nor readable until the next sync.
+    pub fn append(&mut self, head: &[u8], payload: &[&[u8]]) -> Result<u64> {
+        let mut header = Header::new(self.next(), self.synced, self.link, head, payload)?;
+        self.change(|log| {
+            if log.last_is_full() {
+                log.roll()?;
+                header.link = log.link;
+            }
+            let epoch = log.last.id.epoch;
+            header.encode(epoch, &mut log.buffer);
+            log.buffer.extend_from_slice(head);
+            payload.iter().for_each(|piece| log.buffer.extend_from_slice(piece));
+            log.link = header.checksum(epoch);
+            log.last.push(header.record_bytes());
+            if log.buffer.len() > MAX_BUFFERED_BYTES {
+                log.write_buffer()?;
+            }
+            Ok(header.number)
+        })
+    }
+
+    /// Makes every appended record durable, and then readable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.change(|log| {
+            if log.synced < log.next() {
+                log.write_buffer()?;
+                log.last.file.sync()?;
+                log.synced = log.next();
+                log.shared.catalog.lock().synced = log.synced;
+            }
+            Ok(())
+        })
+    }
+
+    /// Durably drops record `next` and all after it, and syncs the rest. A crash part-way drops fewer.
+    /// Fails with [`Error::Pruned`], and changes nothing, if `next` is below [`first`](Self::first).
+    pub fn truncate(&mut self, next: u64) -> Result<()> {
+        self.sync()?;
+        let shared = self.shared.clone();
+        let _numbering = shared.numbering.write();
+        if next < self.first() {
+            return Err(Error::Pruned { number: next, first: self.first() });
+        }
+        self.change(|log| {
+            let mut closed = log.shared.catalog.lock().closed.clone();
+            let mut last = log.last.clone();
+            while let Some(previous) = closed.pop_back_if(|_| next < last.id.first) {
+                log.shared.disk.remove(&last.id.name())?;
+                log.shared.disk.sync()?;
+                last = Arc::new(Segment::open(&*log.shared.disk, previous.id)?);
+            }
+            if last.next() < next.min(log.next()) {
+                return Err(Error::Corrupt { number: last.next() });
+            }
+            last.cut(next.min(last.next()))?;
+            log.adopt(Catalog::new(closed, last))
+        })
+    }
+
+    /// Durably drops every record, all at once. The next record will be number `first`.
+    pub fn reset(&mut self, first: u64) -> Result<()> {
+        let shared = self.shared.clone();
+        let _numbering = shared.numbering.write();
+        self.change(|log| {
+            let closed = log.shared.catalog.lock().closed.clone();
+            let old = log.last.id;
+            // This is the moment of the reset. After a crash, recovery removes what is left of the old epoch.
+            let fresh = Segment::create(&*log.shared.disk, SegmentId { epoch: old.epoch + 1, first })?;
+            log.adopt(Catalog::new(VecDeque::new(), Arc::new(fresh)))?;
+            for id in closed.iter().map(|closed| closed.id).chain([old]) {
+                log.shared.disk.remove(&id.name())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// [`Pruner::prune`], on this thread.
+    pub fn prune(&mut self, before: u64) -> Result<()> {
+        self.pruner().prune(before)
+    }
+
+    /// Durably notes that this log is being refilled, and is not whole until it reaches `next`. The note
+    /// only ever rises, and survives [`reset`](Self::reset) and [`truncate`](Self::truncate).
+    pub fn owe(&mut self, next: u64) -> Result<()> {
+        self.change(|log| {
+            if next > log.owed {
+                log.shared.disk.create(&debt_name(next))?;
+                log.shared.disk.sync()?;
+                let superseded = std::mem::replace(&mut log.owed, next);
+                if superseded > 0 {
+                    log.shared.disk.remove(&debt_name(superseded))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn change<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.shared.clone().change(|| change(self))
+    }
+
+    fn last_is_full(&self) -> bool {
+        let records = self.next() - self.last.id.first;
+        records == MAX_RECORDS || (records > 0 && self.last.end() >= self.options.segment_bytes)
+    }
+
+    fn roll(&mut self) -> Result<()> {
+        self.sync()?;
+        let id = SegmentId { first: self.next(), ..self.last.id };
+        self.last = Arc::new(Segment::create(&*self.shared.disk, id)?);
+        self.link = 0;
+        self.shared.catalog.lock().roll(self.last.clone());
+        Ok(())
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        if !self.buffer.is_empty() {
+            self.last.file.write_at(self.last.end() - self.buffer.len() as u64, &self.buffer)?;
+            self.buffer.clear();
+            self.buffer.shrink_to(2 * MAX_BUFFERED_BYTES);
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, catalog: Catalog) -> Result<()> {
+        self.last = catalog.last.clone();
+        self.link = self.last.link()?;
+        self.synced = catalog.synced;
+        self.buffer.clear();
+        let _closed_after_unlocking = std::mem::replace(&mut *self.shared.catalog.lock(), catalog);
+        Ok(())
+    }
+}

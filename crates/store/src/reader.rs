@@ -1,0 +1,52 @@
+//! Reading a log while it is being written.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::catalog::{Location, Shared};
+use crate::segment::Segment;
+use crate::{Record, Result};
+
+/// Reads a log from any thread. It sees only records that have been synced, and never waits for a sync.
+#[derive(Clone)]
+pub struct LogReader(pub(crate) Arc<Shared>);
+
+impl LogReader {
+    /// The number of the oldest record kept.
+    pub fn first(&self) -> u64 {
+        self.0.catalog.lock().first()
+    }
+
+    /// The number after the newest synced record.
+    pub fn next(&self) -> u64 {
+        self.0.catalog.lock().synced
+    }
+
+    /// A record's head, without touching its payload.
+    pub fn head(&self, number: u64) -> Result<Bytes> {
+        let _numbering = self.0.numbering.read();
+        self.segment_of(number)?.head(number)
+    }
+
+    /// A whole record.
+    pub fn read(&self, number: u64) -> Result<Record> {
+        let _numbering = self.0.numbering.read();
+        self.segment_of(number)?.read(number)
+    }
+
+    fn segment_of(&self, number: u64) -> Result<Arc<Segment>> {
+        self.0.check_not_poisoned()?;
+        let id = match self.0.catalog.lock().locate(number)? {
+            Location::Indexed(segment) => return Ok(segment),
+            Location::OnDisk(id) => id,
+        };
+        let opened = Segment::open(&*self.0.disk, id);
+        let mut catalog = self.0.catalog.lock();
+        // The segment may have been pruned meanwhile, which is no fault of the disk's.
+        catalog.locate(number)?;
+        let segment = Arc::new(opened?);
+        catalog.remember(segment.clone());
+        Ok(segment)
+    }
+}

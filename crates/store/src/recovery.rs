@@ -1,0 +1,61 @@
+//! Finding the log in a folder, after a clean stop or a crash.
+//!
+//! A segment is synced before its successor is created, so only the last can be torn. Within it, each
+//! header says which records were already durable when it was written. Those are kept unread: if one
+//! has rotted since, reading it says so, where dropping it would quietly forget a promise. The rest
+//! are checked, and the log ends at the first that is not whole.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::catalog::{Catalog, Closed};
+use crate::name::{SegmentId, debt_name, parse_debt};
+use crate::segment::Segment;
+use crate::{Disk, Result};
+
+pub(crate) struct Recovered {
+    pub catalog: Catalog,
+    pub owed: u64,
+    pub torn_bytes: u64,
+}
+
+/// Everything that this returns is durable.
+pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
+    // After `kill -9` the folder may show names that a power loss would still take back.
+    disk.sync()?;
+    let names = disk.list()?;
+    let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
+    ids.sort_unstable();
+    let last = match ids.pop() {
+        Some(id) => Segment::open(disk, id)?,
+        None => Segment::create(disk, SegmentId::default())?,
+    };
+    let found_bytes = last.file.len()?;
+    drop_torn_tail(&last)?;
+
+    let mut closed = VecDeque::new();
+    for id in ids {
+        if id.epoch == last.id.epoch {
+            closed.push_back(Closed { id, bytes: disk.open(&id.name())?.len()? });
+        } else {
+            disk.remove(&id.name())?;
+        }
+    }
+    let debts = || names.iter().filter_map(|name| parse_debt(name));
+    let owed = debts().max().unwrap_or(0);
+    for superseded in debts().filter(|&debt| debt < owed) {
+        disk.remove(&debt_name(superseded))?;
+    }
+    let torn_bytes = found_bytes - last.end();
+    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, torn_bytes })
+}
+
+fn drop_torn_tail(last: &Segment) -> Result<()> {
+    let mut next = last.last_header()?.map_or(0, |header| header.synced).max(last.id.first);
+    // Syncing is not enough: pages whose fsync failed in an earlier run can read back whole and yet
+    // count as clean. Writing them again makes the sync below cover them.
+    while next < last.next() && last.rewrite_if_whole(next)? {
+        next += 1;
+    }
+    last.cut(next)
+}

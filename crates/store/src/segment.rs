@@ -1,0 +1,144 @@
+//! One file of consecutive records, and where each of them starts.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use crate::name::SegmentId;
+use crate::record::{HEADER_BYTES, Header};
+use crate::{Disk, Error, File, Record, Result};
+
+/// Bounds a segment's index, and the time to build it, when its records are all heartbeats.
+pub(crate) const MAX_RECORDS: u64 = 1 << 16;
+
+pub(crate) struct Segment {
+    pub id: SegmentId,
+    pub file: Arc<dyn File>,
+    /// Record `first + i` lies between edges `i` and `i + 1`. The lock is never held across I/O.
+    edges: RwLock<Vec<u64>>,
+}
+
+impl Segment {
+    /// Makes an empty segment whose name is durable.
+    pub fn create(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
+        let file = disk.create(&id.name())?;
+        disk.sync()?;
+        Ok(Self { id, file, edges: RwLock::new(vec![0]) })
+    }
+
+    /// Opens a segment and indexes it as far as its headers chain, reading no head or payload.
+    pub fn open(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
+        let file = disk.open(&id.name())?;
+        let len = file.len()?;
+        let (mut edges, mut offset, mut link) = (vec![0], 0, 0);
+        for number in id.first..id.first.saturating_add(MAX_RECORDS) {
+            let header = read_header(&*file, offset, id.epoch, number)?;
+            let Some(header) = header.filter(|h| h.link == link && offset + h.record_bytes() <= len) else {
+                break;
+            };
+            offset += header.record_bytes();
+            link = header.checksum(id.epoch);
+            edges.push(offset);
+        }
+        Ok(Self { id, file, edges: RwLock::new(edges) })
+    }
+
+    /// The number after the last indexed record.
+    pub fn next(&self) -> u64 {
+        self.id.first + (self.edges.read().len() as u64 - 1)
+    }
+
+    /// Where the last indexed record ends.
+    pub fn end(&self) -> u64 {
+        self.edges.read().last().copied().unwrap_or(0)
+    }
+
+    /// Indexes one more record.
+    pub fn push(&self, record_bytes: u64) {
+        let end = self.end() + record_bytes;
+        self.edges.write().push(end);
+    }
+
+    /// Durably drops record `next` and all after it, along with any bytes that are not indexed.
+    pub fn cut(&self, next: u64) -> Result<()> {
+        self.edges.write().truncate((next - self.id.first) as usize + 1);
+        self.file.truncate(self.end())?;
+        Ok(self.file.sync()?)
+    }
+
+    /// What the next record's header must link to.
+    pub fn link(&self) -> Result<u32> {
+        Ok(self.last_header()?.map_or(0, |header| header.checksum(self.id.epoch)))
+    }
+
+    pub fn last_header(&self) -> Result<Option<Header>> {
+        let Some(number) = (self.id.first..self.next()).next_back() else { return Ok(None) };
+        self.header(number).map(Some)
+    }
+
+    pub fn head(&self, number: u64) -> Result<Bytes> {
+        let header = self.header(number)?;
+        let start = self.extent(number)?.start + HEADER_BYTES as u64;
+        let head = self.read_extent(number, start..start + header.head.len as u64)?;
+        if header.head.matches(&head) { Ok(head) } else { Err(Error::Corrupt { number }) }
+    }
+
+    pub fn read(&self, number: u64) -> Result<Record> {
+        let bytes = self.read_extent(number, self.extent(number)?)?;
+        self.parse(number, bytes).ok_or(Error::Corrupt { number })
+    }
+
+    /// Writes a record over itself if it is whole, and says whether it was.
+    pub fn rewrite_if_whole(&self, number: u64) -> Result<bool> {
+        let extent = self.extent(number)?;
+        let bytes = self.read_extent(number, extent.clone())?;
+        let whole = self.parse(number, bytes.clone()).is_some();
+        if whole {
+            self.file.write_at(extent.start, &bytes)?;
+        }
+        Ok(whole)
+    }
+
+    fn parse(&self, number: u64, bytes: Bytes) -> Option<Record> {
+        let header = Header::decode(bytes.first_chunk()?, self.id.epoch, number)
+            .filter(|header| header.record_bytes() == bytes.len() as u64)?;
+        let mut payload = bytes.slice(HEADER_BYTES..);
+        let head = payload.split_to(header.head.len);
+        (header.head.matches(&head) && header.payload.matches(&payload)).then_some(Record { head, payload })
+    }
+
+    fn header(&self, number: u64) -> Result<Header> {
+        read_header(&*self.file, self.extent(number)?.start, self.id.epoch, number)?
+            .ok_or(Error::Corrupt { number })
+    }
+
+    /// Callers ask only for records that belong here, so one that is not indexed has been lost.
+    fn extent(&self, number: u64) -> Result<Range<u64>> {
+        match self.edges.read().get((number - self.id.first) as usize..) {
+            Some(&[start, end, ..]) => Ok(start..end),
+            _ => Err(Error::Corrupt { number }),
+        }
+    }
+
+    fn read_extent(&self, number: u64, extent: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        let present = read_if_present(&*self.file, extent.start, &mut bytes)?;
+        if present { Ok(bytes.into()) } else { Err(Error::Corrupt { number }) }
+    }
+}
+
+fn read_header(file: &dyn File, offset: u64, epoch: u64, number: u64) -> Result<Option<Header>> {
+    let mut bytes = [0; HEADER_BYTES];
+    let present = read_if_present(file, offset, &mut bytes)?;
+    Ok(Header::decode(&bytes, epoch, number).filter(|_| present))
+}
+
+fn read_if_present(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    match file.read_at(offset, buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true),
+    }
+}

@@ -1,0 +1,110 @@
+//! The log's behaviour apart from crashes: errors, damage, threads and real folders.
+
+use std::sync::Arc;
+
+use tallyline_store::{Error, Log, MAX_HEAD_BYTES, MemoryDisk, Options, RealDisk};
+
+/// Three records to a segment.
+const OPTIONS: Options = Options { segment_bytes: 400 };
+
+fn open(disk: &MemoryDisk) -> Log {
+    Log::open(Arc::new(disk.clone()), OPTIONS).unwrap()
+}
+
+fn fill(log: &mut Log, records: u64) {
+    for _ in 0..records {
+        log.append(&log.next().to_le_bytes(), &[&[0xAB; 100]]).unwrap();
+        log.sync().unwrap();
+    }
+}
+
+#[test]
+fn a_reader_tells_pruned_from_not_yet() {
+    let mut log = open(&MemoryDisk::new());
+    fill(&mut log, 10);
+    log.append(b"unsynced", &[]).unwrap();
+    log.prune(7).unwrap();
+    assert!(matches!(log.reader().read(5), Err(Error::Pruned { number: 5, first: 6 })));
+    assert!(matches!(log.reader().head(10), Err(Error::NotYet { number: 10 })));
+    assert!(matches!(log.truncate(5), Err(Error::Pruned { .. })));
+    log.prune(u64::MAX).unwrap();
+    assert_eq!((log.first(), log.next()), (9, 11));
+}
+
+#[test]
+fn a_rotten_payload_is_reported_and_costs_no_other_record() {
+    let disk = MemoryDisk::new();
+    fill(&mut open(&disk), 6);
+    let mut files = disk.snapshot();
+    files.values_mut().for_each(|bytes| bytes[100] ^= 1);
+    disk.restore(&files);
+    let reader = open(&disk).reader();
+    assert_eq!(reader.next(), 6);
+    for number in 0..6 {
+        assert!(reader.head(number).is_ok());
+        assert_eq!(matches!(reader.read(number), Err(Error::Corrupt { .. })), number % 3 == 0);
+    }
+}
+
+#[test]
+fn stale_records_do_not_come_back() {
+    let disk = MemoryDisk::new();
+    let mut log = open(&disk);
+    fill(&mut log, 3);
+    let (_, stale) = disk.snapshot().pop_first().unwrap();
+    let reopen_over_stale_bytes = || {
+        let mut files = disk.snapshot();
+        files.values_mut().for_each(|bytes| bytes.extend_from_slice(&stale[bytes.len()..]));
+        disk.restore(&files);
+        open(&disk)
+    };
+
+    log.truncate(1).unwrap();
+    log.append(b"replaced", &[&[0xAB; 100]]).unwrap();
+    log.sync().unwrap();
+    let mut log = reopen_over_stale_bytes();
+    assert_eq!(log.next(), 2);
+
+    log.reset(0).unwrap();
+    assert_eq!(reopen_over_stale_bytes().next(), 0);
+}
+
+#[test]
+fn a_full_disk_poisons_and_an_oversized_record_does_not() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(200));
+    let mut log = open(&disk);
+    assert!(matches!(log.append(&vec![0; MAX_HEAD_BYTES + 1], &[]), Err(Error::TooLarge { .. })));
+    fill(&mut log, 1);
+    assert_eq!(log.free_bytes().unwrap(), 200 - log.bytes());
+    log.append(b"", &[&[0; 100]]).unwrap();
+    assert!(matches!(log.sync(), Err(Error::Full)));
+    assert!(matches!(log.append(b"", &[]), Err(Error::Poisoned)));
+    assert_eq!(open(&disk).next(), 1);
+}
+
+#[test]
+fn a_real_folder_is_exclusive_and_is_read_and_pruned_while_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a/b");
+    let open = || Log::open(Arc::new(RealDisk::open(&path).unwrap()), OPTIONS).unwrap();
+    let mut log = open();
+    assert!(RealDisk::open(&path).is_err());
+    let (reader, pruner) = (log.reader(), log.pruner());
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for number in 0..90 {
+                while reader.next() <= number {
+                    std::thread::yield_now();
+                }
+                assert_eq!(reader.read(number).unwrap().head[..], number.to_le_bytes());
+                pruner.prune(number / 3).unwrap();
+            }
+        });
+        fill(&mut log, 90);
+    });
+    drop(log);
+    let log = open();
+    assert_eq!((log.first(), log.next()), (27, 90));
+    assert!((27..90).all(|number| log.reader().read(number).is_ok()));
+}
