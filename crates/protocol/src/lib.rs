@@ -1,1 +1,61 @@
-//! Tallyline's formats, signatures, bounds and proofs.
+//! Tallyline's formats, signatures, bounds and proofs. Nothing here does I/O or reads a clock.
+//!
+//! The modules follow one payment:
+//!
+//! 1. A payer signs a [`Payment`] that claims a [`Range`] of its account, under an [`Allowance`].
+//! 2. A gateway packs payments into a [`Bundle`] and sends it to every validator of the [`Network`].
+//! 3. Each validator logs a [`Stamp`] for the bundle, closes it under a [`Seal`], and answers with a [`Vote`].
+//! 4. A [`Quorum`] of votes makes a [`Receipt`], which anyone turns into a [`Confirmation`] alone.
+//! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
+//!
+//! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
+//! type, which only verification can make.
+
+mod batch;
+mod bounds;
+mod bundle;
+mod death;
+mod evidence;
+mod file;
+mod fixed;
+mod hash;
+pub mod merkle;
+mod network;
+mod payment;
+mod range;
+mod receipt;
+pub mod sample;
+mod seal;
+mod signature;
+mod stamp;
+mod units;
+mod vote;
+pub mod wire;
+
+pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, VerifiedBatch};
+pub use bounds::{Order, Quorum, QuorumError, Sway};
+pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, ValidBundle};
+pub use death::{Death, DeathProof};
+pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
+pub use file::{FileError, ProofFile, Verdict};
+pub use hash::{BundleRoot, Digest, Domain, NetworkId, PaymentId, SealHash};
+pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
+pub use payment::{
+    Account, Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms,
+};
+pub use range::{Range, RangeSet};
+pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
+pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
+pub use signature::{Claim, PublicKey, SecretKey, Signature};
+pub use stamp::{Exclusions, Stamp};
+pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
+pub use vote::{Vote, VoteProof};
+
+/// Whether sending the same bytes again can ever give another answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// The answer is final.
+    No,
+    /// The obstacle may pass. Send the same bytes again after a pause.
+    Later,
+}

@@ -1,0 +1,186 @@
+//! Bundles: payments that travel and are voted on together. A bundle orders nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
+use crate::merkle::Tree;
+use crate::network::Network;
+use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment};
+use crate::receipt::Place;
+use crate::signature::{Claim, Signature};
+use crate::wire;
+
+/// No bundle has more payments than this.
+pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
+
+/// No bundle's body is longer than this.
+pub const MAX_BODY_BYTES: usize = 2 + MAX_BUNDLE_PAYMENTS * MAX_PAYMENT_BYTES;
+
+/// A bundle's payments, encoded and not yet looked at. Cloning it is cheap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Body(pub Bytes);
+
+/// A decoded and hashed bundle. Its payments may be invalid.
+#[derive(Clone, Debug)]
+pub struct Bundle {
+    body: Body,
+    payments: Vec<Payment>,
+    ids: Vec<PaymentId>,
+    tree: Tree,
+    root: BundleRoot,
+}
+
+/// A bundle whose payments are all valid and all different.
+#[derive(Clone, Debug)]
+pub struct ValidBundle(Arc<Bundle>);
+
+/// Why a bundle is refused whole. Its sender is at fault, and retrying cannot help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BundleError {
+    #[error("a bundle is 1 to {MAX_BUNDLE_PAYMENTS} well-formed payments")]
+    Malformed,
+    #[error("the bundle's body does not have the root it was sent under")]
+    WrongRoot,
+    #[error("payment {index} is in the bundle twice")]
+    Repeated { index: u16 },
+    #[error("payment {index} of the bundle is invalid: {reason}")]
+    Invalid { index: u16, reason: Invalid },
+}
+
+/// The leaf covers the id, and so the terms, and the one thing that the id leaves out.
+pub(crate) fn payment_leaf(id: &PaymentId, signature: &Signature) -> Digest {
+    Domain::PaymentLeaf.hash_bytes(&[&id.0, &signature.0])
+}
+
+impl Body {
+    /// The number of payments that the body says it has, read without decoding them.
+    pub fn claimed_count(&self) -> usize {
+        postcard::take_from_bytes::<u16>(&self.0).map_or(0, |(count, _)| usize::from(count))
+    }
+
+    /// Decodes the payments without hashing them.
+    pub fn payments(&self) -> Result<Vec<Payment>, BundleError> {
+        if self.0.len() > MAX_BODY_BYTES || !(1..=MAX_BUNDLE_PAYMENTS).contains(&self.claimed_count()) {
+            return Err(BundleError::Malformed);
+        }
+        wire::decode(&self.0).map_err(|_| BundleError::Malformed)
+    }
+}
+
+impl Bundle {
+    /// Packs 1 to [`MAX_BUNDLE_PAYMENTS`] payments.
+    pub fn new(network: &Network, payments: Vec<Payment>) -> Self {
+        assert!((1..=MAX_BUNDLE_PAYMENTS).contains(&payments.len()), "callers bound their bundles");
+        Self::hashed(network, Body(wire::encode(&payments)), payments)
+    }
+
+    /// Decodes and hashes a body.
+    pub fn decode(network: &Network, body: Body) -> Result<Self, BundleError> {
+        let payments = body.payments()?;
+        Ok(Self::hashed(network, body, payments))
+    }
+
+    /// Decodes a body that is said to have `root`.
+    pub fn decode_as(network: &Network, root: BundleRoot, body: Body) -> Result<Self, BundleError> {
+        Self::decode(network, body)
+            .and_then(|bundle| (bundle.root == root).then_some(bundle).ok_or(BundleError::WrongRoot))
+    }
+
+    fn hashed(network: &Network, body: Body, payments: Vec<Payment>) -> Self {
+        let ids: Vec<_> = payments.iter().map(|payment| payment.id(network)).collect();
+        let tree =
+            Tree::new(ids.iter().zip(&payments).map(|(id, payment)| payment_leaf(id, &payment.signature)));
+        Self { root: BundleRoot(tree.root().0), body, payments, ids, tree }
+    }
+
+    /// The Merkle root, which names the bundle.
+    pub fn root(&self) -> BundleRoot {
+        self.root
+    }
+
+    /// The encoded payments.
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+
+    /// The payments.
+    pub fn payments(&self) -> &[Payment] {
+        &self.payments
+    }
+
+    /// The payments' ids, in the same order.
+    pub fn ids(&self) -> &[PaymentId] {
+        &self.ids
+    }
+
+    /// The proof that the payment at `index` is in this bundle.
+    pub fn place(&self, index: usize) -> Place {
+        Place { signature: self.payments[index].signature, path: self.tree.path(index) }
+    }
+
+    /// Checks every payment.
+    pub fn verify(self: Arc<Self>, network: &Network) -> Result<ValidBundle, BundleError> {
+        Self::verify_each(network, vec![self]).remove(0)
+    }
+
+    /// Checks several bundles with one batch of signatures. A bad bundle does not change another's verdict.
+    pub fn verify_each(network: &Network, bundles: Vec<Arc<Self>>) -> Vec<Result<ValidBundle, BundleError>> {
+        let mut claims = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
+        let spans: Vec<_> = bundles.iter().map(|bundle| bundle.append_claims(network, &mut claims)).collect();
+        let all_hold = Claim::all_hold(&claims);
+        let verdict = |(bundle, span): (Arc<Self>, Result<std::ops::Range<usize>, BundleError>)| {
+            let claims = &claims[span?];
+            match (!all_hold).then(|| first_failure(claims)).flatten() {
+                None => Ok(ValidBundle(bundle)),
+                Some(failed) => {
+                    let reason = [Invalid::ForgedPayment, Invalid::ForgedAllowance][failed % 2];
+                    Err(BundleError::Invalid { index: (failed / 2) as u16, reason })
+                }
+            }
+        };
+        bundles.into_iter().zip(spans).map(verdict).collect()
+    }
+
+    fn append_claims(
+        &self,
+        network: &Network,
+        claims: &mut Vec<Claim>,
+    ) -> Result<std::ops::Range<usize>, BundleError> {
+        let start = claims.len();
+        let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
+        let outcome =
+            (0..).zip(self.payments.iter().zip(&self.ids)).try_for_each(|(index, (payment, id))| {
+                claims.extend(
+                    payment.claims(network, *id).map_err(|reason| BundleError::Invalid { index, reason })?,
+                );
+                if seen.insert(id) { Ok(()) } else { Err(BundleError::Repeated { index }) }
+            });
+        outcome.inspect_err(|_| claims.truncate(start)).map(|()| start..claims.len())
+    }
+}
+
+/// Finds the first bad claim by halving, for about twice the cost of one batch however many are bad.
+fn first_failure(claims: &[Claim]) -> Option<usize> {
+    if Claim::all_hold(claims) {
+        return None;
+    }
+    let (mut start, mut end) = (0, claims.len());
+    while end - start > 1 {
+        let middle = start.midpoint(end);
+        if Claim::all_hold(&claims[start..middle]) { start = middle } else { end = middle }
+    }
+    Some(start)
+}
+
+impl std::ops::Deref for ValidBundle {
+    type Target = Bundle;
+    fn deref(&self) -> &Bundle {
+        &self.0
+    }
+}

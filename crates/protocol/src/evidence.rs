@@ -1,0 +1,196 @@
+//! Evidence: signed statements that no honest validator makes together.
+//!
+//! An honest validator has one log, whose timestamps never go back, and it stamps only valid payments whose
+//! ranges it has not stamped before. Each kind below contradicts one of those facts using nothing but what
+//! the validator signed, so no arrangement of honest output verifies.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{BundleRoot, PaymentId};
+use crate::network::Network;
+use crate::payment::Payment;
+use crate::receipt::{Place, ProofError};
+use crate::seal::{Record, Seal};
+use crate::signature::Claim;
+use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::vote::{Vote, VoteProof};
+
+/// Anything signed that says when a seal was made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Utterance {
+    /// The seal itself.
+    Seal(Seal),
+    /// A vote from it, on this bundle.
+    Vote(BundleRoot, Vote),
+}
+
+/// One validator's vote for one payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentVote {
+    /// The payment, with the signature that it has in the bundle.
+    pub payment: Payment,
+    /// Where it sits in the bundle.
+    pub path: crate::merkle::Path,
+    /// The vote on the bundle.
+    pub vote: Vote,
+}
+
+/// A self-contained accusation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// Two different seals with one sequence number.
+    Fork(Utterance, Utterance),
+    /// A seal, and a next one that does not name it.
+    BrokenLink(Seal, Seal),
+    /// A seal, and a later one with an earlier timestamp.
+    TimeReversed(Utterance, Utterance),
+    /// Two votes for one payment.
+    DoubleVote(PaymentVote, PaymentVote),
+    /// Votes for two payments that claim the same money.
+    OverlappingVotes(PaymentVote, PaymentVote),
+    /// A vote for an invalid payment.
+    InvalidVote(PaymentVote),
+    /// A whole seal, and a vote on this bundle that claims to be in it and is not.
+    UnloggedVote(Record, BundleRoot, Vote),
+}
+
+/// The knowledge that a validator broke the rules. Only verification makes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Conviction(ValidatorIndex);
+
+impl Conviction {
+    /// Who did.
+    pub fn validator(&self) -> ValidatorIndex {
+        self.0
+    }
+}
+
+impl Evidence {
+    /// Who is accused. Believe nothing before [`Self::verify`].
+    pub fn accused(&self) -> ValidatorIndex {
+        match self {
+            Self::Fork(first, _) | Self::TimeReversed(first, _) => first.position().0,
+            Self::BrokenLink(first, _) => first.header.validator,
+            Self::DoubleVote(first, _) | Self::OverlappingVotes(first, _) | Self::InvalidVote(first) => {
+                first.vote.validator
+            }
+            Self::UnloggedVote(record, ..) => record.seal.header.validator,
+        }
+    }
+
+    /// A stable name for the kind of offence.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Fork(..) => "fork",
+            Self::BrokenLink(..) => "broken_link",
+            Self::TimeReversed(..) => "time_reversed",
+            Self::DoubleVote(..) => "double_vote",
+            Self::OverlappingVotes(..) => "overlapping_votes",
+            Self::InvalidVote(..) => "invalid_vote",
+            Self::UnloggedVote(..) => "unlogged_vote",
+        }
+    }
+
+    /// Checks that the accused signed all of it, and that it is a contradiction.
+    pub fn verify(&self, network: &Network) -> Result<Conviction, ProofError> {
+        let court = Court { network, accused: self.accused() };
+        let guilty = match self {
+            Self::Fork(first, second) => court.fork(first, second),
+            Self::BrokenLink(first, second) => court.broken_link(first, second),
+            Self::TimeReversed(first, second) => court.time_reversed(first, second),
+            Self::DoubleVote(first, second) => court.double_vote(first, second),
+            Self::OverlappingVotes(first, second) => court.overlapping_votes(first, second),
+            Self::InvalidVote(only) => court.vote_for(only).map(|_| only.payment.verify(network).is_err()),
+            Self::UnloggedVote(record, bundle, vote) => court.unlogged_vote(record, bundle, vote),
+        };
+        guilty?.then_some(Conviction(court.accused)).ok_or(ProofError::NoContradiction)
+    }
+}
+
+impl Utterance {
+    fn position(&self) -> (ValidatorIndex, Sequence, Timestamp) {
+        match self {
+            Self::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
+            Self::Vote(_, vote) => (vote.validator, vote.sequence, vote.timestamp),
+        }
+    }
+
+    fn is_signed_as_a_seal(&self) -> bool {
+        !matches!(self, Self::Vote(_, Vote { proof: VoteProof::Signed(_), .. }))
+    }
+}
+
+struct Court<'a> {
+    network: &'a Network,
+    accused: ValidatorIndex,
+}
+
+impl Court<'_> {
+    fn fork(&self, first: &Utterance, second: &Utterance) -> Result<bool, ProofError> {
+        let different_digests = self.uttered(first)?.digest != self.uttered(second)?.digest;
+        let different_seals =
+            first.is_signed_as_a_seal() && second.is_signed_as_a_seal() && different_digests;
+        let ((_, sequence, timestamp), (_, other_sequence, other_timestamp)) =
+            (first.position(), second.position());
+        Ok(sequence == other_sequence && (timestamp != other_timestamp || different_seals))
+    }
+
+    fn broken_link(&self, first: &Seal, second: &Seal) -> Result<bool, ProofError> {
+        let hash = self.uttered(&Utterance::Seal(*first))?.digest;
+        self.uttered(&Utterance::Seal(*second))?;
+        let consecutive = first.header.sequence.0.checked_add(1) == Some(second.header.sequence.0);
+        Ok(consecutive && second.header.previous.0 != hash.0)
+    }
+
+    fn time_reversed(&self, first: &Utterance, second: &Utterance) -> Result<bool, ProofError> {
+        self.uttered(first)?;
+        self.uttered(second)?;
+        let ((_, sequence, timestamp), (_, later_sequence, later_timestamp)) =
+            (first.position(), second.position());
+        Ok(sequence < later_sequence && timestamp > later_timestamp)
+    }
+
+    fn double_vote(&self, first: &PaymentVote, second: &PaymentVote) -> Result<bool, ProofError> {
+        let ((id, bundle), (other_id, other_bundle)) = (self.vote_for(first)?, self.vote_for(second)?);
+        // The form of the proof is left out: one stamp can be shown both signed and sealed.
+        let content = |cast: &PaymentVote| (cast.vote.sequence, cast.vote.timestamp, cast.path.index);
+        let same_stamp = bundle == other_bundle && first.vote.exclusions == second.vote.exclusions;
+        Ok(id == other_id && !(same_stamp && content(first) == content(second)))
+    }
+
+    fn overlapping_votes(&self, first: &PaymentVote, second: &PaymentVote) -> Result<bool, ProofError> {
+        let different = self.vote_for(first)?.0 != self.vote_for(second)?.0;
+        Ok(different && first.payment.terms.overlaps(&second.payment.terms))
+    }
+
+    fn unlogged_vote(&self, record: &Record, bundle: &BundleRoot, vote: &Vote) -> Result<bool, ProofError> {
+        let record = record.clone().verify(self.network)?;
+        self.signed(vote.validator, vote.claim(self.network, bundle)?)?;
+        let logged =
+            record.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions);
+        Ok(record.header().sequence == vote.sequence && !logged)
+    }
+
+    fn vote_for(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {
+        let id = cast.payment.id(self.network);
+        let place = Place { signature: cast.payment.signature, path: cast.path.clone() };
+        let bundle = place.bundle(&id)?;
+        self.signed(cast.vote.validator, cast.vote.claim(self.network, &bundle)?)?;
+        cast.vote.covers(place.index()).then_some((id, bundle)).ok_or(ProofError::Excluded(self.accused))
+    }
+
+    fn uttered(&self, utterance: &Utterance) -> Result<Claim, ProofError> {
+        let claim = match utterance {
+            Utterance::Seal(seal) => seal.claim(self.network),
+            Utterance::Vote(bundle, vote) => vote.claim(self.network, bundle),
+        };
+        self.signed(utterance.position().0, claim?)
+    }
+
+    fn signed(&self, signer: ValidatorIndex, claim: Claim) -> Result<Claim, ProofError> {
+        if signer != self.accused {
+            return Err(ProofError::NoContradiction);
+        }
+        claim.holds().then_some(claim).ok_or(ProofError::BadSignature(signer))
+    }
+}

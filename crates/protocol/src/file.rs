@@ -1,0 +1,70 @@
+//! Proofs as files: what `tallyline verify` reads and the HTTP API serves.
+
+use serde::{Deserialize, Serialize};
+
+use crate::death::{Death, DeathProof};
+use crate::evidence::{Conviction, Evidence};
+use crate::hash::NetworkId;
+use crate::network::Network;
+use crate::receipt::{Confirmation, ProofError, Receipt};
+use crate::wire;
+
+const MAGIC: [u8; 4] = *b"TLY1";
+
+/// Any proof that stands alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProofFile {
+    /// A payment is final.
+    Receipt(Receipt),
+    /// A payment never will be.
+    Death(DeathProof),
+    /// A validator broke the rules.
+    Evidence(Box<Evidence>),
+}
+
+/// What a [`ProofFile`] proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "one for each kind of file")]
+pub enum Verdict {
+    Confirmed(Confirmation),
+    Dead(Death),
+    Convicted(Conviction),
+}
+
+/// Why bytes are not a proof for this network. Reading them again cannot help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum FileError {
+    #[error("this is not a Tallyline proof")]
+    NotAProof,
+    #[error("the proof is for another network, {0}")]
+    WrongNetwork(NetworkId),
+    #[error("the proof is damaged: {0}")]
+    Damaged(#[from] wire::DecodeError),
+}
+
+impl ProofFile {
+    /// The file's bytes.
+    pub fn encode(&self, network: &Network) -> bytes::Bytes {
+        wire::encode(&(MAGIC, network.id(), self))
+    }
+
+    /// Reads a file. A proof has one encoding, so no bit of it can change unnoticed.
+    pub fn decode(network: &Network, bytes: &[u8]) -> Result<Self, FileError> {
+        let rest = bytes.strip_prefix(&MAGIC).ok_or(FileError::NotAProof)?;
+        let (id, proof) = rest.split_first_chunk().ok_or(wire::DecodeError::Truncated)?;
+        if *id != network.id().0 {
+            return Err(FileError::WrongNetwork(NetworkId(*id)));
+        }
+        Ok(wire::decode_canonical(proof)?)
+    }
+
+    /// Checks the proof.
+    pub fn verify(&self, network: &Network) -> Result<Verdict, ProofError> {
+        match self {
+            Self::Receipt(receipt) => receipt.verify(network).map(Verdict::Confirmed),
+            Self::Death(proof) => proof.verify(network).map(Verdict::Dead),
+            Self::Evidence(evidence) => evidence.verify(network).map(Verdict::Convicted),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Fixed-length byte strings: raw on the wire, hex in text.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serializer};
+
+macro_rules! fixed_bytes {
+    ($(#[$doc:meta])* $name:ident[$length:expr]) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(#[serde(with = "crate::fixed")] pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}({}…)", stringify!($name), hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes))
+            }
+        }
+    };
+}
+pub(crate) use fixed_bytes;
+
+#[inline]
+pub(crate) fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], out: S) -> Result<S::Ok, S::Error> {
+    if out.is_human_readable() {
+        return out.serialize_str(&hex::encode(bytes));
+    }
+    let mut tuple = out.serialize_tuple(N)?;
+    bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+    tuple.end()
+}
+
+#[inline]
+pub(crate) fn deserialize<'de, D: Deserializer<'de>, const N: usize>(input: D) -> Result<[u8; N], D::Error> {
+    if !input.is_human_readable() {
+        return input.deserialize_tuple(N, Raw);
+    }
+    let mut bytes = [0; N];
+    hex::decode_to_slice(String::deserialize(input)?, &mut bytes)
+        .map_err(|_| D::Error::custom(format_args!("expected {} hex digits", 2 * N)))?;
+    Ok(bytes)
+}
+
+struct Raw<const N: usize>;
+
+impl<'de, const N: usize> Visitor<'de> for Raw<N> {
+    type Value = [u8; N];
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{N} bytes")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<[u8; N], A::Error> {
+        let mut bytes = [0; N];
+        for byte in &mut bytes {
+            *byte = input.next_element()?.ok_or_else(|| A::Error::custom("too few bytes"))?;
+        }
+        Ok(bytes)
+    }
+}

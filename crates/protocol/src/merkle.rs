@@ -1,0 +1,96 @@
+//! Merkle trees over payments and over stamps.
+//!
+//! Nodes pair up from the left, and an odd one out moves up unchanged. Leaves, nodes and roots have separate
+//! domains and the root binds the leaf count, so a path proves one leaf at one index and nothing else.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{Digest, Domain};
+
+/// A whole tree, for making paths.
+#[derive(Clone, Debug)]
+pub struct Tree {
+    /// The leaves, then each level above them in turn.
+    nodes: Vec<Digest>,
+    count: usize,
+}
+
+/// The way from one leaf to the root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Path {
+    /// The leaf's position.
+    pub index: u16,
+    /// The number of leaves.
+    pub count: u16,
+    /// The siblings on the way, lowest first.
+    pub siblings: Vec<Digest>,
+}
+
+fn node(left: &Digest, right: &Digest) -> Digest {
+    Domain::Node.hash_bytes(&[&left.0, &right.0])
+}
+
+fn root(count: usize, top: &Digest) -> Digest {
+    Domain::Root.hash(&(count, top))
+}
+
+impl Tree {
+    /// Builds the tree over at most 65,535 leaf hashes.
+    pub fn new(leaves: impl ExactSizeIterator<Item = Digest>) -> Self {
+        let count = leaves.len();
+        assert!(count <= usize::from(u16::MAX), "callers bound their leaves");
+        let mut nodes = Vec::with_capacity(2 * count + 16);
+        nodes.extend(leaves);
+        let mut level = 0..count;
+        while level.len() > 1 {
+            for left in level.clone().step_by(2) {
+                nodes.push(if left + 1 < level.end {
+                    node(&nodes[left], &nodes[left + 1])
+                } else {
+                    nodes[left]
+                });
+            }
+            level = level.end..nodes.len();
+        }
+        Self { nodes, count }
+    }
+
+    /// The root. An empty tree has zeros in place of its top node.
+    pub fn root(&self) -> Digest {
+        root(self.count, self.nodes.last().unwrap_or(&Digest([0; 32])))
+    }
+
+    /// The path of the leaf at `index`, which must exist.
+    pub fn path(&self, index: usize) -> Path {
+        assert!(index < self.count, "no such leaf");
+        let mut siblings = Vec::with_capacity(10);
+        let (mut start, mut width, mut position) = (0, self.count, index);
+        while width > 1 {
+            if position ^ 1 < width {
+                siblings.push(self.nodes[start + (position ^ 1)]);
+            }
+            (start, width, position) = (start + width, width.div_ceil(2), position / 2);
+        }
+        Path { index: index as u16, count: self.count as u16, siblings }
+    }
+}
+
+impl Path {
+    /// The root that this path leads to from `leaf`, or `None` if the path has an impossible shape.
+    pub fn root(&self, leaf: Digest) -> Option<Digest> {
+        if self.index >= self.count {
+            return None;
+        }
+        let mut siblings = self.siblings.iter();
+        let (mut hash, mut width, mut position) = (leaf, self.count, self.index);
+        while width > 1 {
+            if position % 2 == 1 {
+                hash = node(siblings.next()?, &hash);
+            } else if position + 1 < width {
+                hash = node(&hash, siblings.next()?);
+            }
+            (width, position) = (width.div_ceil(2), position / 2);
+        }
+        siblings.next().is_none().then(|| root(usize::from(self.count), &hash))
+    }
+}

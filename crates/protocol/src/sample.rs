@@ -1,0 +1,144 @@
+//! A network whose every secret follows from a seed, for tests, examples and synthetic load.
+//! Anyone who knows the seed can sign for everyone, so it must never hold real money.
+
+use crate::{
+    Account, Allowance, Amount, BankIndex, BankInfo, Bundle, Domain, Endorsement, Network, NetworkFile,
+    Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader, SecretKey, Sequence,
+    Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
+};
+
+/// A network and all its signing keys.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    /// The network. Its addresses lead nowhere.
+    pub network: Network,
+    /// The validators' signing keys.
+    pub validators: Vec<SecretKey>,
+    /// The banks' signing keys.
+    pub banks: Vec<SecretKey>,
+    seed: u64,
+}
+
+/// The key that `seed` gives to the `index`th holder of `role`.
+pub fn key(seed: u64, role: &str, index: u64) -> SecretKey {
+    SecretKey::from_seed(Domain::Account.hash(&("sample", seed, role, index)).0)
+}
+
+impl Sample {
+    /// When sample payments are issued.
+    pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
+    /// The limit of every sample allowance.
+    pub const LIMIT: Offset = Offset(1_000_000_000);
+
+    /// A network of `validators` with the default fault limits, and three banks.
+    pub fn new(seed: u64, validators: usize) -> Self {
+        let quorum = Quorum::most_tolerant(validators).expect("a sample has validators");
+        let validators: Vec<_> = (0..validators as u64).map(|index| key(seed, "validator", index)).collect();
+        let banks: Vec<_> = (0..3).map(|index| key(seed, "bank", index)).collect();
+        let validator = |(index, secret): (u64, &SecretKey)| ValidatorInfo {
+            name: format!("validator-{index}"),
+            key: secret.public(),
+            link_key: key(seed, "validator-link", index).public(),
+            address: format!("validator-{index}.invalid:7000"),
+            http: None,
+        };
+        let bank = |(index, secret): (u64, &SecretKey)| BankInfo {
+            name: format!("bank-{index}"),
+            key: secret.public(),
+            http: None,
+        };
+        let file = NetworkFile {
+            name: format!("sample-{seed}"),
+            byzantine: quorum.byzantine(),
+            omission: quorum.omission(),
+            validators: (0..).zip(&validators).map(validator).collect(),
+            banks: (0..).zip(&banks).map(bank).collect(),
+            gateways: Vec::new(),
+            archives: Vec::new(),
+        };
+        Self { network: Network::new(file).expect("sample keys differ"), validators, banks, seed }
+    }
+
+    /// The secret key of a numbered wallet.
+    pub fn wallet(&self, number: u64) -> SecretKey {
+        key(self.seed, "wallet", number)
+    }
+
+    /// The account of a numbered wallet.
+    pub fn account(&self, number: u64) -> Account {
+        Account {
+            bank: BankIndex((number % self.banks.len() as u64) as u16),
+            key: self.wallet(number).public(),
+        }
+    }
+
+    /// Funded terms between two numbered wallets.
+    pub fn terms(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Terms {
+        let account = self.account(payer);
+        Terms {
+            network: self.network.tag(),
+            payer: account,
+            payee: self.account(payee),
+            offset: Offset(offset),
+            amount: Amount(amount),
+            floor: Offset(0),
+            issued_at: Self::EPOCH,
+            reference: Reference::EMPTY,
+            allowance: Allowance::issue(
+                &self.network,
+                &self.banks[account.bank.as_usize()],
+                &account,
+                Self::LIMIT,
+            ),
+        }
+    }
+
+    /// [`Self::terms`], signed by the payer.
+    pub fn payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
+        self.terms(payer, payee, offset, amount).sign(&self.network, &self.wallet(payer))
+    }
+
+    /// The record that follows `previous` in a validator's log.
+    pub fn record(
+        &self,
+        validator: u16,
+        previous: Option<&Record>,
+        timestamp: Timestamp,
+        stamps: Vec<Stamp>,
+    ) -> Record {
+        let previous = previous.map(|record| record.seal.header);
+        let header = SealHeader {
+            validator: ValidatorIndex(validator),
+            sequence: previous.map_or(Sequence(0), |header| header.sequence.next()),
+            timestamp,
+            previous: previous.map_or(SealHash::GENESIS, |header| header.hash(&self.network)),
+            stamps: SealHeader::stamps_root(&stamps),
+            gap: None,
+        };
+        Record { seal: header.sign(&self.network, &self.validators[usize::from(validator)]), stamps }
+    }
+
+    /// A validator's signed vote for `stamp`.
+    pub fn vote(&self, validator: u16, sequence: u64, timestamp: Timestamp, stamp: &Stamp) -> Vote {
+        let seal = (ValidatorIndex(validator), Sequence(sequence), timestamp);
+        Vote::sign(&self.network, &self.validators[usize::from(validator)], seal, stamp)
+    }
+
+    /// The votes of `voters` for the payment at `index` of `bundle`, a microsecond apart.
+    pub fn endorsement(
+        &self,
+        bundle: &Bundle,
+        index: usize,
+        voters: impl IntoIterator<Item = u16>,
+    ) -> Endorsement {
+        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let vote = |voter| self.vote(voter, 0, Timestamp(Self::EPOCH.0 + u64::from(voter)), &stamp);
+        let part = Part { place: bundle.place(index), votes: voters.into_iter().map(vote).collect() };
+        Endorsement { payment: bundle.payments()[index], parts: vec![part] }
+    }
+
+    /// A receipt with the smallest quorum.
+    pub fn receipt(&self, bundle: &Bundle, index: usize) -> Receipt {
+        Receipt(self.endorsement(bundle, index, 0..self.network.quorum().size() as u16))
+    }
+}

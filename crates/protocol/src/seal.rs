@@ -1,0 +1,173 @@
+//! Seals: the signed, hash-chained records of a validator's log, one for each group commit.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{Digest, Domain, SealHash};
+use crate::merkle::Tree;
+use crate::network::Network;
+use crate::receipt::ProofError;
+use crate::signature::{Claim, SecretKey, Signature};
+use crate::stamp::Stamp;
+use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::vote::{Vote, VoteProof};
+
+/// No seal has more stamps than this.
+pub const MAX_SEAL_STAMPS: usize = 1024;
+
+/// A time in which a validator knows that it was not receiving. It stamps nothing strictly inside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The timestamp of the last seal before the gap.
+    pub from: Timestamp,
+    /// The timestamp of the seal that declares it.
+    pub to: Timestamp,
+}
+
+/// What a seal says: "this is all that I stamped since my last seal".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealHeader {
+    /// Whose log this is.
+    pub validator: ValidatorIndex,
+    /// The position in that log.
+    pub sequence: Sequence,
+    /// The time of every vote in it. It never goes back along the log.
+    pub timestamp: Timestamp,
+    /// The hash of the seal before it.
+    pub previous: SealHash,
+    /// The Merkle root of its stamps.
+    pub stamps: Digest,
+    /// Whether the validator was away since the seal before it.
+    pub gap: Option<Gap>,
+}
+
+/// A signed header. The signature may be false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// What was signed.
+    pub header: SealHeader,
+    /// The validator's signature over the header's hash.
+    pub signature: Signature,
+}
+
+/// A seal with its stamps, as readers get it. With no stamps it is a heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The seal.
+    pub seal: Seal,
+    /// The stamps under it, in order.
+    pub stamps: Vec<Stamp>,
+}
+
+/// A record whose stamps match its seal and whose signature holds. Its place in the chain is not checked.
+#[derive(Clone, Debug)]
+pub struct VerifiedRecord {
+    record: Record,
+    hash: SealHash,
+}
+
+impl SealHeader {
+    /// The value of [`Self::stamps`] for at most [`MAX_SEAL_STAMPS`] stamps.
+    pub fn stamps_root(stamps: &[Stamp]) -> Digest {
+        Tree::new(stamps.iter().map(Stamp::leaf)).root()
+    }
+
+    /// The hash that is signed, and that the next seal names.
+    pub fn hash(&self, network: &Network) -> SealHash {
+        SealHash(Domain::Seal.hash(&(network.id(), self)).0)
+    }
+
+    /// Signs the header.
+    pub fn sign(self, network: &Network, validator: &SecretKey) -> Seal {
+        Seal { signature: validator.sign(Domain::Seal, &Digest(self.hash(network).0)), header: self }
+    }
+}
+
+impl Seal {
+    /// The signature to check. Its digest is the seal's hash.
+    pub fn claim(&self, network: &Network) -> Result<Claim, ProofError> {
+        let validator = self.header.validator;
+        let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
+        let digest = Digest(self.header.hash(network).0);
+        Ok(Claim { key, domain: Domain::Seal, digest, signature: self.signature })
+    }
+
+    /// Checks the signature.
+    pub fn verify(&self, network: &Network) -> Result<SealHash, ProofError> {
+        let claim = self.claim(network)?;
+        claim
+            .holds()
+            .then_some(SealHash(claim.digest.0))
+            .ok_or(ProofError::BadSignature(self.header.validator))
+    }
+}
+
+impl Record {
+    /// Checks the stamps and the signature.
+    pub fn verify(self, network: &Network) -> Result<VerifiedRecord, ProofError> {
+        Self::verify_each(network, vec![self]).remove(0)
+    }
+
+    /// [`Self::verify`] for many records, with the signatures checked in one batch.
+    pub fn verify_each(network: &Network, records: Vec<Self>) -> Vec<Result<VerifiedRecord, ProofError>> {
+        let (mut claims, mut owners) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
+        let mut verdicts = Vec::with_capacity(records.len());
+        for (position, record) in records.into_iter().enumerate() {
+            verdicts.push(record.claim(network).map(|claim| {
+                claims.push(claim);
+                owners.push((position, record.seal.header.validator));
+                VerifiedRecord { record, hash: SealHash(claim.digest.0) }
+            }));
+        }
+        for (position, validator) in Claim::failures(&claims).into_iter().map(|failed| owners[failed]) {
+            verdicts[position] = Err(ProofError::BadSignature(validator));
+        }
+        verdicts
+    }
+
+    /// The stamp at `index` as a vote that stands alone. There must be such a stamp, among at most
+    /// [`MAX_SEAL_STAMPS`], as in any record that has been verified.
+    pub fn vote(&self, index: usize) -> Vote {
+        let Seal { header, signature } = self.seal;
+        let path = Tree::new(self.stamps.iter().map(Stamp::leaf)).path(index);
+        Vote {
+            validator: header.validator,
+            sequence: header.sequence,
+            timestamp: header.timestamp,
+            exclusions: self.stamps[index].exclusions.clone(),
+            proof: VoteProof::Sealed { previous: header.previous, gap: header.gap, path, signature },
+        }
+    }
+
+    fn claim(&self, network: &Network) -> Result<Claim, ProofError> {
+        if self.stamps.len() > MAX_SEAL_STAMPS
+            || SealHeader::stamps_root(&self.stamps) != self.seal.header.stamps
+        {
+            return Err(ProofError::WrongStamps(self.seal.header.validator));
+        }
+        self.seal.claim(network)
+    }
+}
+
+impl VerifiedRecord {
+    /// The seal's hash.
+    pub fn hash(&self) -> SealHash {
+        self.hash
+    }
+
+    /// The seal's header.
+    pub fn header(&self) -> &SealHeader {
+        &self.record.seal.header
+    }
+
+    /// The record itself.
+    pub fn into_record(self) -> Record {
+        self.record
+    }
+}
+
+impl std::ops::Deref for VerifiedRecord {
+    type Target = Record;
+    fn deref(&self) -> &Record {
+        &self.record
+    }
+}

@@ -1,0 +1,122 @@
+//! A client's link to a validator. The client greets first; after that either side speaks at any time.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Retry;
+use crate::bundle::{Body, BundleError};
+use crate::hash::{BundleRoot, NetworkId};
+use crate::range::Range;
+use crate::seal::{Record, Seal};
+use crate::units::{Sequence, Timestamp};
+use crate::vote::Vote;
+
+/// The most bodies that one [`ToValidator::GetBodies`] may name.
+pub const MAX_BODY_REQUESTS: usize = 1024;
+
+/// A client's first message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The network that the client means.
+    pub network: NetworkId,
+    /// The newest seal of this validator that the client holds. A validator that has forgotten it stops.
+    pub newest_seal: Option<Seal>,
+    /// The same for a client that holds only votes.
+    pub newest_vote: Option<(BundleRoot, Vote)>,
+    /// Whether the client relays payments. While no such client is connected, the validator declares a gap.
+    pub submits: bool,
+}
+
+/// Where in a log to start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// At this seal.
+    At(Sequence),
+    /// At the last seal made before this time, or the oldest one retained if there is none.
+    Before(Timestamp),
+    /// At the newest seal.
+    Newest,
+}
+
+/// From a gateway, a wallet or a reader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToValidator {
+    /// Answered by [`FromValidator::Welcome`], once the validator is fit to vote.
+    Greeting(Box<Greeting>),
+    /// Asks for a stamp. Answered by [`FromValidator::Answer`] or [`FromValidator::Rejected`], in any order.
+    Submit(BundleRoot, Body),
+    /// Asks for [`FromValidator::Record`]s, in sequence and for ever. It replaces any earlier `Follow`.
+    Follow(Start),
+    /// Asks for one [`FromValidator::Body`] for each bundle, named with the seal that stamped it.
+    GetBodies(Vec<(Sequence, BundleRoot)>),
+    /// An archive's word that it durably holds every record below this, with bodies. It counts only from
+    /// a link key that the validator is configured to wait for before pruning.
+    Archived(Sequence),
+}
+
+/// From a validator, which may lie.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromValidator {
+    /// The validator has caught up with its witness and takes requests.
+    Welcome {
+        /// The oldest seal that it retains.
+        first: Sequence,
+        /// The seal that it will release next.
+        next: Sequence,
+    },
+    /// What became of each payment of a submitted bundle.
+    Answer(Box<Answer>),
+    /// A submitted bundle was not looked at, or was refused whole.
+    Rejected(BundleRoot, Rejection),
+    /// The next record of the log.
+    Record(Box<Record>),
+    /// The record that the follower needs next is gone; the oldest retained is this. The stream has ended.
+    Pruned(Sequence),
+    /// A bundle's body, if that seal is retained and stamps it.
+    Body(BundleRoot, Option<Body>),
+}
+
+/// A validator's answer to a valid bundle. Only the votes are signed; the refusals are hints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The bundle.
+    pub bundle: BundleRoot,
+    /// The new stamp, unless it would have left out every payment.
+    pub vote: Option<Vote>,
+    /// Earlier stamps that already voted for payments left out of the new one. They may be on this very
+    /// bundle. [`ToValidator::GetBodies`] tells what is in the others.
+    pub earlier: Vec<(BundleRoot, Vote)>,
+    /// The payments that have neither a new vote nor a recent one, by position.
+    pub refusals: Vec<(u16, Refusal)>,
+}
+
+/// Why a validator leaves out a valid payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("its range is taken, by a rival, by a floor, or by this same payment long ago; ask an archive")]
+    Overlaps,
+    #[error("it is dated more than 30 s ahead; retry later")]
+    Early,
+    #[error("the account has too many holes; re-send the payments in them, lowest first, then retry")]
+    TooManyHoles(Vec<Range>),
+}
+
+/// Why a validator does not stamp a bundle at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Rejection {
+    #[error(transparent)]
+    Bad(BundleError),
+    #[error("the validator is busy, or the sender is over its quota; retry later")]
+    Busy,
+}
+
+impl Rejection {
+    /// Whether the same bundle may be taken later.
+    pub fn retry(&self) -> Retry {
+        match self {
+            Self::Bad(_) => Retry::No,
+            Self::Busy => Retry::Later,
+        }
+    }
+}
