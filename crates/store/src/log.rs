@@ -209,6 +209,8 @@ impl Log {
 
     fn roll(&mut self) -> Result<()> {
         self.sync()?;
+        // Gives back any room that the disk had set aside past the end.
+        self.last.file.truncate(self.last.end())?;
         let id = SegmentId { first: self.next(), ..self.last.id };
         self.last = Arc::new(Segment::create(&*self.shared.disk, id)?);
         self.link = 0;

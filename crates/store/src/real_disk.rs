@@ -2,11 +2,15 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::{Disk, File};
+
+const RESERVED_BYTES: u64 = 4 << 20;
 
 /// A real folder, held exclusively for as long as this value lives.
 #[derive(Debug)]
@@ -34,7 +38,7 @@ impl RealDisk {
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).create_new(create).open(self.path.join(name))?;
-        Ok(Arc::new(RealFile(file)))
+        Ok(Arc::new(RealFile { file, reserved: AtomicU64::new(0) }))
     }
 }
 
@@ -80,26 +84,51 @@ impl Disk for RealDisk {
     }
 }
 
-struct RealFile(fs::File);
+struct RealFile {
+    file: fs::File,
+    /// How far blocks have been asked for.
+    reserved: AtomicU64,
+}
+
+impl RealFile {
+    /// Allocates blocks ahead of the writes without changing the length, which spares each sync from
+    /// writing the allocator's own state (see `journal/log-on-disk.md`).
+    fn reserve(&self, written: Range<u64>) {
+        if written.end > self.reserved.load(Ordering::Relaxed) {
+            let end = written.end + RESERVED_BYTES;
+            self.reserved.store(end, Ordering::Relaxed);
+            // Only a hint: if there is really no room, the write says so.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fallocate(
+                &self.file,
+                rustix::fs::FallocateFlags::KEEP_SIZE,
+                written.start,
+                end - written.start,
+            );
+        }
+    }
+}
 
 impl File for RealFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.reserve(offset..offset + bytes.len() as u64);
+        self.file.write_all_at(bytes, offset)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn len(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.reserved.store(0, Ordering::Relaxed);
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 }
