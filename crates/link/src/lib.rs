@@ -1,0 +1,28 @@
+//! Authenticated, framed connections between Tallyline's nodes.
+//!
+//! A [`Link`] is TLS 1.3 over TCP. There are no certificates: each side is an Ed25519 key (RFC 7250), and the
+//! caller of [`connect`] says which key must answer, from the network file. A client may stay anonymous.
+//! On top go frames: a big-endian `u32` length, then that many bytes.
+//!
+//! A peer may lie, stall or vanish, so everything it can make us hold has a bound: frame sizes, handshakes in
+//! progress, open links, and the bytes waiting for it in an [`Outbox`].
+
+mod backoff;
+mod error;
+mod link;
+mod listener;
+mod outbox;
+mod receiver;
+mod seats;
+mod sender;
+pub mod tcp;
+mod tls;
+
+pub use backoff::Backoff;
+pub use error::{Error, Result};
+pub use link::{Link, connect};
+pub use listener::Listener;
+pub use outbox::{Drain, Outbox, PushError, outbox};
+pub use receiver::Receiver;
+pub use seats::{Seat, Seats};
+pub use sender::Sender;

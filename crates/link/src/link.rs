@@ -1,0 +1,89 @@
+//! One established connection, and how a client makes it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use tallyline_protocol::{PublicKey, SecretKey};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsConnector, TlsStream};
+
+use crate::{Error, Receiver, Result, Seat, Sender, sender, tcp, tls};
+
+/// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a peer's machine may stay silent before the link fails.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// rustls reads 4 kB at a time, so without a buffer beneath it a bundle would cost several system calls.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// An authenticated connection. [`Link::split`] it to use it.
+#[derive(Debug)]
+pub struct Link {
+    peer: Option<PublicKey>,
+    peer_address: SocketAddr,
+    receiver: Receiver,
+    sender: Sender,
+}
+
+/// Connects to `address` (`host:port`), which must prove that it holds `expect`.
+///
+/// With an `identity` the server learns who is calling. Frames over `max_frame` bytes will be refused on receipt.
+pub async fn connect(
+    address: &str,
+    expect: &PublicKey,
+    identity: Option<&SecretKey>,
+    max_frame: usize,
+) -> Result<Link> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| Error::TimedOut)??;
+    let peer_address = socket.peer_addr()?;
+    let name = ServerName::from(peer_address.ip());
+    let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
+    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?;
+    Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame, None))
+}
+
+pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    tcp::tune(&socket, PATIENCE)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+fn explain(error: io::Error) -> Error {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>());
+    if cause == Some(&tls::WRONG_KEY) { Error::WrongKey } else { Error::Io(error) }
+}
+
+impl Link {
+    pub(crate) fn new(mut stream: Stream, peer_address: SocketAddr, max_frame: usize, seat: Option<Seat>) -> Self {
+        let session = stream.get_mut().1;
+        // Room to encrypt all that a sender gathers, so that it leaves in one system call.
+        session.set_buffer_limit(Some(4 * sender::GATHER_BYTES));
+        let peer = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
+        let (read, write) = tokio::io::split(stream);
+        let seat = seat.map(Arc::new);
+        let receiver = Receiver::new(read, max_frame, seat.clone());
+        Self { peer, peer_address, receiver, sender: Sender::new(write, seat) }
+    }
+
+    /// The key that the peer proved it holds, or `None` for an anonymous client.
+    pub fn peer(&self) -> Option<PublicKey> {
+        self.peer
+    }
+
+    /// Where the peer is.
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer_address
+    }
+
+    /// The two directions, which may go to different tasks. The socket closes when both are dropped.
+    pub fn split(self) -> (Receiver, Sender) {
+        (self.receiver, self.sender)
+    }
+}

@@ -1,0 +1,83 @@
+//! Reading frames.
+//!
+//! A length prefix is only a claim, so memory grows with the bytes that really arrive. Each frame gets an
+//! allocation of its own size: keeping one never pins its neighbours.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use tallyline_protocol::wire;
+use tokio::io::{AsyncReadExt, ReadHalf};
+
+use crate::link::Stream;
+use crate::{Error, Result, Seat};
+
+/// The most that a length prefix alone makes us allocate.
+const FIRST_ALLOCATION_BYTES: usize = 64 << 10;
+
+/// The incoming half of a link.
+#[derive(Debug)]
+pub struct Receiver {
+    stream: ReadHalf<Stream>,
+    max_frame: usize,
+    // The frame in progress lives here and not in a future, which is what makes reading cancel-safe.
+    prefix: [u8; 4],
+    prefix_bytes: usize,
+    body: Vec<u8>,
+    _seat: Option<Arc<Seat>>,
+}
+
+impl Receiver {
+    pub(crate) fn new(stream: ReadHalf<Stream>, max_frame: usize, seat: Option<Arc<Seat>>) -> Self {
+        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), _seat: seat }
+    }
+
+    /// Changes the largest frame taken, for instance once the peer has said who it is.
+    pub fn set_max_frame(&mut self, max_frame: usize) {
+        self.max_frame = max_frame;
+    }
+
+    /// The next frame. Cancel-safe.
+    pub async fn frame(&mut self) -> Result<Bytes> {
+        let bytes = self.length().await?;
+        while self.body.len() < bytes {
+            let missing = bytes - self.body.len();
+            if self.body.len() == self.body.capacity() {
+                self.body.reserve_exact(missing.min(FIRST_ALLOCATION_BYTES.max(3 * self.body.len())));
+            }
+            let read = self.stream.read_buf(&mut (&mut self.body).limit(missing)).await;
+            self.progress(read)?;
+        }
+        self.prefix_bytes = 0;
+        Ok(std::mem::take(&mut self.body).into())
+    }
+
+    /// The next frame, decoded. Cancel-safe.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T> {
+        wire::decode(&self.frame().await?).map_err(|error| Error::Malformed(error.to_string()))
+    }
+
+    async fn length(&mut self) -> Result<usize> {
+        while self.prefix_bytes < self.prefix.len() {
+            let read = self.stream.read(&mut self.prefix[self.prefix_bytes..]).await;
+            self.prefix_bytes += self.progress(read)?;
+        }
+        let bytes = u32::from_be_bytes(self.prefix) as usize;
+        if bytes > self.max_frame {
+            return Err(Error::Oversized { bytes, max_bytes: self.max_frame });
+        }
+        Ok(bytes)
+    }
+
+    /// Frames delimit themselves, so a peer that dies without TLS's farewell has simply closed.
+    fn progress(&self, read: io::Result<usize>) -> Result<usize> {
+        match read {
+            Ok(bytes) if bytes > 0 => Ok(bytes),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+            _ if self.prefix_bytes == 0 => Err(Error::Closed),
+            _ => Err(Error::Truncated),
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The socket options that every Tallyline connection uses, HTTP included.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+const BACKLOG: u32 = 4096;
+
+/// How long to stop accepting after an error such as running out of descriptors, which would otherwise spin.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+
+/// Listens on `address`, even while a killed predecessor's connections linger there.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .and_then(|()| socket.listen(BACKLOG))
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+/// Sends without delay, and fails the connection once the peer's machine has been silent for `patience`.
+///
+/// Keepalive probes cover an idle connection; the user timeout covers one with unacknowledged bytes, which the
+/// kernel would otherwise retry for a quarter of an hour.
+pub fn tune(stream: &TcpStream, patience: Duration) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    let probe = (patience / 4).max(Duration::from_secs(1));
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(patience))?;
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! Reading config files. A misspelt key is an error, since ignoring it would silently run with a default.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use tallyline_protocol::Network;
+
+/// A config, key or network file that cannot be used. Retrying does not help; the operator must mend it.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {reason}", path.display())]
+pub struct ConfigError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub reason: String,
+}
+
+impl ConfigError {
+    /// Blames `path` for `reason`.
+    pub fn new(path: impl AsRef<Path>, reason: impl Display) -> Self {
+        Self { path: path.as_ref().to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// Reads a TOML file. An unknown, missing or mistyped key is an error that names the key and the file.
+pub fn load<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, ConfigError> {
+    let path = path.as_ref();
+    let text = read(path)?;
+    let document = toml::Deserializer::parse(&text).map_err(|error| ConfigError::new(path, error))?;
+    let mut unknown = Vec::new();
+    let config = serde_ignored::deserialize(document, |key| unknown.push(key.to_string().replace(".?", "")));
+    if let Some(key) = unknown.first() {
+        return Err(ConfigError::new(path, format!("unknown key `{key}`")));
+    }
+    config.map_err(|mut error| {
+        error.set_input(Some(&text));
+        ConfigError::new(path, error)
+    })
+}
+
+/// Where `path`, as written in `config_file`, points: a relative path starts from that file's folder.
+pub fn resolve(config_file: impl AsRef<Path>, path: impl AsRef<Path>) -> PathBuf {
+    config_file.as_ref().parent().unwrap_or(Path::new("")).join(path)
+}
+
+/// Reads and checks a network file.
+pub fn load_network(path: impl AsRef<Path>) -> Result<Network, ConfigError> {
+    let path = path.as_ref();
+    Network::from_toml(&read(path)?).map_err(|error| ConfigError::new(path, error))
+}
+
+fn read(path: &Path) -> Result<String, ConfigError> {
+    std::fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))
+}

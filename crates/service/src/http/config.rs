@@ -1,0 +1,81 @@
+//! The `[http]` table of a node's config file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::resolve;
+
+/// Where and how a node serves HTTP. Only `listen` is required.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    /// The address to listen on.
+    pub listen: SocketAddr,
+    /// Serves HTTPS instead, if given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsFiles>,
+    /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.
+    #[serde(default = "requests_per_second")]
+    pub requests_per_second: u32,
+    /// The largest request body.
+    #[serde(default = "max_body_bytes")]
+    pub max_body_bytes: usize,
+    /// The most open connections, of which one remote address gets a quarter.
+    #[serde(default = "max_connections")]
+    pub max_connections: usize,
+    /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.
+    #[serde(default = "cors_origins")]
+    pub cors_origins: Vec<String>,
+}
+
+/// A certificate chain and its private key, both PEM.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The chain, the server's own certificate first.
+    pub certificate: PathBuf,
+    /// The private key, readable by its owner only.
+    pub key: PathBuf,
+}
+
+impl HttpConfig {
+    /// Plain HTTP on `listen`, with the default limits.
+    pub fn new(listen: SocketAddr) -> Self {
+        Self {
+            listen,
+            tls: None,
+            requests_per_second: requests_per_second(),
+            max_body_bytes: max_body_bytes(),
+            max_connections: max_connections(),
+            cors_origins: cors_origins(),
+        }
+    }
+
+    /// Makes the TLS files' relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        if let Some(TlsFiles { certificate, key }) = &mut self.tls {
+            *certificate = resolve(config_file, &certificate);
+            *key = resolve(config_file, &key);
+        }
+    }
+}
+
+/// Generous, because a mobile carrier puts very many wallets behind one address.
+fn requests_per_second() -> u32 {
+    5_000
+}
+
+fn max_body_bytes() -> usize {
+    256 << 10
+}
+
+fn max_connections() -> usize {
+    16_384
+}
+
+/// No route trusts a cookie, so a foreign page can do nothing that its author could not do directly.
+fn cors_origins() -> Vec<String> {
+    vec!["*".to_owned()]
+}

@@ -1,0 +1,26 @@
+//! The HTTP server under every node's API.
+//!
+//! A node supplies routes. This module adds what a public port needs: bounds on connections, request sizes and
+//! rates, timeouts, CORS, TLS, and one shape for every error. Axum's own rejections leave as [`Problem`]s too,
+//! so handlers use its ordinary extractors.
+
+mod config;
+mod guard;
+mod problem;
+mod rate;
+mod server;
+
+use axum::Router;
+use axum::body::Bytes;
+pub use axum::extract::{Json, Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+pub use config::{HttpConfig, TlsFiles};
+pub use problem::Problem;
+pub use server::{Server, serve};
+
+/// The route `/openapi.json`, serving `document`.
+pub fn openapi(document: utoipa::openapi::OpenApi) -> Router {
+    let json = Bytes::from(document.to_json().expect("an OpenAPI document is JSON"));
+    Router::new().route("/openapi.json", get(async move || ([(CONTENT_TYPE, "application/json")], json)))
+}

@@ -1,0 +1,135 @@
+//! Accepting HTTP connections, and ending them at a stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::ConnectInfo;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tallyline_link::{Seats, tcp};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::{HttpConfig, TlsFiles, guard};
+use crate::{ConfigError, Shutdown, read_private};
+
+/// How long a client may take over a handshake or a request's headers, sit idle, or be unreachable.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// How long requests in progress get at a stop. Live streams never end by themselves, so this is short.
+const GRACE: Duration = Duration::from_secs(1);
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+/// Serves `routes` until `shutdown`.
+pub async fn serve(config: HttpConfig, routes: Router, shutdown: Shutdown) -> io::Result<()> {
+    Server::bind(config).await?.serve(routes, shutdown).await
+}
+
+/// A bound port, for a node that wants to fail early or learn which port it got.
+pub struct Server {
+    config: HttpConfig,
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Server {
+    /// Binds the port and reads the TLS files.
+    pub async fn bind(mut config: HttpConfig) -> io::Result<Self> {
+        let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
+        let listener = tcp::listen(config.listen)?;
+        config.listen = listener.local_addr()?;
+        Ok(Self { config, listener, tls })
+    }
+
+    /// The address in use.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.config.listen
+    }
+
+    /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
+    pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
+        let routes = guard::protect(routes, &self.config)?;
+        let seats = Seats::new(self.config.max_connections);
+        let mut connections = JoinSet::new();
+        while let Some(accepted) = shutdown.until(self.listener.accept()).await {
+            while connections.try_join_next().is_some() {}
+            let Ok((socket, client)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept")) else {
+                sleep(tcp::ACCEPT_PAUSE).await;
+                continue;
+            };
+            let Some(seat) = seats.take(client.ip()) else { continue };
+            let connection = Connection { client, routes: routes.clone(), shutdown: shutdown.clone() };
+            let tls = self.tls.clone();
+            connections.spawn(async move {
+                if let Err(error) = connection.run(socket, tls).await {
+                    tracing::debug!(%client, %error, "an HTTP connection failed");
+                }
+                drop(seat);
+            });
+        }
+        drop(self.listener);
+        let _cut_short = timeout(GRACE, connections.join_all()).await;
+        Ok(())
+    }
+}
+
+struct Connection {
+    client: SocketAddr,
+    routes: Router,
+    shutdown: Shutdown,
+}
+
+impl Connection {
+    async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+        tcp::tune(&socket, PATIENCE)?;
+        match tls {
+            Some(tls) => self.answer(timeout(PATIENCE, tls.accept(socket)).await??).await,
+            None => self.answer(socket).await,
+        }
+        .map_err(io::Error::other)
+    }
+
+    async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
+        let routes = TowerToHyperService::new(self.routes);
+        let service = service_fn(|mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(self.client));
+            routes.call(request)
+        });
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(PATIENCE)
+                .max_buf_size(MAX_BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), service)
+        );
+        if let Some(ended) = self.shutdown.until(connection.as_mut()).await {
+            return ended;
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    }
+}
+
+fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ConfigError> {
+    let chain = CertificateDer::pem_file_iter(&files.certificate)
+        .and_then(Iterator::collect)
+        .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    let key = PrivateKeyDer::from_pem_slice(read_private(&files.key)?.as_bytes())
+        .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    Ok(Arc::new(config).into())
+}

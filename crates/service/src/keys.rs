@@ -1,0 +1,75 @@
+//! A node's secret keys on disk. No error or `Debug` output from here ever holds a secret.
+
+use std::fmt;
+use std::fs::File;
+use std::io::read_to_string;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde::Deserialize;
+use tallyline_protocol::SecretKey;
+
+use crate::{ConfigError, create_private};
+
+/// A node's two keys. They are separate so that nothing signed in a TLS handshake can pass for a seal.
+#[derive(Clone)]
+pub struct NodeKeys {
+    /// Signs seals or allowances.
+    pub signing: SecretKey,
+    /// Authenticates the node's links.
+    pub link: SecretKey,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    signing: String,
+    link: String,
+}
+
+impl NodeKeys {
+    /// Fresh keys from the operating system's randomness.
+    pub fn generate() -> Self {
+        Self { signing: SecretKey::generate(), link: SecretKey::generate() }
+    }
+
+    /// Writes a new key file that only its owner may read. Never overwrites one.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
+        let (signing, link) = (hex::encode(self.signing.seed()), hex::encode(self.link.seed()));
+        let text = format!("# Secret. Never share this file.\nsigning = \"{signing}\"\nlink = \"{link}\"\n");
+        create_private(&path, text).map_err(|error| ConfigError::new(&path, error))
+    }
+
+    /// Reads a key file, refusing one that others could read.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        // The parser's own error would quote the offending line.
+        Self::parse(&read_private(&path)?).ok_or_else(|| {
+            ConfigError::new(&path, "not a key file: it needs `signing` and `link`, each 64 hex digits")
+        })
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let file: KeyFile = toml::from_str(text).ok()?;
+        let key = |seed: &str| Some(SecretKey::from_seed(hex::decode(seed).ok()?.try_into().ok()?));
+        Some(Self { signing: key(&file.signing)?, link: key(&file.link)? })
+    }
+}
+
+impl fmt::Debug for NodeKeys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (signing, link) = (self.signing.public(), self.link.public());
+        f.debug_struct("NodeKeys").field("signing", &signing).field("link", &link).finish()
+    }
+}
+
+/// Reads a file that holds a secret, refusing one that its group or the world has any access to.
+pub fn read_private(path: impl AsRef<Path>) -> Result<String, ConfigError> {
+    let blame = |error| ConfigError::new(&path, error);
+    let file = File::open(&path).map_err(blame)?;
+    let mode = file.metadata().map_err(blame)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let reason = format!("holds a secret but is open to others (mode {mode:o}); run `chmod 600` on it");
+        return Err(ConfigError::new(&path, reason));
+    }
+    read_to_string(file).map_err(blame)
+}

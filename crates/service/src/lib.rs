@@ -1,0 +1,20 @@
+//! What every Tallyline node shares: its config and key files, the clock, logs, metrics, a clean stop, and HTTP.
+//!
+//! Nothing here makes a decision of the protocol's.
+
+mod clock;
+pub mod config;
+mod file;
+pub mod http;
+mod keys;
+pub mod logging;
+mod monitor;
+mod shutdown;
+
+pub use clock::{Clock, SystemClock};
+pub use config::{ConfigError, load_network};
+pub use file::{create_private, write_atomic, write_private};
+pub use http::{HttpConfig, Problem};
+pub use keys::{NodeKeys, read_private};
+pub use monitor::Monitor;
+pub use shutdown::Shutdown;

@@ -1,0 +1,109 @@
+//! How a node says how it is doing: `/metrics` for Prometheus, and `/ready`.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::Problem;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A node's metrics and readiness, shared by all its clones. Every metric's name gets the prefix `tallyline_`.
+#[derive(Debug, Clone)]
+pub struct Monitor {
+    registry: Arc<Mutex<Registry>>,
+    readiness: Arc<Mutex<Result<(), String>>>,
+    ready: Gauge,
+}
+
+impl Monitor {
+    /// A node that is not ready yet.
+    pub fn new() -> Self {
+        let monitor = Self {
+            registry: Arc::new(Mutex::new(Registry::with_prefix("tallyline"))),
+            readiness: Arc::new(Mutex::new(Err("starting".to_owned()))),
+            ready: Gauge::default(),
+        };
+        monitor.register("ready", "1 while the node is ready", monitor.ready.clone());
+        monitor
+    }
+
+    /// Registers any metric and hands it back.
+    pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.registry.lock().register(name, help, metric.clone());
+        metric
+    }
+
+    /// A new counter. Its name is shown with the suffix `_total`.
+    pub fn counter(&self, name: &str, help: &str) -> Counter {
+        self.register(name, help, Counter::default())
+    }
+
+    /// A new gauge.
+    pub fn gauge(&self, name: &str, help: &str) -> Gauge {
+        self.register(name, help, Gauge::default())
+    }
+
+    /// A new histogram of durations in seconds, with buckets from 0.25 ms to 8 s.
+    pub fn histogram(&self, name: &str, help: &str) -> Histogram {
+        self.register(name, help, Histogram::new(exponential_buckets(0.00025, 2.0, 16)))
+    }
+
+    /// Says that the node is doing its job.
+    pub fn set_ready(&self) {
+        self.set(Ok(()));
+    }
+
+    /// Says that the node is not doing its job, and why, in words for its operator.
+    pub fn set_not_ready(&self, reason: impl Into<String>) {
+        self.set(Err(reason.into()));
+    }
+
+    /// Ready, or the reason why not.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.readiness.lock().clone()
+    }
+
+    /// Every metric, in the OpenMetrics text format.
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
+            .expect("writing to a string cannot fail");
+        text
+    }
+
+    /// The routes `/metrics` and `/ready`.
+    pub fn router(&self) -> Router {
+        let (for_metrics, for_ready) = (self.clone(), self.clone());
+        let metrics = async move || ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode());
+        let ready = async move || {
+            for_ready.readiness().map(|()| "ready\n").map_err(|reason| Problem::unavailable("not_ready", reason))
+        };
+        Router::new().route("/metrics", get(metrics)).route("/ready", get(ready))
+    }
+
+    fn set(&self, readiness: Result<(), String>) {
+        let mut current = self.readiness.lock();
+        // A reason may hold a count that changes all the time, so only a change of state is logged.
+        match (&*current, &readiness) {
+            (Err(_), Ok(())) => tracing::info!("ready"),
+            (Ok(()), Err(reason)) => tracing::warn!(reason, "not ready"),
+            _ => {}
+        }
+        self.ready.set(readiness.is_ok().into());
+        *current = readiness;
+    }
+}
+
+impl Default for Monitor {
+    fn default() -> Self {
+        Self::new()
+    }
+}
