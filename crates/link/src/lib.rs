@@ -16,6 +16,8 @@ mod receiver;
 mod seats;
 mod sender;
 pub mod tcp;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use backoff::Backoff;

@@ -62,10 +62,13 @@ fn explain(error: io::Error) -> Error {
 
 impl Link {
     pub(crate) fn new(mut stream: Stream, peer_address: SocketAddr, max_frame: usize, seat: Option<Seat>) -> Self {
-        let session = stream.get_mut().1;
         // Room to encrypt all that a sender gathers, so that it leaves in one system call.
-        session.set_buffer_limit(Some(4 * sender::GATHER_BYTES));
-        let peer = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
+        let limit = Some(4 * sender::GATHER_BYTES);
+        match &mut stream {
+            TlsStream::Client(client) => client.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(server) => server.get_mut().1.set_buffer_limit(limit),
+        }
+        let peer = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
         let (read, write) = tokio::io::split(stream);
         let seat = seat.map(Arc::new);
         let receiver = Receiver::new(read, max_frame, seat.clone());

@@ -61,7 +61,7 @@ pub(crate) fn public_key(presented: &CertificateDer<'_>) -> Option<PublicKey> {
     presented.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
-fn certified(key: &SecretKey) -> Arc<CertifiedKey> {
+pub(crate) fn certified(key: &SecretKey) -> Arc<CertifiedKey> {
     let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &key.seed()].concat());
     let signer = aws_lc_rs::sign::any_eddsa_type(&secret).expect("every seed is an Ed25519 key");
     Arc::new(CertifiedKey::new(vec![[PUBLIC_PREFIX, &key.public().0].concat().into()], signer))

@@ -1,0 +1,91 @@
+//! Links against peers that break the rules, which takes the private TLS set-up to imitate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Retry, SecretKey};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+
+use crate::{Error, Listener, Receiver, connect, tcp, tls};
+
+const ANY_PORT: &str = "127.0.0.1:0";
+
+/// A client that writes raw bytes, and the server's receiver of them.
+async fn raw_client(max_frame: usize) -> (TlsStream<TcpStream>, Receiver) {
+    let key = SecretKey::generate();
+    let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, max_frame).await.unwrap();
+    let address = listener.local_addr();
+    let socket = TcpStream::connect(address).await.unwrap();
+    let connector = TlsConnector::from(tls::client(&key.public(), None));
+    let client = connector.connect(address.ip().into(), socket).await.unwrap();
+    (client, listener.accept().await.split().0)
+}
+
+#[tokio::test]
+async fn links_are_tls_1_3_with_aes_128_gcm() {
+    let (client, _) = raw_client(1).await;
+    let suite = client.get_ref().1.negotiated_cipher_suite().unwrap().suite();
+    assert_eq!(suite, rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+}
+
+#[tokio::test]
+async fn a_frame_cut_anywhere_is_truncated() {
+    let frame = [0, 0, 0, 3, 7, 7, 7];
+    for cut in 1..frame.len() {
+        let (mut client, mut receiver) = raw_client(16).await;
+        client.write_all(&frame[..cut]).await.unwrap();
+        drop(client);
+        let error = receiver.frame().await.unwrap_err();
+        assert!(matches!(error, Error::Truncated), "cut at {cut}: {error}");
+        assert_eq!(error.retry(), Retry::Later);
+    }
+}
+
+#[tokio::test]
+async fn reading_can_be_cancelled_after_every_byte() {
+    let (mut client, mut receiver) = raw_client(16).await;
+    for byte in [0, 0, 0, 3, 1, 2] {
+        client.write_all(&[byte]).await.unwrap();
+        assert!(timeout(Duration::from_millis(10), receiver.frame()).await.is_err());
+    }
+    client.write_all(&[3, 0, 0, 0, 0]).await.unwrap();
+    assert_eq!(receiver.frame().await.unwrap(), [1, 2, 3][..]);
+    assert!(receiver.frame().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn showing_the_pinned_key_without_holding_it_fails() {
+    let (victim, impostor) = (SecretKey::generate(), SecretKey::generate());
+    let mut config = (*tls::server(&impostor)).clone();
+    let mut stolen = (*tls::certified(&victim)).clone();
+    stolen.key = tls::certified(&impostor).key.clone();
+    config.cert_resolver = Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(stolen.into()));
+    let listener = tcp::listen(ANY_PORT.parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let acceptor = TlsAcceptor::from(Arc::new(config));
+    tokio::spawn(async move { acceptor.accept(listener.accept().await.unwrap().0).await });
+
+    let error = connect(&address, &victim.public(), None, 16).await.unwrap_err();
+    assert!(error.to_string().contains("BadSignature"), "{error}");
+}
+
+#[tokio::test]
+async fn a_client_cannot_claim_a_key_that_it_does_not_hold() {
+    let (server, victim, impostor) = (SecretKey::generate(), SecretKey::generate(), SecretKey::generate());
+    let mut config = (*tls::client(&server.public(), None)).clone();
+    let mut stolen = (*tls::certified(&victim)).clone();
+    stolen.key = tls::certified(&impostor).key.clone();
+    config.client_auth_cert_resolver =
+        Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(stolen.into()));
+    let listener = tcp::listen(ANY_PORT.parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let client = TlsConnector::from(Arc::new(config))
+        .connect(address.ip().into(), TcpStream::connect(address).await.unwrap());
+    let server = TlsAcceptor::from(tls::server(&server)).accept(listener.accept().await.unwrap().0);
+
+    let error = tokio::join!(client, server).1.unwrap_err();
+    assert!(error.to_string().contains("BadSignature"), "{error}");
+}

@@ -1,0 +1,165 @@
+//! Links over real sockets.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tallyline_link::{Backoff, Error, Link, Listener, PushError, Seats, connect, outbox};
+use tallyline_protocol::{Retry, SecretKey};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+const MAX_FRAME: usize = 32 << 20;
+
+async fn listen(key: &SecretKey) -> (Listener, String) {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), key, MAX_FRAME).await.unwrap();
+    let address = listener.local_addr().to_string();
+    (listener, address)
+}
+
+/// The client's end and the server's.
+async fn pair(identity: Option<&SecretKey>) -> (Link, Link) {
+    let key = SecretKey::generate();
+    let (listener, address) = listen(&key).await;
+    let client = connect(&address, &key.public(), identity, MAX_FRAME).await.unwrap();
+    assert_eq!(client.peer(), Some(key.public()));
+    (client, listener.accept().await)
+}
+
+fn pattern(bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|at| ((at ^ bytes) % 251) as u8).collect()
+}
+
+#[tokio::test]
+async fn a_server_learns_who_called_if_they_say() {
+    let caller = SecretKey::generate();
+    assert_eq!(pair(Some(&caller)).await.1.peer(), Some(caller.public()));
+    assert_eq!(pair(None).await.1.peer(), None);
+}
+
+#[tokio::test]
+async fn another_key_than_the_pinned_one_is_refused() {
+    let (_listener, address) = listen(&SecretKey::generate()).await;
+    let error = connect(&address, &SecretKey::generate().public(), None, MAX_FRAME).await.unwrap_err();
+    assert!(matches!(error, Error::WrongKey), "{error}");
+    assert_eq!(error.retry(), Retry::No);
+}
+
+#[tokio::test]
+async fn frames_of_every_size_arrive_whole_and_in_order() {
+    let sizes = [0, 1, 11_000, 65_531, 65_532, 65_536, 65_537, 3, MAX_FRAME, 0, 5];
+    let (client, server) = pair(None).await;
+    let (mut sender, mut receiver) = (client.split().1, server.split().0);
+    tokio::spawn(async move {
+        for size in sizes {
+            sender.feed(&pattern(size)).await.unwrap();
+        }
+        sender.close().await.unwrap();
+    });
+    for size in sizes {
+        assert!(receiver.frame().await.unwrap() == pattern(size), "the frame of {size} bytes differs");
+    }
+    assert!(matches!(receiver.frame().await, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_frames_are_errors_that_no_retry_mends() {
+    let (client, server) = pair(None).await;
+    let (mut sender, mut receiver) = (client.split().1, server.split().0);
+    receiver.set_max_frame(8);
+    sender.send(&(7u32, "seven")).await.unwrap();
+    sender.feed(&[0xff; 8]).await.unwrap();
+    sender.send(&[0u8; 9]).await.unwrap();
+
+    assert_eq!(receiver.next::<(u32, String)>().await.unwrap(), (7, "seven".to_owned()));
+    let malformed = receiver.next::<(u32, String)>().await.unwrap_err();
+    assert!(matches!(malformed, Error::Malformed(_)) && malformed.retry() == Retry::No);
+    let oversized = receiver.frame().await.unwrap_err();
+    assert!(matches!(oversized, Error::Oversized { bytes: 9, max_bytes: 8 }) && oversized.retry() == Retry::No);
+}
+
+#[tokio::test]
+async fn a_cancelled_write_is_never_followed_by_another_frame() {
+    let (client, _never_reads) = pair(None).await;
+    let mut sender = client.split().1;
+    let frame = vec![0; 2 * MAX_FRAME];
+    assert!(timeout(Duration::from_millis(50), sender.feed(&frame)).await.is_err());
+    assert!(matches!(sender.send(&1u8).await, Err(Error::Truncated)));
+}
+
+#[tokio::test]
+async fn silent_and_garbled_clients_keep_nobody_out() {
+    let key = SecretKey::generate();
+    let (listener, address) = listen(&key).await;
+    let mut silent = Vec::new();
+    for _ in 0..20 {
+        silent.push(TcpStream::connect(&address).await.unwrap());
+    }
+    TcpStream::connect(&address).await.unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+
+    let caller = SecretKey::generate();
+    let _client = connect(&address, &key.public(), Some(&caller), MAX_FRAME).await.unwrap();
+    assert_eq!(listener.accept().await.peer(), Some(caller.public()));
+    let hung_up = timeout(Duration::from_secs(60), silent[0].read(&mut [0])).await;
+    assert_eq!(hung_up.expect("a silent client is dropped").unwrap_or(0), 0);
+}
+
+#[tokio::test]
+async fn a_restarted_server_gets_its_port_back_at_once() {
+    let key = SecretKey::generate();
+    let (listener, address) = listen(&key).await;
+    let _client = connect(&address, &key.public(), None, MAX_FRAME).await.unwrap();
+    drop(listener.accept().await);
+    drop(listener);
+    Listener::bind(address.parse().unwrap(), &key, MAX_FRAME).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_outbox_is_bounded_in_bytes_and_drains_in_order() {
+    let (outbox, drain) = outbox(10);
+    outbox.try_push(Bytes::from(pattern(6))).unwrap();
+    assert_eq!(outbox.try_push(Bytes::from(pattern(5))), Err(PushError::Full));
+    outbox.try_push(Bytes::from(pattern(4))).unwrap();
+    assert_eq!(outbox.queued_bytes(), 10);
+
+    let (client, server) = pair(None).await;
+    let draining = tokio::spawn(drain.run(client.split().1));
+    outbox.push(Bytes::from(pattern(100))).await.unwrap();
+    let mut receiver = server.split().0;
+    for size in [6, 4, 100] {
+        assert_eq!(receiver.frame().await.unwrap(), pattern(size));
+    }
+    drop(outbox);
+    draining.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_waiting_push_ends_with_the_drain() {
+    let (outbox, drain) = outbox(1);
+    outbox.try_push(Bytes::from_static(b"a")).unwrap();
+    let (pushed, ()) = tokio::join!(outbox.push(Bytes::from_static(b"b")), async { drop(drain) });
+    assert_eq!(pushed, Err(PushError::Closed));
+    assert_eq!(outbox.try_push(Bytes::new()), Err(PushError::Closed));
+}
+
+#[test]
+fn one_address_cannot_take_every_seat() {
+    let seats = Seats::new(4);
+    let address = |host: u8| IpAddr::from([192, 0, 2, host]);
+    let mut held = vec![seats.take(address(1)).unwrap()];
+    assert!(seats.take(address(1)).is_none());
+    held.extend((2..=4).map(|host| seats.take(address(host)).unwrap()));
+    assert!(seats.take(address(5)).is_none());
+    held.clear();
+    assert!(seats.take(address(1)).is_some());
+}
+
+#[test]
+fn backoff_grows_within_its_bounds_and_resets() {
+    let mut backoff = Backoff::new();
+    let waits_ms: Vec<_> = (0..50).map(|_| backoff.next_delay().as_millis()).collect();
+    assert!(waits_ms.iter().all(|wait| (20..=500).contains(wait)) && waits_ms[49] >= 250, "{waits_ms:?}");
+    backoff.reset();
+    assert!(backoff.next_delay().as_millis() <= 40);
+}

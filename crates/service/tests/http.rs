@@ -1,0 +1,136 @@
+//! The HTTP server over real sockets.
+
+use std::future::pending;
+use std::time::Duration;
+
+use axum::Router;
+use axum::routing::{get, post};
+use reqwest::{Client, Method, RequestBuilder};
+use tallyline_service::http::{Json, Path, Server, TlsFiles};
+use tallyline_service::{HttpConfig, Monitor, Problem, Shutdown, write_atomic, write_private};
+
+fn routes(monitor: &Monitor) -> Router {
+    let hole = || Problem::unavailable("holes", "send the missing ones").with("holes", [3, 4]);
+    Router::new()
+        .route("/double", post(async |Json(number): Json<u32>| Json(2 * u64::from(number))))
+        .route("/echo/{number}", get(async |Path(number): Path<u32>| Json(number)))
+        .route("/holes", get(async move || hole()))
+        .merge(monitor.router())
+}
+
+fn config() -> HttpConfig {
+    HttpConfig::new("127.0.0.1:0".parse().unwrap())
+}
+
+async fn start(config: HttpConfig, monitor: &Monitor) -> String {
+    let server = Server::bind(config).await.unwrap();
+    let url = format!("http://{}", server.local_addr());
+    tokio::spawn(server.serve(routes(monitor), Shutdown::new()));
+    url
+}
+
+fn client() -> Client {
+    Client::builder().no_proxy().build().unwrap()
+}
+
+async fn problem(request: RequestBuilder) -> Problem {
+    let response = request.send().await.unwrap();
+    assert_eq!(response.headers()["content-type"], Problem::CONTENT_TYPE);
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    let status = response.status().as_u16();
+    assert_eq!(response.headers().contains_key("allow"), status == 405);
+    let problem: Problem = response.json().await.unwrap();
+    assert_eq!(problem.status, status);
+    problem
+}
+
+#[tokio::test]
+async fn every_error_is_a_problem() {
+    let url = start(HttpConfig { max_body_bytes: 16, ..config() }, &Monitor::new()).await;
+    let get = |path: &str| client().get(format!("{url}{path}"));
+    let post = || client().post(format!("{url}/double"));
+    assert_eq!(post().json(&21).send().await.unwrap().text().await.unwrap(), "42");
+    for (request, status, code) in [
+        (get("/nothing"), 404, "not_found"),
+        (get("/double"), 405, "method_not_allowed"),
+        (get("/echo/seven"), 400, "malformed"),
+        (post().json("seven"), 422, "malformed"),
+        (post().body("7"), 415, "unsupported_media_type"),
+        (post().json(&[1; 20]), 413, "too_large"),
+    ] {
+        let problem = problem(request).await;
+        assert_eq!((problem.status, problem.code.as_str(), problem.retry), (status, code, false));
+    }
+    let own = problem(get("/holes")).await;
+    assert!(own.retry && own.extensions["holes"] == serde_json::json!([3, 4]), "{own:?}");
+}
+
+#[tokio::test]
+async fn readiness_gives_its_reason_and_metrics_are_served() {
+    let monitor = Monitor::new();
+    let url = start(config(), &monitor).await;
+    monitor.counter("seals", "Seals released").inc_by(3);
+    monitor.set_not_ready("waiting for the witness");
+    let waiting = problem(client().get(format!("{url}/ready"))).await;
+    assert_eq!((waiting.status, waiting.detail.as_str()), (503, "waiting for the witness"));
+
+    monitor.set_ready();
+    assert_eq!(client().get(format!("{url}/ready")).send().await.unwrap().status(), 200);
+    let metrics = client().get(format!("{url}/metrics")).send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("tallyline_seals_total 3") && metrics.contains("tallyline_ready 1"), "{metrics}");
+}
+
+#[tokio::test]
+async fn a_client_over_its_rate_is_told_to_retry_and_then_served() {
+    let url = start(HttpConfig { requests_per_second: 1, ..config() }, &Monitor::new()).await;
+    let client = client();
+    let status = async |path: &str| client.get(format!("{url}{path}")).send().await.unwrap().status();
+    let limited_then_served = async {
+        while status("/echo/1").await != 429 {}
+        assert_eq!(status("/metrics").await, 200);
+        while status("/echo/1").await != 200 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), limited_then_served).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_listed_origins_pass_a_preflight() {
+    let cors_origins = vec!["https://till.example".to_owned()];
+    let url = start(HttpConfig { cors_origins, ..config() }, &Monitor::new()).await;
+    for (origin, allowed) in [("https://till.example", true), ("https://other.example", false)] {
+        let preflight = client().request(Method::OPTIONS, format!("{url}/double")).header("origin", origin);
+        let response = preflight.header("access-control-request-method", "POST").send().await.unwrap();
+        assert_eq!(response.headers().contains_key("access-control-allow-origin"), allowed);
+    }
+}
+
+#[tokio::test]
+async fn tls_is_served_when_configured() {
+    let folder = tempfile::tempdir().unwrap();
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let files = TlsFiles { certificate: folder.path().join("cert.pem"), key: folder.path().join("key.pem") };
+    write_atomic(&files.certificate, issued.cert.pem()).unwrap();
+    write_private(&files.key, issued.signing_key.serialize_pem()).unwrap();
+    let plain = start(HttpConfig { tls: Some(files), ..config() }, &Monitor::new()).await + "/echo/7";
+
+    let root = reqwest::Certificate::from_der(issued.cert.der()).unwrap();
+    let client = Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+    assert_eq!(client.get(plain.replace("http", "https")).send().await.unwrap().text().await.unwrap(), "7");
+    assert!(client.get(plain).send().await.is_err());
+}
+
+#[tokio::test]
+async fn a_request_that_never_ends_does_not_hold_up_a_stop() {
+    let shutdown = Shutdown::new();
+    let stop = shutdown.clone();
+    let endless = async move || {
+        stop.trigger();
+        pending::<()>().await
+    };
+    let server = Server::bind(config()).await.unwrap();
+    tokio::spawn(client().get(format!("http://{}/", server.local_addr())).send());
+    let serving = server.serve(Router::new().route("/", get(endless)), shutdown);
+    tokio::time::timeout(Duration::from_secs(60), serving).await.unwrap().unwrap();
+}

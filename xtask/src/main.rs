@@ -1,0 +1,46 @@
+//! `cargo xtask test` checks the whole repository, installing what each step needs.
+//!
+//! `cargo xtask test lint rust` runs only the named steps.
+
+mod rust;
+mod shell;
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::Result;
+
+type Step = (&'static str, fn() -> Result<()>);
+
+/// Every check, the quickest first.
+const STEPS: &[Step] = &[("format", rust::format), ("lint", rust::lint), ("rust", rust::test)];
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let known = |name: &String| STEPS.iter().any(|(step, _)| step == name);
+    match arguments.split_first() {
+        Some((task, only)) if task == "test" && only.iter().all(known) => test(only),
+        _ => {
+            let names: Vec<_> = STEPS.iter().map(|(name, _)| *name).collect();
+            eprintln!("usage: cargo xtask test [{}]...", names.join(" | "));
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Runs every chosen step even after one fails, so that one run shows all that is wrong.
+fn test(only: &[String]) -> ExitCode {
+    let chosen = STEPS.iter().filter(|(name, _)| only.is_empty() || only.iter().any(|only| only == name));
+    let mut outcomes = Vec::new();
+    for (name, step) in chosen {
+        eprintln!("\n=== {name}");
+        let start = Instant::now();
+        outcomes.push((name, step(), start.elapsed()));
+    }
+    eprintln!();
+    for (name, outcome, took) in &outcomes {
+        let verdict = outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
+        eprintln!("{name:<14} {:>4} s  {verdict}", took.as_secs());
+    }
+    if outcomes.iter().all(|(_, outcome, _)| outcome.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
