@@ -39,7 +39,8 @@ fn test(only: &[String]) -> ExitCode {
     }
     eprintln!();
     for (name, outcome, took) in &outcomes {
-        let verdict = outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
+        let verdict =
+            outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
         eprintln!("{name:<14} {:>4} s  {verdict}", took.as_secs());
     }
     if outcomes.iter().all(|(_, outcome, _)| outcome.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -18,7 +18,10 @@ pub fn command(line: &str) -> Command {
     // `cargo run` describes xtask in these. Some build scripts watch them, and would rebuild on every switch
     // between `cargo test` and `cargo xtask test`.
     for (name, _) in std::env::vars_os() {
-        if name.to_str().is_some_and(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_")) {
+        if name
+            .to_str()
+            .is_some_and(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
+        {
             command.env_remove(name);
         }
     }

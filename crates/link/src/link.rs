@@ -42,7 +42,8 @@ pub async fn connect(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| Error::TimedOut)??;
+    let socket =
+        timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| Error::TimedOut)??;
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
@@ -61,7 +62,12 @@ fn explain(error: io::Error) -> Error {
 }
 
 impl Link {
-    pub(crate) fn new(mut stream: Stream, peer_address: SocketAddr, max_frame: usize, seat: Option<Seat>) -> Self {
+    pub(crate) fn new(
+        mut stream: Stream,
+        peer_address: SocketAddr,
+        max_frame: usize,
+        seat: Option<Seat>,
+    ) -> Self {
         // Room to encrypt all that a sender gathers, so that it leaves in one system call.
         let limit = Some(4 * sender::GATHER_BYTES);
         match &mut stream {

@@ -25,7 +25,8 @@ const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00"
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// What the handshake fails with when the server's key is not the pinned one.
-pub(crate) const WRONG_KEY: Error = Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
+pub(crate) const WRONG_KEY: Error =
+    Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
@@ -114,7 +115,11 @@ impl ServerCertVerifier for PinnedServer {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if public_key(presented) == Some(self.0) { Ok(ServerCertVerified::assertion()) } else { Err(WRONG_KEY) }
+        if public_key(presented) == Some(self.0) {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            Err(WRONG_KEY)
+        }
     }
 }
 
@@ -139,7 +144,9 @@ impl ClientCertVerifier for AnyClient {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        public_key(presented).map(|_| ClientCertVerified::assertion()).ok_or(CertificateError::BadEncoding.into())
+        public_key(presented)
+            .map(|_| ClientCertVerified::assertion())
+            .ok_or(CertificateError::BadEncoding.into())
     }
 }
 

@@ -76,7 +76,9 @@ async fn malformed_and_oversized_frames_are_errors_that_no_retry_mends() {
     let malformed = receiver.next::<(u32, String)>().await.unwrap_err();
     assert!(matches!(malformed, Error::Malformed(_)) && malformed.retry() == Retry::No);
     let oversized = receiver.frame().await.unwrap_err();
-    assert!(matches!(oversized, Error::Oversized { bytes: 9, max_bytes: 8 }) && oversized.retry() == Retry::No);
+    assert!(
+        matches!(oversized, Error::Oversized { bytes: 9, max_bytes: 8 }) && oversized.retry() == Retry::No
+    );
 }
 
 #[tokio::test]

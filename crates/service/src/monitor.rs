@@ -84,7 +84,10 @@ impl Monitor {
         let (for_metrics, for_ready) = (self.clone(), self.clone());
         let metrics = async move || ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode());
         let ready = async move || {
-            for_ready.readiness().map(|()| "ready\n").map_err(|reason| Problem::unavailable("not_ready", reason))
+            for_ready
+                .readiness()
+                .map(|()| "ready\n")
+                .map_err(|reason| Problem::unavailable("not_ready", reason))
         };
         Router::new().route("/metrics", get(metrics)).route("/ready", get(ready))
     }

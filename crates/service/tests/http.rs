@@ -77,7 +77,10 @@ async fn readiness_gives_its_reason_and_metrics_are_served() {
     monitor.set_ready();
     assert_eq!(client().get(format!("{url}/ready")).send().await.unwrap().status(), 200);
     let metrics = client().get(format!("{url}/metrics")).send().await.unwrap().text().await.unwrap();
-    assert!(metrics.contains("tallyline_seals_total 3") && metrics.contains("tallyline_ready 1"), "{metrics}");
+    assert!(
+        metrics.contains("tallyline_seals_total 3") && metrics.contains("tallyline_ready 1"),
+        "{metrics}"
+    );
 }
 
 #[tokio::test]

@@ -64,7 +64,8 @@ impl Server {
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
             while connections.try_join_next().is_some() {}
-            let Ok((socket, client)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept")) else {
+            let Ok((socket, client)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept"))
+            else {
                 sleep(tcp::ACCEPT_PAUSE).await;
                 continue;
             };
@@ -127,9 +128,10 @@ fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ConfigError> {
         .map_err(|error| ConfigError::new(&files.certificate, error))?;
     let key = PrivateKeyDer::from_pem_slice(read_private(&files.key)?.as_bytes())
         .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
-    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    let config =
+        rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| ConfigError::new(&files.certificate, error))?;
     Ok(Arc::new(config).into())
 }
