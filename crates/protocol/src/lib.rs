@@ -7,6 +7,7 @@
 //! 3. Each validator logs a [`Stamp`] for the bundle, closes it under a [`Seal`], and answers with a [`Vote`].
 //! 4. A [`Quorum`] of votes makes a [`Receipt`], which anyone turns into a [`Confirmation`] alone.
 //! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
+//! 6. Votes for cancels and dead payments make a [`RefundProof`], on which the bank gives the money back.
 //!
 //! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
 //! type, which only verification can make.
@@ -24,6 +25,7 @@ mod network;
 mod payment;
 mod range;
 mod receipt;
+mod refund;
 pub mod sample;
 mod seal;
 mod signature;
@@ -45,6 +47,7 @@ pub use payment::{
 };
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
+pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, refundable};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{Claim, PublicKey, SecretKey, Signature};
 pub use stamp::{Exclusions, Stamp};

@@ -78,6 +78,10 @@ pub enum ProofError {
     NotARival,
     #[error("an honest validator could have signed all of this")]
     NoContradiction,
+    #[error("the proof lists more payments than any proof needs")]
+    TooManyPayments,
+    #[error("these votes show no point to be refundable")]
+    NothingToRefund,
 }
 
 impl Place {

@@ -1,0 +1,134 @@
+//! Refunds: the points of an account's line that can never reach anyone else.
+//!
+//! Call a payment *void* if it moves no money: it is dead, or it pays the payer. A point is refundable once
+//! a fatal number of validators have stamped void payments that cover it. Any other payment that covers the
+//! point, known or not, has all of those stamps against it, so it is dead too. The rule therefore needs no
+//! claim that a list of payments is complete, and further votes never take a refund back.
+//!
+//! It judges points because a dead payment's range may be partly spent by a confirmed rival, and partly
+//! still free for a payment that nobody has made yet. Refunding either part would mint money.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::Quorum;
+use crate::hash::PaymentId;
+use crate::network::Network;
+use crate::payment::{Account, Terms};
+use crate::range::{Range, RangeSet};
+use crate::receipt::{Endorsement, ProofError};
+use crate::units::ValidatorIndex;
+
+/// No refund proof lists more payments than this. Judging them takes time cubic in their number at worst.
+pub const MAX_REFUND_PAYMENTS: usize = 256;
+
+/// A valid payment and validators that stamped it: all that the rule needs, small enough to keep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamped {
+    /// The payment.
+    pub id: PaymentId,
+    /// Whose line it is on.
+    pub payer: Account,
+    /// The points that it covers.
+    pub range: Range,
+    /// Whether it pays the payer.
+    pub to_self: bool,
+    /// Who stamped it.
+    pub voters: BTreeSet<ValidatorIndex>,
+}
+
+/// Votes for payments of one account that between them show some of its points to be refundable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefundProof {
+    /// The void payments, and the rivals that killed them.
+    pub payments: Vec<Endorsement>,
+}
+
+/// The knowledge that some points will never be paid to anyone else. Only verification makes one.
+/// Several proofs can name one point, so a bank records the points that it has refunded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refund {
+    account: Account,
+    points: RangeSet,
+}
+
+/// The points of `account` that these stamps show to be refundable. Other accounts' payments are ignored,
+/// and a payment may be listed more than once.
+pub fn refundable(quorum: Quorum, account: &Account, stamped: &[Stamped]) -> RangeSet {
+    let own = || stamped.iter().filter(|payment| payment.payer == *account);
+    let void: Vec<_> = own().filter(|payment| payment.to_self || payment.is_dead(quorum, own())).collect();
+    // Between two neighbouring edges, every point is covered by the same payments.
+    let edges: BTreeSet<_> =
+        void.iter().flat_map(|payment| [payment.range.start, payment.range.end]).collect();
+    let pieces = edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| Range { start, end });
+    let covering = |piece: Range| void.iter().copied().filter(move |payment| payment.range.overlaps(&piece));
+    pieces.filter(|&piece| is_fatal(quorum, covering(piece))).collect::<Vec<_>>().into()
+}
+
+fn is_fatal<'a>(quorum: Quorum, payments: impl Iterator<Item = &'a Stamped>) -> bool {
+    let mut voted = vec![false; quorum.validators()];
+    let first_of_validator = |voter: &&ValidatorIndex| {
+        voted.get_mut(voter.as_usize()).is_some_and(|voted| !std::mem::replace(voted, true))
+    };
+    let voters = payments.flat_map(|payment| &payment.voters).filter(first_of_validator);
+    voters.take(quorum.fatal()).count() == quorum.fatal()
+}
+
+impl Stamped {
+    /// For a caller that has itself checked the payment and the votes of `voters`.
+    pub fn new(id: PaymentId, terms: &Terms, voters: impl IntoIterator<Item = ValidatorIndex>) -> Self {
+        let voters = voters.into_iter().collect();
+        Self { id, payer: terms.payer, range: terms.range(), to_self: terms.is_self_payment(), voters }
+    }
+
+    /// Checks the payment and its votes, which may come from a receipt or from a proof of death.
+    pub fn verify(network: &Network, endorsement: &Endorsement) -> Result<Self, ProofError> {
+        let (id, _) = endorsement.verify(network)?;
+        Ok(Self::new(id, &endorsement.payment.terms, endorsement.votes().map(|vote| vote.validator)))
+    }
+
+    /// Whether a fatal number of validators stamped rivals of this payment that are among `others`.
+    pub fn is_dead<'a>(&self, quorum: Quorum, others: impl IntoIterator<Item = &'a Self>) -> bool {
+        let is_rival = |other: &&Self| {
+            other.id != self.id && other.payer == self.payer && other.range.overlaps(&self.range)
+        };
+        is_fatal(quorum, others.into_iter().filter(is_rival))
+    }
+}
+
+impl RefundProof {
+    /// Checks every vote, and works out which points they show to be refundable.
+    pub fn verify(&self, network: &Network) -> Result<Refund, ProofError> {
+        let account = self.payments.first().ok_or(ProofError::NoVotes)?.payment.terms.payer;
+        if self.payments.len() > MAX_REFUND_PAYMENTS {
+            return Err(ProofError::TooManyPayments);
+        }
+        let verify = |endorsement: &Endorsement| {
+            if endorsement.parts.is_empty() {
+                return Err(ProofError::NoVotes);
+            }
+            let stamped = Stamped::verify(network, endorsement)?;
+            if stamped.payer == account { Ok(stamped) } else { Err(ProofError::NotARival) }
+        };
+        let stamped = self.payments.iter().map(verify).collect::<Result<Vec<_>, _>>()?;
+        let points = refundable(network.quorum(), &account, &stamped);
+        if points.ranges().is_empty() {
+            Err(ProofError::NothingToRefund)
+        } else {
+            Ok(Refund { account, points })
+        }
+    }
+}
+
+impl Refund {
+    /// Whose line the points are on.
+    pub fn account(&self) -> Account {
+        self.account
+    }
+
+    /// The points. There is at least one.
+    pub fn points(&self) -> &RangeSet {
+        &self.points
+    }
+}
