@@ -1,0 +1,124 @@
+//! Receipts, batches of receipts and death proofs accept what is proved, and nothing near it.
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::*;
+
+/// n = 6, so α = 5 and three votes for rivals are fatal.
+fn setting() -> (Sample, Bundle) {
+    let sample = Sample::new(1, 6);
+    let bundle = Bundle::new(&sample.network, (0..3).map(|payer| sample.payment(payer, 9, 10, 10)).collect());
+    (sample, bundle)
+}
+
+fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
+    Stamp { bundle: bundle.root(), exclusions: left_out.iter().copied().collect() }
+}
+
+fn assert_no_bit_can_change(network: &Network, file: &ProofFile) {
+    let holds =
+        |bytes: &[u8]| ProofFile::decode(network, bytes).is_ok_and(|file| file.verify(network).is_ok());
+    let bytes = file.encode(network);
+    assert!(holds(&bytes));
+    for bit in 0..8 * bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert!(!holds(&changed), "bit {bit} can change");
+    }
+    assert!((0..bytes.len()).all(|length| !holds(&bytes[..length])));
+    assert!(!holds(&[&bytes[..], &[0]].concat()));
+}
+
+#[test]
+fn a_receipt_may_span_bundles_and_forms_of_vote_and_no_bit_of_it_can_change() {
+    let (sample, bundle) = setting();
+    let retry = Bundle::new(&sample.network, vec![sample.payment(7, 9, 0, 1), bundle.payments()[1]]);
+    let record = sample.record(5, None, Sample::EPOCH, vec![stamp(&bundle, &[1]), stamp(&retry, &[0])]);
+    let mut endorsement = sample.endorsement(&bundle, 1, 0..4);
+    endorsement.parts.push(Part { place: retry.place(1), votes: vec![record.vote(1)] });
+    assert_no_bit_can_change(&sample.network, &ProofFile::Receipt(Receipt(endorsement)));
+}
+
+#[test]
+fn a_receipt_needs_a_quorum_of_different_validators_that_cover_the_payment() {
+    let (sample, bundle) = setting();
+    let with_fifth = |vote: Option<Vote>| {
+        let mut endorsement = sample.endorsement(&bundle, 1, 0..4);
+        endorsement.parts[0].votes.extend(vote);
+        Receipt(endorsement).verify(&sample.network).err()
+    };
+    let vote = |voter, left_out| sample.vote(voter, 3, Sample::EPOCH, &stamp(&bundle, left_out));
+    let posing_as = |index| Some(Vote { validator: ValidatorIndex(index), ..vote(4, &[]) });
+    assert_eq!(with_fifth(Some(vote(4, &[0, 2]))), None);
+    assert_eq!(with_fifth(None), Some(ProofError::TooFewVotes { held: 4, needed: 5 }));
+    assert_eq!(with_fifth(Some(vote(3, &[]))), Some(ProofError::RepeatedValidator(ValidatorIndex(3))));
+    assert_eq!(with_fifth(Some(vote(4, &[1]))), Some(ProofError::Excluded(ValidatorIndex(4))));
+    assert_eq!(with_fifth(posing_as(5)), Some(ProofError::BadSignature(ValidatorIndex(5))));
+    assert_eq!(with_fifth(posing_as(6)), Some(ProofError::UnknownValidator(ValidatorIndex(6))));
+}
+
+#[test]
+fn a_receipt_for_another_network_says_so() {
+    let (sample, bundle) = setting();
+    let bytes = ProofFile::Receipt(sample.receipt(&bundle, 0)).encode(&sample.network);
+    let refusal = ProofFile::decode(&Sample::new(2, 6).network, &bytes);
+    assert_eq!(refusal, Err(FileError::WrongNetwork(sample.network.id())));
+}
+
+#[test]
+fn a_batch_confirms_only_the_payments_that_have_a_quorum() {
+    let (sample, bundle) = setting();
+    let vote = |voter, left_out| sample.vote(voter, 0, Sample::EPOCH, &stamp(&bundle, left_out));
+    let entry = |id: usize, at: usize| BatchEntry {
+        id: bundle.ids()[id],
+        places: vec![BatchPlace { certificate: 0, place: bundle.place(at) }],
+    };
+    let batch = |fifth, entries| {
+        let votes = (0..4).map(|voter| vote(voter, &[])).chain([fifth]).collect();
+        ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes }], entries }
+            .verify(&sample.network)
+    };
+
+    let verified = batch(vote(4, &[2]), vec![entry(0, 0), entry(1, 1)]).unwrap();
+    for (index, confirmation) in verified.confirmations().iter().enumerate() {
+        let receipt =
+            verified.receipt(sample.network.quorum(), &verified.entries[index], bundle.payments()[index]);
+        assert_eq!(receipt.verify(&sample.network), Ok(*confirmation));
+    }
+    let too_few = Some(ProofError::TooFewVotes { held: 4, needed: 5 });
+    assert_eq!(batch(vote(4, &[2]), vec![entry(0, 0), entry(2, 2)]).err(), too_few);
+    assert_eq!(batch(vote(3, &[]), vec![entry(0, 0)]).err(), too_few);
+    assert_eq!(batch(vote(4, &[2]), vec![entry(0, 0), entry(2, 1)]).err(), Some(ProofError::BadPath));
+}
+
+#[test]
+fn death_takes_enough_different_validators_behind_true_rivals() {
+    let (sample, bundle) = setting();
+    let payment = bundle.payments()[1];
+    let rival = |payer, offset, amount, voters| {
+        let payment = sample.payment(payer, 9, offset, amount);
+        sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, voters)
+    };
+    let verdict = |rivals| DeathProof { payment, rivals }.verify(&sample.network).err();
+    let too_few = Some(ProofError::TooFewVotes { held: 2, needed: 3 });
+    assert_eq!(verdict(vec![rival(1, 5, 6, 0..2), rival(1, 19, 5, 0..2)]), too_few);
+    assert_eq!(verdict(vec![rival(1, 10, 10, 0..5)]), Some(ProofError::NotARival));
+    assert_eq!(verdict(vec![rival(1, 20, 5, 0..5)]), Some(ProofError::NotARival));
+    assert_eq!(verdict(vec![rival(2, 10, 10, 0..5)]), Some(ProofError::NotARival));
+    let rivals = vec![rival(1, 5, 6, 0..2), rival(1, 19, 5, 2..3)];
+    assert_no_bit_can_change(&sample.network, &ProofFile::Death(DeathProof { payment, rivals }));
+}
+
+#[test]
+fn a_record_is_bound_to_its_stamps_and_their_order() {
+    let (sample, bundle) = setting();
+    let record =
+        sample.record(2, None, Sample::EPOCH, vec![stamp(&bundle, &[0]), stamp(&bundle, &[1, 1023])]);
+    assert_eq!(record.stamps[1].leaf(), Domain::StampLeaf.hash(&record.stamps[1]));
+    let (mut reordered, mut redated) = (record.clone(), record.clone());
+    reordered.stamps.reverse();
+    redated.seal.header.timestamp.0 += 1;
+    let verdicts = Record::verify_each(&sample.network, vec![reordered, record, redated]);
+    let errors: Vec<_> = verdicts.into_iter().map(Result::err).collect();
+    let signer = ValidatorIndex(2);
+    assert_eq!(errors, [Some(ProofError::WrongStamps(signer)), None, Some(ProofError::BadSignature(signer))]);
+}
