@@ -2,6 +2,7 @@
 //!
 //! Nothing here makes a decision of the protocol's.
 
+pub mod api;
 mod clock;
 pub mod config;
 mod file;

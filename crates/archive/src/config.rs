@@ -1,0 +1,54 @@
+//! An archive's config file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallyline_service::HttpConfig;
+use tallyline_service::config::resolve;
+
+/// Where an archive keeps its things and serves them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The archive's key file. Validators know it by its link key.
+    pub keys: PathBuf,
+    /// The folder for its state. If that is empty, the archive refills it.
+    pub data: PathBuf,
+    /// Where it takes links from validators, readers, auditors and other archives.
+    pub listen: SocketAddr,
+    /// Its public API.
+    pub http: HttpConfig,
+    /// How it trades memory for disk traffic.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// The `[tuning]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The indexes go to disk whenever the journal has grown by this much. It bounds the archive's memory, and
+    /// how much a restart replays.
+    pub checkpoint_kib: u64,
+    /// The indexes' block cache.
+    pub cache_mib: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { checkpoint_kib: 256 << 10, cache_mib: 64 }
+    }
+}
+
+impl Config {
+    /// Makes relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        for path in [&mut self.network, &mut self.keys, &mut self.data] {
+            *path = resolve(config_file, &path);
+        }
+        self.http.resolve_paths(config_file);
+    }
+}

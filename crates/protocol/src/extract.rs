@@ -1,0 +1,53 @@
+//! Extracts: whole records from the validators' logs, and payments that have a quorum among their stamps.
+//!
+//! A seal covers many bundles. For payments that are scattered over all of them, as one bank's are, sending
+//! each record once is much smaller than a sealed vote for each bundle, and has fewer signatures to check.
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::BundleRoot;
+use crate::network::Network;
+use crate::payment::{Payment, Terms};
+use crate::receipt::{Confirmation, Place, ProofError};
+use crate::seal::{Record, SealHeader};
+use crate::stamp::Exclusions;
+
+/// Payments that are each said to have a quorum in some records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extract {
+    /// Records of any validators, in any order.
+    pub records: Vec<Record>,
+    /// Each payment's terms, and its place in each bundle where it has votes.
+    pub payments: Vec<(Terms, Vec<Place>)>,
+}
+
+impl Extract {
+    /// Checks every record and every payment's quorum. The payments' own signatures need no check, because
+    /// a quorum includes honest validators, who vote only for valid payments.
+    pub fn verify(self, network: &Network) -> Result<Vec<(Confirmation, Payment)>, ProofError> {
+        let records: Vec<_> =
+            Record::verify_each(network, self.records).into_iter().collect::<Result<_, _>>()?;
+        let mut stamps: HashMap<BundleRoot, Vec<(&SealHeader, &Exclusions)>> = HashMap::default();
+        for record in &records {
+            for stamp in &record.stamps {
+                stamps.entry(stamp.bundle).or_default().push((record.header(), &stamp.exclusions));
+            }
+        }
+        let confirm = |(terms, places): (Terms, Vec<Place>)| {
+            let id = terms.id(network);
+            let signature = places.first().ok_or(ProofError::NoVotes)?.signature;
+            let mut timestamps = vec![None; network.quorum().validators()];
+            for place in &places {
+                for (seal, exclusions) in stamps.get(&place.bundle(&id)?).ok_or(ProofError::NoVotes)? {
+                    if !exclusions.contains(place.index()) {
+                        timestamps[seal.validator.as_usize()].get_or_insert(seal.timestamp);
+                    }
+                }
+            }
+            let confirmation = Confirmation::from_checked_votes(network.quorum(), id, &timestamps)?;
+            Ok((confirmation, Payment { terms, signature }))
+        };
+        self.payments.into_iter().map(confirm).collect()
+    }
+}
