@@ -1,0 +1,66 @@
+//! A bank's config file.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, Amount};
+use tallyline_service::HttpConfig;
+use tallyline_service::config::resolve;
+
+/// All that a bank's service is told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The bank's key file. Its signing key says which bank this is.
+    pub keys: PathBuf,
+    /// The folder of the ledger. Deposits are recorded nowhere else.
+    pub data: PathBuf,
+    /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
+    pub operator_token: PathBuf,
+    /// Where the API is served.
+    pub http: HttpConfig,
+    /// Accounts to open and fund, once each, however often the bank starts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub opening_deposits: Vec<OpeningDeposit>,
+}
+
+/// An account's first money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpeningDeposit {
+    /// An account at this bank.
+    pub account: Account,
+    /// What it starts with.
+    pub amount: Amount,
+}
+
+impl Config {
+    /// A config with no opening deposits.
+    pub fn new(
+        network: impl Into<PathBuf>,
+        keys: impl Into<PathBuf>,
+        data: impl Into<PathBuf>,
+        operator_token: impl Into<PathBuf>,
+        http: HttpConfig,
+    ) -> Self {
+        let (network, keys, data) = (network.into(), keys.into(), data.into());
+        Self {
+            network,
+            keys,
+            data,
+            operator_token: operator_token.into(),
+            http,
+            opening_deposits: Vec::new(),
+        }
+    }
+
+    /// Makes relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        for path in [&mut self.network, &mut self.keys, &mut self.data, &mut self.operator_token] {
+            *path = resolve(config_file, &path);
+        }
+        self.http.resolve_paths(config_file);
+    }
+}

@@ -1,0 +1,120 @@
+//! What goes into a courier, and what comes out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Confirmation, Invalid, Network, Payment, PaymentId, Range, Receipt, VerifiedBatch};
+
+/// How a courier behaves.
+#[derive(Clone, Debug)]
+pub struct CourierOptions {
+    /// The routes that share the payments which name none. Empty means all of them.
+    pub prefer: Vec<usize>,
+    /// How long a payment goes unanswered before a copy takes another route.
+    pub hedge_after: Duration,
+    /// How long a payment goes unanswered before it is taken for lost and sent again, even in an overload.
+    pub patience: Duration,
+    /// The most submissions that may be waiting for their outcome to be read.
+    pub max_in_flight: usize,
+    /// Decides which route is used first, so that wallets spread over the gateways.
+    pub seed: u64,
+}
+
+impl Default for CourierOptions {
+    fn default() -> Self {
+        Self {
+            prefer: Vec::new(),
+            hedge_after: Duration::from_millis(250),
+            patience: Duration::from_secs(2),
+            max_in_flight: 1 << 22,
+            seed: 0,
+        }
+    }
+}
+
+/// A signed payment to deliver.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission {
+    /// The payment.
+    pub payment: Payment,
+    /// Comes back in its [`Delivery`].
+    pub tag: u64,
+    /// The route to try first, unless it is known to be in trouble.
+    pub via: Option<usize>,
+}
+
+impl From<Payment> for Submission {
+    fn from(payment: Payment) -> Self {
+        Self { payment, tag: 0, via: None }
+    }
+}
+
+/// News of one submission. Each gets exactly one whose outcome [is final](Outcome::is_final).
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    /// See [`Submission::tag`].
+    pub tag: u64,
+    /// The payment.
+    pub id: PaymentId,
+    /// What became of it.
+    pub outcome: Outcome,
+}
+
+/// What became of a payment.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// Its receipt has been verified.
+    Confirmed(Confirmed),
+    /// It is invalid. The courier has checked that for itself.
+    Invalid(Invalid),
+    /// Gateways say that its range is taken. That proves nothing, since a long-confirmed payment gets the
+    /// same answer: an archive can tell.
+    Overlaps,
+    /// Validators want the payments in these ranges sent again first. The courier goes on trying.
+    Holes(Vec<Range>),
+}
+
+impl Outcome {
+    /// Whether the courier has finished with the payment.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Holes(_))
+    }
+}
+
+/// A payment's share of a verified batch of receipts.
+#[derive(Clone, Debug)]
+pub struct Confirmed {
+    pub(super) payment: Arc<Payment>,
+    pub(super) batch: Arc<VerifiedBatch>,
+    pub(super) entry: usize,
+}
+
+impl Confirmed {
+    /// The payment.
+    pub fn payment(&self) -> &Payment {
+        &self.payment
+    }
+
+    /// Its timestamp and sway.
+    pub fn confirmation(&self) -> Confirmation {
+        self.batch.confirmations()[self.entry]
+    }
+
+    /// A receipt that stands alone. Making one copies a quorum of votes.
+    pub fn receipt(&self, network: &Network) -> Receipt {
+        self.batch.receipt(network.quorum(), &self.batch.entries[self.entry], *self.payment)
+    }
+}
+
+/// What a courier has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Counts {
+    /// Payments with no final outcome yet.
+    pub in_flight: usize,
+    /// Copies sent because the first went unanswered.
+    pub hedges: u64,
+    /// Payments sent again after a refusal, a dead link or a long silence.
+    pub retries: u64,
+    /// Payments that a gateway refused as busy.
+    pub busy: u64,
+}

@@ -1,0 +1,169 @@
+//! Delivery without a purse: signed payments go in, and verified receipts come out.
+//!
+//! The [`Dispatcher`] decides. It sits behind one lock, which is never held while hashing, encoding or
+//! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
+//! verifies its receipts on a task of its own.
+
+mod delivery;
+mod dispatcher;
+mod flight;
+mod route;
+mod routes;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+pub use delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
+pub use dispatcher::Dispatcher;
+use parking_lot::Mutex;
+pub use route::Route;
+use tallyline_protocol::wire::Failure;
+use tallyline_protocol::{Network, Payment, Timestamp};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinSet;
+
+/// Timers are looked at this often, and only while there are any.
+const TICK: Duration = Duration::from_millis(5);
+/// How many frames may wait for one route.
+const MAX_QUEUED_FRAMES: usize = 4096;
+
+/// Delivers payments until each has a final outcome. It stops when its last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Courier {
+    shared: Arc<Shared>,
+    max_in_flight: usize,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+/// The stream of a courier's news.
+#[derive(Debug)]
+pub struct Deliveries {
+    news: mpsc::UnboundedReceiver<Vec<Delivery>>,
+    unread: Arc<AtomicUsize>,
+}
+
+/// Nothing was submitted, because too much is in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too many payments are in flight; retry later")]
+pub struct Full;
+
+#[derive(Debug)]
+struct Shared {
+    network: Arc<Network>,
+    dispatcher: Mutex<Dispatcher>,
+    started: Instant,
+    /// One queue for each route.
+    frames: Vec<mpsc::Sender<Vec<Payment>>>,
+    /// Bounded by `unread`, which counts a submission until its outcome has been taken from here.
+    news: mpsc::UnboundedSender<Vec<Delivery>>,
+    unread: Arc<AtomicUsize>,
+    connected: watch::Sender<usize>,
+    has_timers: Notify,
+}
+
+impl Courier {
+    /// Starts connecting to every route. Needs a Tokio runtime.
+    pub fn start(network: Arc<Network>, routes: Vec<Route>, options: CourierOptions) -> (Self, Deliveries) {
+        let (frames, queues): (Vec<_>, Vec<_>) =
+            routes.iter().map(|_| mpsc::channel(MAX_QUEUED_FRAMES)).unzip();
+        let (news, received) = mpsc::unbounded_channel();
+        let max_in_flight = options.max_in_flight;
+        let shared = Arc::new(Shared {
+            dispatcher: Mutex::new(Dispatcher::new(network.clone(), routes.len(), options)),
+            network,
+            started: Instant::now(),
+            frames,
+            news,
+            unread: Arc::default(),
+            connected: watch::Sender::new(0),
+            has_timers: Notify::new(),
+        });
+        let mut tasks = JoinSet::new();
+        for (index, (route, queue)) in routes.into_iter().zip(queues).enumerate() {
+            tasks.spawn(route.run(index, queue, shared.clone()));
+        }
+        tasks.spawn(shared.clone().keep_time());
+        let deliveries = Deliveries { news: received, unread: shared.unread.clone() };
+        (Self { shared, max_in_flight, _tasks: Arc::new(tasks) }, deliveries)
+    }
+
+    /// Starts delivering all of these payments, or none. It never waits, and needs no runtime.
+    pub fn submit(&self, submissions: impl IntoIterator<Item = Submission>) -> Result<(), Full> {
+        let identify = |submission: Submission| (submission.payment.id(&self.shared.network), submission);
+        let submissions: Vec<_> = submissions.into_iter().map(identify).collect();
+        let admit = |unread| Some(unread + submissions.len()).filter(|&unread| unread <= self.max_in_flight);
+        self.shared.unread.try_update(Ordering::Relaxed, Ordering::Relaxed, admit).map_err(|_| Full)?;
+        self.shared.decide(|dispatcher, now| {
+            submissions
+                .into_iter()
+                .for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
+        });
+        Ok(())
+    }
+
+    /// Waits until this many routes are connected. Payments submitted earlier wait for a route by themselves.
+    pub async fn wait_connected(&self, routes: usize) {
+        let _ = self.shared.connected.subscribe().wait_for(|&connected| connected >= routes).await;
+    }
+
+    /// What has been done so far.
+    pub fn counts(&self) -> Counts {
+        self.shared.dispatcher.lock().counts()
+    }
+}
+
+impl Deliveries {
+    /// The next news, or `None` once the courier has stopped. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Vec<Delivery>> {
+        let news = self.news.recv().await?;
+        let finished = news.iter().filter(|delivery| delivery.outcome.is_final()).count();
+        self.unread.fetch_sub(finished, Ordering::Relaxed);
+        Some(news)
+    }
+}
+
+impl Shared {
+    /// Gives the dispatcher an input, and carries out what it decides.
+    fn decide(&self, input: impl FnOnce(&mut Dispatcher, Timestamp)) {
+        let mut dispatcher = self.dispatcher.lock();
+        // A second above zero, which the dispatcher takes for "never".
+        let now = Timestamp(1_000_000) + self.started.elapsed();
+        let was_idle = dispatcher.poll_timeout().is_none();
+        input(&mut dispatcher, now);
+        while let Some((route, payments)) = dispatcher.poll_send() {
+            if let Err(refused) = self.frames[route].try_send(payments) {
+                let busy = |payment: &Payment| (payment.id(&self.network), Failure::Busy);
+                dispatcher.handle_failures(now, route, refused.into_inner().iter().map(busy).collect());
+            }
+        }
+        let news = dispatcher.poll_deliveries();
+        drop(dispatcher);
+        if was_idle {
+            self.has_timers.notify_one();
+        }
+        if !news.is_empty() {
+            let _nobody_is_listening = self.news.send(news);
+        }
+    }
+
+    fn set_connected(&self, route: usize, connected: bool) {
+        self.decide(|dispatcher, now| {
+            match connected {
+                true => dispatcher.handle_connected(now, route),
+                false => dispatcher.handle_disconnected(now, route),
+            }
+            self.connected.send_replace(dispatcher.connected());
+        });
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.has_timers.notified().await;
+            while self.dispatcher.lock().poll_timeout().is_some() {
+                tokio::time::sleep(TICK).await;
+                self.decide(Dispatcher::handle_timeout);
+            }
+        }
+    }
+}

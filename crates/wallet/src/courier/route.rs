@@ -1,0 +1,103 @@
+//! Keeping one route connected, and verifying what comes back by it.
+
+use std::sync::Arc;
+
+use tallyline_link::{Backoff, Receiver, Sender};
+use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ServiceInfo};
+use tokio::sync::mpsc;
+
+use super::Shared;
+
+type Queue = mpsc::Receiver<Vec<Payment>>;
+
+/// A way to the validators.
+#[derive(Clone)]
+pub enum Route {
+    /// Through a gateway's link.
+    Gateway(ServiceInfo),
+}
+
+/// Why a route's link was given up.
+#[derive(Debug, thiserror::Error)]
+enum Ended {
+    #[error(transparent)]
+    Link(#[from] tallyline_link::Error),
+    #[error("its receipts do not verify: {0}")]
+    Lied(#[from] ProofError),
+}
+
+impl Route {
+    /// Every gateway of the network file, in its order.
+    pub fn gateways(network: &Network) -> Vec<Self> {
+        network.file().gateways.iter().cloned().map(Self::Gateway).collect()
+    }
+
+    pub(super) async fn run(self, index: usize, queue: Queue, shared: Arc<Shared>) {
+        match self {
+            Self::Gateway(gateway) => through_gateway(gateway, index, queue, &shared).await,
+        }
+    }
+}
+
+async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, shared: &Shared) {
+    let mut backoff = Backoff::new();
+    loop {
+        match tallyline_link::connect(&gateway.address, &gateway.link_key, None, MAX_FRAME_BYTES).await {
+            Ok(link) => {
+                let (receiver, sender) = link.split();
+                shared.set_connected(index, true);
+                let Err(error) = tokio::select! {
+                    biased;
+                    ended = send(sender, &mut queue) => ended,
+                    ended = receive(receiver, index, shared, &mut backoff) => ended,
+                };
+                shared.set_connected(index, false);
+                tracing::info!(gateway = gateway.name, %error, "lost a gateway");
+                // What was queued has taken another route by now.
+                while queue.try_recv().is_ok() {}
+            }
+            Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
+        }
+        backoff.wait().await;
+    }
+}
+
+async fn send(mut sender: Sender, queue: &mut Queue) -> Result<std::convert::Infallible, Ended> {
+    let mut frames = Vec::new();
+    while queue.recv_many(&mut frames, 64).await > 0 {
+        for payments in frames.concat().chunks(MAX_BUNDLE_PAYMENTS) {
+            sender.feed(&wire::encode(&ToGateway::Submit(payments.to_vec()))).await?;
+        }
+        frames.clear();
+        sender.flush().await?;
+    }
+    Err(tallyline_link::Error::Closed.into())
+}
+
+async fn receive(
+    mut receiver: Receiver,
+    index: usize,
+    shared: &Shared,
+    backoff: &mut Backoff,
+) -> Result<std::convert::Infallible, Ended> {
+    loop {
+        take_reply(receiver.next().await?, index, shared)?;
+        backoff.reset();
+        // A batch takes about a millisecond to verify, and payments may be waiting to leave.
+        tokio::task::yield_now().await;
+    }
+}
+
+fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
+    match reply {
+        FromGateway::Receipts(batch) => {
+            let batch = Arc::new(batch.verify(&shared.network)?);
+            shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
+        }
+        FromGateway::Failed(failures) => {
+            shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, failures));
+        }
+    }
+    Ok(())
+}
