@@ -5,6 +5,7 @@
 pub mod api;
 mod clock;
 pub mod config;
+mod descriptors;
 mod file;
 pub mod http;
 mod keys;
@@ -14,6 +15,7 @@ mod shutdown;
 
 pub use clock::{Clock, SystemClock};
 pub use config::{ConfigError, load_network};
+pub use descriptors::raise_descriptor_limit;
 pub use file::{create_private, write_atomic, write_private};
 pub use http::{HttpConfig, Problem};
 pub use keys::{NodeKeys, read_private};

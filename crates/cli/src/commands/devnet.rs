@@ -1,0 +1,129 @@
+//! `tallyline devnet`: a funded local network in the foreground.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tallyline_devnet::{Devnet, Manifest, Plan, Processes, Role};
+use tallyline_service::Shutdown;
+
+use crate::exit::Usage;
+
+/// Long, because a resumed network may have much to catch up on, and a node that fails is noticed at once.
+const READY_WITHIN: Duration = Duration::from_secs(600);
+const REAP_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline devnet --dir net
+  tallyline devnet --dir big --validators 31 --gateways 4 --base-port 20000
+
+Once ready it writes DIR/devnet.json, with each node's pid, command line and URL. A node that dies stays dead.")]
+pub struct Args {
+    /// The network's folder; one that holds a devnet is resumed
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many validators, each with a witness [default: 6]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    validators: Option<u16>,
+    /// How many gateways [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=1024))]
+    gateways: Option<u16>,
+    /// The first port to use; each node takes three [default: a free stretch]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+}
+
+impl Args {
+    fn applied_to(&self, plan: Plan) -> Plan {
+        Plan {
+            validators: self.validators.map_or(plan.validators, usize::from),
+            gateways: self.gateways.map_or(plan.gateways, usize::from),
+            base_port: self.base_port.or(plan.base_port),
+            ..plan
+        }
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let shutdown = Shutdown::on_signals()?;
+    let _lock = lock(&args.dir)?;
+    let mut processes = Processes::new(std::env::current_exe()?)?;
+    let devnet = if Devnet::exists(&args.dir) {
+        resume(&args)?
+    } else {
+        create(&args.dir, &args.applied_to(Plan::default()), &processes)?
+    };
+    let outcome = shutdown.until(supervise(&devnet, &mut processes)).await;
+    forget_manifest(devnet.dir());
+    eprintln!("Stopping.");
+    for node in processes.stop().await {
+        eprintln!("{node} did not stop cleanly.");
+    }
+    outcome.unwrap_or(Ok(()))
+}
+
+/// Lays out a new devnet, with empty logs and funded wallets.
+pub fn create(dir: &Path, plan: &Plan, processes: &Processes) -> Result<Devnet> {
+    let devnet = Devnet::create(dir, plan)?;
+    processes.create_logs(devnet.nodes())?;
+    Ok(devnet)
+}
+
+/// Starts every node and waits until all are ready.
+pub async fn start(devnet: &Devnet, processes: &mut Processes) -> Result<()> {
+    devnet.nodes().iter().try_for_each(|node| processes.start(node))?;
+    Ok(processes.wait_ready(READY_WITHIN).await?)
+}
+
+fn resume(args: &Args) -> Result<Devnet> {
+    forget_manifest(&args.dir);
+    let devnet = Devnet::open(&args.dir)?;
+    let plan @ Plan { validators, gateways, base_port, .. } = devnet.plan();
+    if args.applied_to(plan.clone()) != *plan {
+        let (dir, base_port) = (args.dir.display(), base_port.unwrap_or_default());
+        let made_with = format!("--validators {validators} --gateways {gateways} --base-port {base_port}");
+        bail!(Usage(format!("{dir} was made with {made_with}; resume it as it is, or use a new folder")));
+    }
+    Ok(devnet)
+}
+
+/// Ends only if the network fails to start.
+async fn supervise(devnet: &Devnet, processes: &mut Processes) -> Result<()> {
+    eprintln!("Starting {} processes.", devnet.nodes().len());
+    start(devnet, processes).await?;
+    processes.manifest().save(devnet.dir())?;
+    introduce(devnet);
+    loop {
+        tokio::time::sleep(REAP_EVERY).await;
+        for (node, status) in processes.reap() {
+            eprintln!("{node} ended with {status}. Its argv in devnet.json starts it again.");
+        }
+    }
+}
+
+fn introduce(devnet: &Devnet) {
+    let (quorum, dir) = (devnet.network().quorum(), devnet.dir().display());
+    eprintln!("Ready: {} validators, of which {} confirm a payment.", quorum.validators(), quorum.size());
+    for (label, role) in [("API", Role::Gateway), ("Explorer", Role::Archive)] {
+        if let Some(node) = devnet.node(role.node(0)) {
+            eprintln!("  {label:<10}{}", node.http);
+        }
+    }
+    eprintln!("  Logs      {dir}/logs");
+    eprintln!("  Try       tallyline pay --dir {dir} --from alice --to bob --amount 100");
+    eprintln!("Ctrl-C stops it.");
+}
+
+fn lock(dir: &Path) -> Result<File> {
+    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = folder.with_context(|| format!("cannot use {}", dir.display()))?;
+    folder.try_lock().with_context(|| format!("a devnet is already running in {}", dir.display()))?;
+    Ok(folder)
+}
+
+/// Scripts take the manifest to mean "ready", and its pids to be ours.
+fn forget_manifest(dir: &Path) {
+    let _absent = fs::remove_file(Manifest::path(dir));
+}

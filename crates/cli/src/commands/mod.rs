@@ -1,0 +1,44 @@
+//! The subcommands. Each file has its `Args`, and a `run` that takes them.
+
+mod devnet;
+mod keygen;
+mod network;
+mod status;
+mod verify;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use crate::runtime::block_on;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a funded local network until Ctrl-C
+    Devnet(devnet::Args),
+    /// Check a receipt, a proof of death or evidence, offline
+    Verify(verify::Args),
+    /// Show the health of every node of a network
+    Status(status::Args),
+    /// Make a node's secret keys, and print the public part to share
+    Keygen(keygen::Args),
+    /// Assemble or inspect a network file
+    #[command(subcommand)]
+    Network(network::Args),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Devnet(args) => block_on(1, devnet::run(args)),
+            Self::Verify(args) => verify::run(args),
+            Self::Status(args) => block_on(1, status::run(args)),
+            Self::Keygen(args) => keygen::run(args),
+            Self::Network(args) => network::run(args),
+        }
+    }
+
+    /// Nodes log what they do. Other commands print results, and log only trouble.
+    pub fn log_level(&self) -> &'static str {
+        "warn"
+    }
+}

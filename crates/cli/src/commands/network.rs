@@ -1,0 +1,123 @@
+//! `tallyline network`: joins the members' public parts into a network file. No secret is involved.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tallyline_protocol::{BankInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
+use tallyline_service::{config, load_network, write_atomic};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Join the parts that `tallyline keygen` printed into a network file
+    Assemble(Assemble),
+    /// Check a network file, and print its id, fault limits and members' indexes
+    #[command(after_help = "Example:\n  tallyline network show --network network.toml")]
+    Show {
+        /// The network file
+        #[arg(long)]
+        network: PathBuf,
+        /// Print it as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyline network assemble --name nordic --out network.toml parts/*.toml
+
+Members are sorted by name, so everyone who assembles the same parts gets the same file and the same id.")]
+pub struct Assemble {
+    /// The network's name, which is part of its id
+    #[arg(long)]
+    name: String,
+    /// β: how many validators may lie [default: the most that is safe]
+    #[arg(long, requires = "omission")]
+    byzantine: Option<usize>,
+    /// γ: how many more may be silent [default: the most that is safe]
+    #[arg(long, requires = "byzantine")]
+    omission: Option<usize>,
+    /// The network file to write
+    #[arg(long)]
+    out: PathBuf,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+    /// The members' public parts
+    #[arg(required = true)]
+    parts: Vec<PathBuf>,
+}
+
+/// What one member contributes to the network file. Parts can be concatenated.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Part {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub validators: Vec<ValidatorInfo>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub banks: Vec<BankInfo>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<ServiceInfo>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ServiceInfo>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args {
+        Args::Assemble(args) => {
+            let network = assemble(&args)?;
+            write_atomic(&args.out, network.to_toml()).with_context(|| args.out.display().to_string())?;
+            show(&args.out, args.json)
+        }
+        Args::Show { network, json } => show(&network, json),
+    }
+}
+
+fn assemble(args: &Assemble) -> Result<Network> {
+    let Part { validators, banks, gateways, archives } = join(&args.parts)?;
+    let most = Quorum::most_tolerant(validators.len())?;
+    let (byzantine, omission) =
+        args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
+    let name = args.name.clone();
+    Ok(Network::new(NetworkFile { name, byzantine, omission, validators, banks, gateways, archives })?)
+}
+
+fn join(paths: &[PathBuf]) -> Result<Part> {
+    let mut all = Part::default();
+    for path in paths {
+        let part: Part = config::load(path)?;
+        all.validators.extend(part.validators);
+        all.banks.extend(part.banks);
+        all.gateways.extend(part.gateways);
+        all.archives.extend(part.archives);
+    }
+    all.validators.sort_by_key(|validator| (validator.name.clone(), validator.key));
+    all.banks.sort_by_key(|bank| (bank.name.clone(), bank.key));
+    for services in [&mut all.gateways, &mut all.archives] {
+        services.sort_by_key(|service| (service.name.clone(), service.link_key));
+    }
+    Ok(all)
+}
+
+fn show(path: &Path, json: bool) -> Result<()> {
+    let network = load_network(path)?;
+    let (file, id, quorum) = (network.file(), network.id(), network.quorum().size());
+    if json {
+        println!("{}", json!({"id": id, "quorum": quorum, "file": file}));
+        return Ok(());
+    }
+    println!("Network \"{}\", id {id}", file.name);
+    let (validators, byzantine, omission) = (file.validators.len(), file.byzantine, file.omission);
+    println!(
+        "{quorum} of {validators} validators confirm; {byzantine} may lie and {omission} more be silent."
+    );
+    for (index, validator) in network.validators() {
+        println!("  validator {index:<4} {}  {}", validator.key, validator.name);
+    }
+    for (index, bank) in network.banks() {
+        println!("  bank      {index:<4} {}  {}", bank.key, bank.name);
+    }
+    Ok(())
+}

@@ -1,0 +1,32 @@
+//! Turning an error into a message and an exit code.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use tallyline_service::ConfigError;
+
+/// The command cannot be carried out as it was given. Exits with 2, as clap's own errors do.
+#[derive(Debug)]
+pub struct Usage(pub String);
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Usage {}
+
+/// Prints `error` with its causes. A file of settings that cannot be used is bad usage too.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    let mut message = String::new();
+    // Many errors quote their cause as well as returning it.
+    for cause in error.chain().map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    eprintln!("error{message}");
+    let bad_usage = error.chain().any(|cause| cause.is::<Usage>() || cause.is::<ConfigError>());
+    ExitCode::from(if bad_usage { 2 } else { 1 })
+}

@@ -1,0 +1,39 @@
+//! The `tallyline` program. Each subcommand is one file under `commands/`.
+//!
+//! Results go to stdout, and logs and progress to stderr. The exit code is 0 on success, 1 when a check or a
+//! payment fails, and 2 on bad usage.
+
+mod commands;
+mod exit;
+mod runtime;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+Examples:
+  tallyline demo
+  tallyline devnet --dir net
+  tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
+  tallyline verify --network net/network.toml paid.receipt
+
+Set TALLYLINE_LOG=debug for more logs.";
+
+/// Instant payments that payer and payee each verify alone, with no blocks and no leader.
+#[derive(Parser)]
+#[command(name = "tallyline", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    tallyline_service::logging::init_at(cli.command.log_level());
+    tallyline_service::raise_descriptor_limit();
+    cli.command.run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,63 @@
+//! Each node's config file: the keys that wire it to the others, then the plan's tuning.
+
+use toml::{Table, Value, toml};
+
+use crate::{Devnet, Node, OPENING_DEPOSIT, Result, Role};
+
+pub(crate) fn config(devnet: &Devnet, node: &Node) -> Result<Table> {
+    let path = |path: &std::path::Path| path.to_string_lossy().into_owned();
+    let mut config = toml! {
+        network = (path(&devnet.network_file()))
+        keys = (path(&node.keys))
+        data = (path(&node.data))
+        listen = (node.listen.to_string())
+        [http]
+        listen = (node.http_listen.to_string())
+    };
+    let index = node.id.index;
+    match node.id.role {
+        Role::Witness => merge(&mut config, &toml! { validator = (index as i64) }),
+        Role::Validator => merge(&mut config, &validator(devnet, index)?),
+        Role::Gateway | Role::Archive => {}
+        Role::Bank => {
+            config.remove("listen");
+            merge(&mut config, &bank(devnet, index)?);
+        }
+    }
+    if let Some(tuning) = devnet.plan().tuning.get(&node.id.role) {
+        merge(&mut config, tuning);
+    }
+    Ok(config)
+}
+
+fn validator(devnet: &Devnet, index: usize) -> Result<Table> {
+    let witness = devnet.node(Role::Witness.node(index)).expect("every validator has a witness");
+    let archives: Vec<_> =
+        devnet.network().file().archives.iter().map(|it| it.link_key.to_string()).collect();
+    Ok(toml! {
+        prune_after_archives = archives
+        [witness]
+        address = (witness.address.clone())
+        link_key = (devnet.keys(witness.id)?.link.public().to_string())
+    })
+}
+
+fn bank(devnet: &Devnet, index: usize) -> Result<Table> {
+    let customers = devnet.customers()?.into_iter().filter(|it| it.account.bank.as_usize() == index);
+    let deposits: Vec<_> = customers
+        .map(|customer| toml! { account = { bank = (index as i64), key = (customer.account.key.to_string()) } amount = (OPENING_DEPOSIT.0 as i64) })
+        .collect();
+    Ok(toml! {
+        operator_token = (devnet.operator_token_file(index).to_string_lossy().into_owned())
+        opening_deposits = deposits
+    })
+}
+
+fn merge(config: &mut Table, further: &Table) {
+    for (key, value) in further {
+        match (config.get_mut(key), value) {
+            (Some(Value::Table(table)), Value::Table(further)) => merge(table, further),
+            _ => drop(config.insert(key.clone(), value.clone())),
+        }
+    }
+}

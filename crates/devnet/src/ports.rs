@@ -1,0 +1,40 @@
+//! Finding a stretch of free ports, without racing other devnets on the machine.
+//!
+//! A TCP port that is free now may be taken before its node starts, or while its node is down. So devnets also
+//! claim ports among themselves, a block at a time, by holding the UDP port at the block's start. A claim ends
+//! with its process, however that ends.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use crate::{Error, Result};
+
+const BLOCK: usize = 64;
+/// Below the ports that Linux gives to outgoing connections, any of which could take a stopped node's place.
+const BLOCKS: Range<usize> = 10_240 / BLOCK..32_768 / BLOCK;
+const ATTEMPTS: usize = 200;
+
+/// Keeps other devnets off a stretch of ports while it lives.
+#[derive(Debug, Default)]
+pub(crate) struct Claim {
+    _blocks: Vec<UdpSocket>,
+}
+
+/// The first of `count` free ports.
+pub(crate) fn find(count: usize) -> Result<(u16, Claim)> {
+    let starts = BLOCKS.start..BLOCKS.end.saturating_sub(count.div_ceil(BLOCK));
+    let attempt = |_| {
+        let base = (!starts.is_empty()).then(|| rand::random_range(starts.clone()) * BLOCK)? as u16;
+        let claim = claim(base, count)?;
+        let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        (base..).take(count).all(free).then_some((base, claim))
+    };
+    (0..ATTEMPTS).find_map(attempt).ok_or(Error::NoPorts(count))
+}
+
+/// Claims `count` ports from `base`, unless another devnet has some of them.
+pub(crate) fn claim(base: u16, count: usize) -> Option<Claim> {
+    let blocks = usize::from(base) / BLOCK..(usize::from(base) + count).div_ceil(BLOCK);
+    let hold = |block: usize| UdpSocket::bind((Ipv4Addr::LOCALHOST, u16::try_from(block * BLOCK).ok()?)).ok();
+    Some(Claim { _blocks: blocks.map(hold).collect::<Option<_>>()? })
+}

@@ -1,0 +1,45 @@
+//! Asking a node how it is.
+
+use std::error::Error;
+use std::time::Duration;
+
+use tallyline_service::Problem;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client for nodes' `/ready` and `/metrics`.
+#[derive(Clone, Debug)]
+pub struct Probe(reqwest::Client);
+
+impl Probe {
+    /// A client that goes straight to the nodes, whatever proxy the environment names.
+    pub fn new() -> Self {
+        Self(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().expect("the TLS backend starts"))
+    }
+
+    /// Whether the node at the base URL `http` is ready, or else why not.
+    pub async fn ready(&self, http: &str) -> Result<(), String> {
+        let response = self.0.get(format!("{http}/ready")).send().await.map_err(explain)?;
+        if response.status().is_success() {
+            return Ok(());
+        }
+        Err(response.json::<Problem>().await.map_err(explain)?.detail)
+    }
+
+    /// The node's metrics, as text.
+    pub async fn metrics(&self, http: &str) -> Result<String, String> {
+        self.0.get(format!("{http}/metrics")).send().await.map_err(explain)?.text().await.map_err(explain)
+    }
+}
+
+impl Default for Probe {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+/// The innermost cause, such as "Connection refused", is the one that says something.
+fn explain(error: reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+    causes.last().map(ToString::to_string).unwrap_or_default()
+}
