@@ -1,0 +1,16 @@
+# From the top of the repository: docker build -f deploy/Dockerfile -t tallyline .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked --package tallyline
+
+FROM debian:bookworm-slim
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends ca-certificates curl \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --system --uid 710 tallyline \
+    && install --directory --owner tallyline --mode 700 /var/lib/tallyline
+COPY --from=build /source/target/release/tallyline /usr/local/bin/
+USER tallyline
+ENTRYPOINT ["tallyline"]
+CMD ["demo"]
