@@ -11,6 +11,6 @@ RUN apt-get update \
     && useradd --system --uid 710 tallyline \
     && install --directory --owner tallyline --mode 700 /var/lib/tallyline
 COPY --from=build /source/target/release/tallyline /usr/local/bin/
-USER tallyline
+USER 710
 ENTRYPOINT ["tallyline"]
 CMD ["demo"]
