@@ -1,0 +1,68 @@
+//! Cuts: how much of each validator's log counts.
+//!
+//! A head names the seal before it by hash, and its stamps name their bundles by root. So a cut fixes every
+//! byte that the log is computed from, even where a validator has forked.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Network, NetworkId, Seal, SealHash, Sequence, Timestamp, ValidatorIndex};
+
+use crate::error::{Error, Fault};
+
+/// One signed head for each validator. It promises nothing until it is verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    /// The network that it is a cut of.
+    pub network: NetworkId,
+    /// By validator. Where there is no head, none of that validator's log counts.
+    pub heads: Vec<Option<Seal>>,
+}
+
+impl Cut {
+    /// The cut before anything was sealed.
+    pub fn empty(network: &Network) -> Self {
+        Self { network: network.id(), heads: vec![None; network.quorum().validators()] }
+    }
+
+    /// Checks that each head was signed by the validator in whose place it stands.
+    pub fn verify(&self, network: &Network) -> Result<(), Error> {
+        if self.network != network.id() {
+            return Err(Error::WrongNetwork(self.network));
+        }
+        if self.heads.len() != network.quorum().validators() {
+            return Err(Error::MisshapenCut);
+        }
+        for (validator, _) in network.validators() {
+            let Some(head) = self.head(validator) else { continue };
+            if head.header.validator != validator {
+                return Err(Error::MisshapenCut);
+            }
+            head.verify(network).map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
+        }
+        Ok(())
+    }
+
+    /// A validator's head.
+    pub fn head(&self, validator: ValidatorIndex) -> Option<&Seal> {
+        self.heads.get(validator.as_usize())?.as_ref()
+    }
+
+    /// The first of a validator's seals that lies outside the cut.
+    pub fn end(&self, validator: ValidatorIndex) -> Sequence {
+        after(self.head(validator))
+    }
+
+    pub(crate) fn timestamps(&self) -> Vec<Timestamp> {
+        self.heads.iter().map(|head| head.map_or(Timestamp::ZERO, |head| head.header.timestamp)).collect()
+    }
+
+    /// What identifies the cut. Signatures do not, since a validator can sign one header in many ways.
+    pub(crate) fn hashes(&self, network: &Network) -> Vec<Option<SealHash>> {
+        self.heads.iter().map(|head| head.map(|head| head.header.hash(network))).collect()
+    }
+}
+
+/// The sequence number that follows a head.
+pub(crate) fn after(head: Option<&Seal>) -> Sequence {
+    head.map_or(Sequence(0), |head| head.header.sequence.next())
+}

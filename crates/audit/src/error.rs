@@ -1,0 +1,100 @@
+//! Why an audit has no answer. It never gives a partial one.
+
+use std::path::{Path, PathBuf};
+
+use tallyline_protocol::{
+    BundleRoot, Evidence, NetworkId, PaymentId, ProofError, Retry, Sequence, ValidatorIndex,
+};
+
+/// What is wrong at one place in one validator's log, as a source gave it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("validator {validator}, sequence {sequence}: {fault}")]
+pub struct Flaw {
+    /// Whose log.
+    pub validator: ValidatorIndex,
+    /// The first record that cannot be taken.
+    pub sequence: Sequence,
+    /// Why not.
+    pub fault: Fault,
+}
+
+/// Why a record cannot be taken. Only [`Fault::BrokenLink`] proves anything against the validator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Fault {
+    #[error("the record is missing")]
+    Missing,
+    #[error("the record has been pruned; ask an archive")]
+    Pruned,
+    #[error("the record was changed: it does not decode")]
+    Undecodable,
+    #[error("the record was changed: {0}")]
+    Changed(ProofError),
+    #[error("the record is missing or out of order: record {1} of validator {0} is in its place")]
+    OutOfPlace(ValidatorIndex, Sequence),
+    #[error("the record is signed, but does not follow the one before it")]
+    BrokenLink(Option<Box<Evidence>>),
+    #[error("the record is signed, but the cut names a different one")]
+    OffTheCut,
+    #[error("the body of bundle {0}, which it stamps, is missing")]
+    MissingBody(BundleRoot),
+    #[error("the body of bundle {0}, which it stamps, was changed")]
+    ChangedBody(BundleRoot),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// Why there is no log, export or statement.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Flaw(#[from] Flaw),
+    #[error("the cut is for another network, {0}")]
+    WrongNetwork(NetworkId),
+    #[error("a cut has one place for each validator, which holds that validator's seal or nothing")]
+    MisshapenCut,
+    #[error("the head of validator {0} in the cut is behind its head in the cut before")]
+    CutGoesBack(ValidatorIndex),
+    #[error("only {read} validators' logs could be read to their end, and a quorum is {needed}; {first}")]
+    TooFewLogs { read: usize, needed: usize, first: Flaw },
+    #[error("payment {0} is not in the log at this cut")]
+    UnknownPayment(PaymentId),
+    #[error("payment {0} is not confirmed at this cut, so it has no place in the order")]
+    NotConfirmed(PaymentId),
+    #[error("the receipt for payment {id} proves nothing: {reason}")]
+    BadReceipt { id: PaymentId, reason: ProofError },
+    #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
+    WrongStatement { number: u64, field: &'static str },
+    #[error("{}: {reason}", path.display())]
+    Malformed { path: PathBuf, reason: serde_json::Error },
+    #[error("{}: {reason}", path.display())]
+    File { path: PathBuf, reason: std::io::Error },
+}
+
+impl Fault {
+    pub(crate) fn at(self, validator: ValidatorIndex, sequence: Sequence) -> Flaw {
+        Flaw { validator, sequence, fault: self }
+    }
+}
+
+impl Flaw {
+    /// The evidence that it amounts to, if it is the validator's own doing.
+    pub fn evidence(&self) -> Option<&Evidence> {
+        if let Fault::BrokenLink(evidence) = &self.fault { evidence.as_deref() } else { None }
+    }
+}
+
+impl Error {
+    /// Whether asking the same source again may end differently. Another source always may.
+    pub fn retry(&self) -> Retry {
+        match self {
+            Self::TooFewLogs { .. } | Self::Flaw(Flaw { fault: Fault::Unavailable(_), .. }) => Retry::Later,
+            _ => Retry::No,
+        }
+    }
+
+    pub(crate) fn file(path: &Path) -> impl Fn(std::io::Error) -> Self {
+        move |reason| Self::File { path: path.to_owned(), reason }
+    }
+}

@@ -1,0 +1,40 @@
+//! When to stop waiting. A liar can offer an endless log, or drip out a finite one.
+//!
+//! Once a quorum has finished, the rest get twice as long again. A log that is cut short costs nothing but
+//! its newest votes, and the next extension carries on from where it stopped.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use crate::error::Fault;
+
+/// Long enough for a validator to time out and for an archive to stand in for it.
+const LEAST_GRACE: Duration = Duration::from_secs(15);
+
+pub(super) struct Stragglers {
+    started: Instant,
+    awaited: usize,
+    finished: AtomicUsize,
+    deadline: OnceLock<Instant>,
+}
+
+impl Stragglers {
+    /// The deadline is set when `awaited` validators have finished.
+    pub fn new(awaited: usize) -> Self {
+        Self { started: Instant::now(), awaited, finished: AtomicUsize::new(0), deadline: OnceLock::new() }
+    }
+
+    pub fn finish_one(&self) {
+        if self.finished.fetch_add(1, Ordering::Relaxed) + 1 >= self.awaited {
+            self.deadline.get_or_init(|| Instant::now() + LEAST_GRACE.max(2 * self.started.elapsed()));
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        if self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline) {
+            return Err(Fault::Unavailable("it took far longer than a quorum of the others".into()));
+        }
+        Ok(())
+    }
+}

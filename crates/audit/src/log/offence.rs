@@ -1,0 +1,109 @@
+//! Votes that no honest validator casts, and the evidence of them.
+//!
+//! One offence of each kind convicts a validator, so only the earliest is kept. Its proof is read from the
+//! source again at the end, which spares the audit from holding any seal or body.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use tallyline_protocol::{Evidence, Network, PaymentVote, Sequence, ValidatorIndex};
+
+use super::stamps::Cast;
+use crate::error::{Fault, Flaw};
+use crate::source::Source;
+
+/// A stamp, as a vote for the payment at `index` of its bundle.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ballot<'a> {
+    pub cast: &'a Cast,
+    pub index: u16,
+}
+
+/// Each is proved by the [`Evidence`] of the same name.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Offence<'a> {
+    DoubleVote(Ballot<'a>, Ballot<'a>),
+    OverlappingVotes(Ballot<'a>, Ballot<'a>),
+    InvalidVote(Ballot<'a>),
+}
+
+/// The earliest offence of each validator and kind.
+#[derive(Default)]
+pub(super) struct Offences<'a>(BTreeMap<(ValidatorIndex, u8), Offence<'a>>);
+
+type Place = ((Sequence, u16), u16);
+
+impl Ballot<'_> {
+    /// Orders one validator's votes.
+    pub fn place(&self) -> Place {
+        (self.cast.place(), self.index)
+    }
+
+    /// Whether the two are the same stamp, written twice in one seal. That says nothing new, and no proof of
+    /// a vote could tell them apart.
+    pub fn is_indistinguishable_from(&self, other: &Self) -> bool {
+        let (this, that) = (self.cast, other.cast);
+        (this.bundle, this.sequence, &this.exclusions, self.index)
+            == (that.bundle, that.sequence, &that.exclusions, other.index)
+    }
+
+    fn prove(&self, network: &Network, source: &dyn Source) -> Result<PaymentVote, Flaw> {
+        let (wanted, index) = (self.cast.wanted(), usize::from(self.index));
+        let bundle = wanted.read(network, source)?;
+        let record = (source.records(wanted.validator, wanted.sequence))
+            .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)))
+            .and_then(|record| record.verify(network).map_err(Fault::Changed))
+            .map_err(|fault| wanted.flaw(fault))?;
+        let position = usize::from(self.cast.position);
+        if position >= record.stamps.len() {
+            return Err(wanted.flaw(Fault::OffTheCut));
+        }
+        let (payment, path) = (bundle.payments()[index], bundle.place(index).path);
+        Ok(PaymentVote { payment, path, vote: record.vote(position) })
+    }
+}
+
+impl<'a> Offence<'a> {
+    fn parts(&self) -> (u8, Ballot<'a>, Ballot<'a>) {
+        match *self {
+            Self::DoubleVote(first, second) => (0, first, second),
+            Self::OverlappingVotes(first, second) => (1, first, second),
+            Self::InvalidVote(only) => (2, only, only),
+        }
+    }
+
+    fn places(&self) -> (Place, Place) {
+        let (_, first, second) = self.parts();
+        (first.place(), second.place())
+    }
+
+    fn prove(&self, network: &Network, source: &dyn Source) -> Result<Evidence, Flaw> {
+        let prove = |ballot: &Ballot| ballot.prove(network, source);
+        let evidence = match self {
+            Self::DoubleVote(first, second) => Evidence::DoubleVote(prove(first)?, prove(second)?),
+            Self::OverlappingVotes(first, second) => Evidence::OverlappingVotes(prove(first)?, prove(second)?),
+            Self::InvalidVote(only) => Evidence::InvalidVote(prove(only)?),
+        };
+        // This fails only if the source has told a different story the second time.
+        evidence.verify(network).map_err(|_| self.parts().1.cast.wanted().flaw(Fault::OffTheCut))?;
+        Ok(evidence)
+    }
+}
+
+impl<'a> Offences<'a> {
+    pub fn note(&mut self, offence: Offence<'a>) {
+        let (kind, first, _) = offence.parts();
+        let earliest = self.0.entry((first.cast.validator, kind)).or_insert(offence);
+        if offence.places() < earliest.places() {
+            *earliest = offence;
+        }
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        other.0.into_values().for_each(|offence| self.note(offence));
+    }
+
+    pub fn prove(&self, network: &Network, source: &dyn Source) -> Result<Vec<Evidence>, Flaw> {
+        self.0.par_iter().map(|(_, offence)| offence.prove(network, source)).collect()
+    }
+}

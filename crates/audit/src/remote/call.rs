@@ -1,0 +1,72 @@
+//! A link that blocks, and that gives up on a peer which goes quiet.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyline_link::{Receiver, Sender};
+use tallyline_protocol::{PublicKey, wire};
+use tokio::runtime::Handle;
+
+use crate::error::Fault;
+
+/// How long a peer may take over one message.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) struct Call {
+    runtime: Handle,
+    peer: String,
+    receiver: Receiver,
+    sender: Sender,
+}
+
+impl Call {
+    /// Connects as a stranger. An auditor needs no key.
+    pub fn open(runtime: &Handle, name: &str, address: &str, key: &PublicKey) -> Result<Self, Fault> {
+        let peer = format!("{name} at {address}");
+        let link = runtime.block_on(tallyline_link::connect(address, key, None, wire::MAX_FRAME_BYTES));
+        let (receiver, sender) = link.map_err(|error| blame(&peer, error))?.split();
+        Ok(Self { runtime: runtime.clone(), peer, receiver, sender })
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> Result<(), Fault> {
+        wait(&self.runtime, &self.peer, self.sender.send(message))
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        wait(&self.runtime, &self.peer, self.receiver.next())
+    }
+
+    /// For a message that does not answer what was asked.
+    pub fn unexpected(&self) -> Fault {
+        blame(&self.peer, "it answered a question that was not asked")
+    }
+}
+
+/// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails is dropped, and one that
+/// was lying idle gets a second try, since the peer may just have hung up on it.
+pub(super) fn reuse<T>(
+    slot: &mut Option<Call>,
+    open: impl FnOnce() -> Result<Call, Fault>,
+    exchange: impl Fn(&mut Call) -> Result<T, Fault>,
+) -> Result<T, Fault> {
+    let attempt = |mut call: Call, slot: &mut Option<Call>| exchange(&mut call).inspect(|_| *slot = Some(call));
+    match slot.take().map(|idle| attempt(idle, slot)) {
+        Some(Ok(answer)) => Ok(answer),
+        _ => attempt(open()?, slot),
+    }
+}
+
+fn wait<T>(
+    runtime: &Handle,
+    peer: &str,
+    work: impl Future<Output = tallyline_link::Result<T>>,
+) -> Result<T, Fault> {
+    let outcome = runtime.block_on(async { tokio::time::timeout(PATIENCE, work).await });
+    outcome.unwrap_or(Err(tallyline_link::Error::TimedOut)).map_err(|error| blame(peer, error))
+}
+
+fn blame(peer: &str, reason: impl Display) -> Fault {
+    Fault::Unavailable(format!("{peer}: {reason}"))
+}

@@ -1,0 +1,67 @@
+//! Each validator, as the source of its own log.
+
+use parking_lot::Mutex;
+use tallyline_protocol::wire::{FromValidator, Greeting, Start, ToValidator};
+use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tokio::runtime::Handle;
+
+use super::call::{Call, reuse};
+use crate::error::Fault;
+use crate::source::{Records, Source, Wanted};
+
+/// The validators of a network, at the addresses in its file.
+pub struct Validators<'a> {
+    network: &'a Network,
+    runtime: Handle,
+    /// By validator, for bodies. A log has a link of its own, because following never ends.
+    calls: Vec<Mutex<Option<Call>>>,
+}
+
+impl<'a> Validators<'a> {
+    /// Connects to each only when it is needed. `runtime` must have worker threads.
+    pub fn new(network: &'a Network, runtime: Handle) -> Self {
+        Self { network, runtime, calls: network.validators().map(|_| Mutex::default()).collect() }
+    }
+
+    /// Returns a link, and the sequence number that the validator will release next.
+    fn greet(&self, validator: ValidatorIndex) -> Result<(Call, Sequence), Fault> {
+        let info = self.network.validator(validator).ok_or(Fault::Missing)?;
+        let mut call = Call::open(&self.runtime, &info.name, &info.address, &info.link_key)?;
+        let greeting = Greeting { network: self.network.id(), newest_seal: None, newest_vote: None, submits: false };
+        call.send(&ToValidator::Greeting(Box::new(greeting)))?;
+        match call.receive()? {
+            FromValidator::Welcome { next, .. } => Ok((call, next)),
+            _ => Err(call.unexpected()),
+        }
+    }
+}
+
+impl Source for Validators<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        let (mut call, next) = self.greet(validator)?;
+        if from < next {
+            call.send(&ToValidator::Follow(Start::At(from)))?;
+        }
+        let receive = move |_| match call.receive()? {
+            FromValidator::Record(record) => Ok(*record),
+            FromValidator::Pruned(_) => Err(Fault::Pruned),
+            _ => Err(call.unexpected()),
+        };
+        Ok(Box::new((from.0..next.0).map(receive)))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        let Some(&Wanted { validator, .. }) = wanted.first() else { return Ok(Vec::new()) };
+        let request = ToValidator::GetBodies(wanted.iter().map(|one| (one.sequence, one.bundle)).collect());
+        let exchange = |call: &mut Call| {
+            call.send(&request)?;
+            let receive = |wanted: &Wanted| match call.receive()? {
+                FromValidator::Body(root, body) if root == wanted.bundle => Ok(body),
+                _ => Err(call.unexpected()),
+            };
+            wanted.iter().map(receive).collect()
+        };
+        let slot = self.calls.get(validator.as_usize()).ok_or(Fault::Missing)?;
+        reuse(&mut slot.lock(), || self.greet(validator).map(|(call, _)| call), exchange)
+    }
+}

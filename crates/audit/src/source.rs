@@ -1,0 +1,46 @@
+//! Where signed output comes from. A source may lie, so an audit's result never depends on which one it was.
+
+use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Record, Sequence, ValidatorIndex};
+
+use crate::error::{Fault, Flaw};
+
+/// What a source says are consecutive records. Nothing is read after a fault.
+pub type Records<'a> = Box<dyn Iterator<Item = Result<Record, Fault>> + 'a>;
+
+/// A bundle, and a seal that stamps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    /// Whose seal.
+    pub validator: ValidatorIndex,
+    /// Which seal.
+    pub sequence: Sequence,
+    /// The bundle.
+    pub bundle: BundleRoot,
+}
+
+/// Anything that offers validators' logs and the bodies that they stamp. Its calls block.
+pub trait Source: Sync {
+    /// A validator's records, starting at `from` and ending at the newest that the source has now.
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault>;
+
+    /// The body of each bundle, in order, where the source has it. All are wanted for the same validator.
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault>;
+}
+
+impl Wanted {
+    /// Checks that `body` is the one wanted.
+    pub(crate) fn check(&self, network: &Network, body: Option<Body>) -> Result<Bundle, Flaw> {
+        let body = body.ok_or_else(|| self.flaw(Fault::MissingBody(self.bundle)))?;
+        Bundle::decode_as(network, self.bundle, body).map_err(|_| self.flaw(Fault::ChangedBody(self.bundle)))
+    }
+
+    /// Asks `source` for this bundle alone.
+    pub(crate) fn read(&self, network: &Network, source: &dyn Source) -> Result<Bundle, Flaw> {
+        let mut bodies = source.bodies(&[*self]).map_err(|fault| self.flaw(fault))?;
+        self.check(network, bodies.pop().flatten())
+    }
+
+    pub(crate) fn flaw(&self, fault: Fault) -> Flaw {
+        fault.at(self.validator, self.sequence)
+    }
+}
