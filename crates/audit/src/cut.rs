@@ -37,7 +37,8 @@ impl Cut {
             if head.header.validator != validator {
                 return Err(Error::MisshapenCut);
             }
-            head.verify(network).map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
+            head.verify(network)
+                .map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
         }
         Ok(())
     }

@@ -27,7 +27,8 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
 pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max")?;
     for Entry { id, payer, payee, range, state, votes, timestamp, sway, .. } in in_order(log) {
-        let [timestamp, max] = [timestamp, &sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
+        let [timestamp, max] =
+            [timestamp, &sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
         let (state, offset, amount, min) = (name(*state), range.start, range.amount(), sway.min);
         writeln!(out, "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max}")?;
     }

@@ -142,7 +142,8 @@ fn imported<'a>(
         for receipt in inputs.receipts {
             let id = receipt.payment().id(network);
             receipt.verify(network).map_err(|reason| Error::BadReceipt { id, reason })?;
-            if log.entry(&id).and_then(|entry| entry.confirmed_by).is_none_or(|later| number < later as usize) {
+            if log.entry(&id).and_then(|entry| entry.confirmed_by).is_none_or(|later| number < later as usize)
+            {
                 imported.entry(id).or_insert((number, receipt));
             }
         }
@@ -192,7 +193,8 @@ impl Draft {
         payments.sort();
         let number = predecessor.map_or(0, |statement| statement.number + 1);
         let previous = predecessor.map(|statement| statement.hash);
-        let (count, payments_digest) = (payments.len() as u64, Domain::Statement.hash(&("payments", &payments)));
+        let (count, payments_digest) =
+            (payments.len() as u64, Domain::Statement.hash(&("payments", &payments)));
         let content = ("statement", number, previous, count, payments_digest, &positions, cut, &receipts);
         let (hash, cut) = (Domain::Statement.hash(&content), cut.clone());
         let statement =

@@ -37,7 +37,9 @@ impl Bodies {
     }
 
     pub fn read(&self, root: &BundleRoot) -> io::Result<Option<Body>> {
-        let Some((&(start, end), file)) = self.index.get(root).zip(self.file.as_ref()) else { return Ok(None) };
+        let Some((&(start, end), file)) = self.index.get(root).zip(self.file.as_ref()) else {
+            return Ok(None);
+        };
         let mut body = vec![0; (end - start) as usize];
         file.read_exact_at(&mut body, start)?;
         Ok(Some(Body(body.into())))

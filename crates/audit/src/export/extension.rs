@@ -167,7 +167,8 @@ impl<'a> Extension<'a> {
             for wanted in self.missing_bodies(&record?).into_iter().filter(|wanted| take(wanted.bundle)) {
                 batch.push(wanted);
                 if batch.len() == BATCH_BODIES {
-                    strand.withheld = self.fetch_batch(&strand.sources, std::mem::take(&mut batch), stragglers)?;
+                    strand.withheld =
+                        self.fetch_batch(&strand.sources, std::mem::take(&mut batch), stragglers)?;
                     if strand.withheld.is_some() {
                         return Ok(());
                     }
@@ -230,7 +231,10 @@ impl<'a> Extension<'a> {
     }
 
     /// Reads back what the first round copied, which is too much to keep in memory.
-    fn new_records(&self, strand: &Strand) -> Result<impl Iterator<Item = Result<Record, Flaw>> + use<'a>, Flaw> {
+    fn new_records(
+        &self,
+        strand: &Strand,
+    ) -> Result<impl Iterator<Item = Result<Record, Flaw>> + use<'a>, Flaw> {
         let (validator, from) = (strand.validator, self.export.cut().end(strand.validator));
         let records = self.export.stored(validator, from, after(strand.head.as_ref()));
         let blame = move |fault: Fault| fault.at(validator, from);

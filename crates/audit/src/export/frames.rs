@@ -20,8 +20,12 @@ pub(super) struct Frames {
 impl Frames {
     pub fn open(path: &Path) -> io::Result<Self> {
         match File::open(path) {
-            Ok(file) => Ok(Self { size: file.metadata()?.len(), file: Some(BufReader::new(file)), offset: 0 }),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self { file: None, offset: 0, size: 0 }),
+            Ok(file) => {
+                Ok(Self { size: file.metadata()?.len(), file: Some(BufReader::new(file)), offset: 0 })
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Ok(Self { file: None, offset: 0, size: 0 })
+            }
             Err(error) => Err(error),
         }
     }

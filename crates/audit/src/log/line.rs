@@ -23,7 +23,8 @@ pub(super) struct Findings<'a> {
 /// Judges every payment. `sightings` are in the order that the second pass leaves them.
 pub(super) fn judge_all<'a>(counter: &Counter<'a>, sightings: &'a [Sighting]) -> Findings<'a> {
     let lines = sightings.par_chunk_by(|a, b| a.payer == b.payer);
-    let parts: Vec<_> = lines.fold(Findings::default, |findings, line| findings.with(counter, line)).collect();
+    let parts: Vec<_> =
+        lines.fold(Findings::default, |findings, line| findings.with(counter, line)).collect();
     let mut all = Findings::default();
     all.entries.reserve_exact(parts.iter().map(|part| part.entries.len()).sum());
     for part in parts {
@@ -50,7 +51,9 @@ impl<'a> Findings<'a> {
             }
             let payments = knot.chunk_by(|a, b| a.id == b.id);
             let tallies: Vec<_> = payments.map(|copies| counter.tally(copies, &mut self.offences)).collect();
-            for (tally, against) in tallies.iter().zip(rivalries(counter.quorum, &tallies, &mut self.offences)) {
+            for (tally, against) in
+                tallies.iter().zip(rivalries(counter.quorum, &tallies, &mut self.offences))
+            {
                 self.entries.push(counter.entry(tally, || fate(counter.quorum, tally, &against, &floors)));
             }
         }

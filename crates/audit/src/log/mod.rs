@@ -17,8 +17,7 @@ mod tally;
 use rayon::prelude::*;
 use serde::Serialize;
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Gap, Network, Order, PaymentId, Range, Sway, Timestamp,
-    ValidatorIndex,
+    Account, Digest, Domain, Evidence, Gap, Network, Order, PaymentId, Range, Sway, Timestamp, ValidatorIndex,
 };
 
 use self::line::Findings;
@@ -108,7 +107,8 @@ impl Log {
 
         let past_perfect = network.quorum().past_perfect(&cut.timestamps());
         let runs: Vec<_> = entries.par_chunks(ENTRIES_PER_HASH).map(|run| Domain::Audit.hash(&run)).collect();
-        let convictions: Vec<_> = evidence.iter().map(|evidence| (evidence.accused(), evidence.kind())).collect();
+        let convictions: Vec<_> =
+            evidence.iter().map(|evidence| (evidence.accused(), evidence.kind())).collect();
         let content = (network.id(), cut.hashes(network), past_perfect, runs, &gaps, convictions);
         Ok(Self { digest: Domain::Audit.hash(&content), entries, past_perfect, gaps, evidence })
     }

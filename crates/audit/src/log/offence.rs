@@ -81,7 +81,9 @@ impl<'a> Offence<'a> {
         let prove = |ballot: &Ballot| ballot.prove(network, source);
         let evidence = match self {
             Self::DoubleVote(first, second) => Evidence::DoubleVote(prove(first)?, prove(second)?),
-            Self::OverlappingVotes(first, second) => Evidence::OverlappingVotes(prove(first)?, prove(second)?),
+            Self::OverlappingVotes(first, second) => {
+                Evidence::OverlappingVotes(prove(first)?, prove(second)?)
+            }
             Self::InvalidVote(only) => Evidence::InvalidVote(prove(only)?),
         };
         // This fails only if the source has told a different story the second time.

@@ -69,7 +69,16 @@ fn read_batch(
             if casts.iter().any(|cast| cast.covers(index)) {
                 let terms = &payment.terms;
                 let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
-                sightings.push(Sighting { payer, range, id, bundle: rank, index, payee, floor, valid: false });
+                sightings.push(Sighting {
+                    payer,
+                    range,
+                    id,
+                    bundle: rank,
+                    index,
+                    payee,
+                    floor,
+                    valid: false,
+                });
                 payments.push(*payment);
             }
         }

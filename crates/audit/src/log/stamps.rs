@@ -39,7 +39,11 @@ pub(super) fn read(
     source: &dyn Source,
     progress: &Progress,
 ) -> Result<Stamps, Error> {
-    cuts.par_iter().map(|cut| cut.verify(network)).collect::<Vec<_>>().into_iter().collect::<Result<(), _>>()?;
+    cuts.par_iter()
+        .map(|cut| cut.verify(network))
+        .collect::<Vec<_>>()
+        .into_iter()
+        .collect::<Result<(), _>>()?;
     let validators: Vec<_> = network.validators().map(|(validator, _)| validator).collect();
     for &validator in &validators {
         if !cuts.is_sorted_by_key(|cut| cut.end(validator)) {
@@ -87,7 +91,8 @@ fn read_log(
 
 impl Stamps {
     fn push(&mut self, previous: Option<Seal>, Record { seal, stamps }: Record) {
-        let (validator, sequence, timestamp) = (seal.header.validator, seal.header.sequence, seal.header.timestamp);
+        let (validator, sequence, timestamp) =
+            (seal.header.validator, seal.header.sequence, seal.header.timestamp);
         if let Some(previous) = previous
             && previous.header.timestamp > timestamp
             && self.reversals.is_empty()

@@ -45,7 +45,11 @@ impl<'a> Archive<'a> {
         })
     }
 
-    fn ask<T>(&self, about: ValidatorIndex, exchange: impl Fn(&mut Call) -> Result<T, Fault>) -> Result<T, Fault> {
+    fn ask<T>(
+        &self,
+        about: ValidatorIndex,
+        exchange: impl Fn(&mut Call) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
         let ServiceInfo { name, address, link_key, .. } = self.info;
         let open = || Call::open(&self.runtime, name, address, link_key);
         reuse(&mut self.calls[about.as_usize() % LINKS].lock(), open, exchange)

@@ -51,7 +51,8 @@ pub(super) fn reuse<T>(
     open: impl FnOnce() -> Result<Call, Fault>,
     exchange: impl Fn(&mut Call) -> Result<T, Fault>,
 ) -> Result<T, Fault> {
-    let attempt = |mut call: Call, slot: &mut Option<Call>| exchange(&mut call).inspect(|_| *slot = Some(call));
+    let attempt =
+        |mut call: Call, slot: &mut Option<Call>| exchange(&mut call).inspect(|_| *slot = Some(call));
     match slot.take().map(|idle| attempt(idle, slot)) {
         Some(Ok(answer)) => Ok(answer),
         _ => attempt(open()?, slot),
