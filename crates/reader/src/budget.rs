@@ -1,0 +1,37 @@
+//! A token bucket that may be overdrawn, for costs that are known only afterwards.
+
+use tallyline_protocol::Timestamp;
+
+const MICROS_PER_S: i128 = 1_000_000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Budget {
+    per_s: i128,
+    /// This and `balance` are in millionths, so that frequent small refills lose nothing to rounding.
+    full: i128,
+    balance: i128,
+    refilled: Timestamp,
+}
+
+impl Budget {
+    /// A full budget, which holds `burst_s` seconds' worth.
+    pub(crate) fn new(per_s: u64, burst_s: u32) -> Self {
+        let per_s = i128::from(per_s.min(u64::from(u32::MAX)));
+        let full = per_s * i128::from(burst_s) * MICROS_PER_S;
+        Self { per_s, full, balance: full, refilled: Timestamp::ZERO }
+    }
+
+    pub(crate) fn refill(&mut self, now: Timestamp) {
+        let elapsed_us = i128::from(now.0.saturating_sub(self.refilled.0));
+        self.balance = self.full.min(self.balance + elapsed_us * self.per_s);
+        self.refilled = now;
+    }
+
+    pub(crate) fn spend(&mut self, cost: usize) {
+        self.balance -= cost as i128 * MICROS_PER_S;
+    }
+
+    pub(crate) fn is_spent(&self) -> bool {
+        self.balance <= 0
+    }
+}

@@ -1,0 +1,214 @@
+//! Fetching each bundle's body once, soon, and at a cost that no validator or gateway can choose.
+//!
+//! The first validator to show a stamp is usually a near one, so it is asked at once, and the body is here
+//! before the far validators' votes are. One that keeps the reader waiting is passed over from then on.
+//!
+//! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
+//! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
+//! its own log.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Quorum, Sequence, Timestamp, ValidatorIndex};
+
+use super::source::Source;
+
+/// How many fetched roots are remembered: seven minutes at peak.
+const MAX_HELD: usize = 900_000;
+/// How long a bundle first shown by a slow validator waits for a quicker one to show it.
+const BETTER_OFFER: Duration = Duration::from_millis(10);
+/// The longest wait between two tries, and the patience shown to everyone while catching up.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const UPKEEP: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(super) struct Bodies {
+    byzantine: usize,
+    sources: Vec<Source>,
+    /// Bounded by each chain's lookahead.
+    wanted: HashMap<BundleRoot, Wanted>,
+    timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
+    held: HashSet<BundleRoot>,
+    held_order: VecDeque<BundleRoot>,
+    /// A round trip that β + 1 validators match, so that liars cannot shorten it on their own.
+    near: Duration,
+    catching_up: bool,
+    upkeep_at: Timestamp,
+}
+
+#[derive(Debug)]
+struct Wanted {
+    stampers: Vec<(ValidatorIndex, Sequence)>,
+    /// Whose answer is being waited for.
+    asked: Option<ValidatorIndex>,
+    tries: u32,
+    due: Timestamp,
+}
+
+impl Bodies {
+    pub(super) fn new(quorum: Quorum, lone_bytes_per_s: u64) -> Self {
+        Self {
+            byzantine: quorum.byzantine(),
+            sources: (0..quorum.validators()).map(|_| Source::new(lone_bytes_per_s)).collect(),
+            wanted: HashMap::default(),
+            timers: BinaryHeap::new(),
+            held: HashSet::default(),
+            held_order: VecDeque::new(),
+            near: Duration::ZERO,
+            catching_up: true,
+            upkeep_at: Timestamp::ZERO,
+        }
+    }
+
+    pub(super) fn source(&mut self, validator: ValidatorIndex) -> &mut Source {
+        &mut self.sources[validator.as_usize()]
+    }
+
+    pub(super) fn holds(&self, root: &BundleRoot) -> bool {
+        self.held.contains(root)
+    }
+
+    /// Notes that the consumer has this body, and says whether that is news.
+    pub(super) fn hold(&mut self, root: BundleRoot) -> bool {
+        if !self.held.insert(root) {
+            return false;
+        }
+        self.wanted.remove(&root);
+        if self.held_order.len() == MAX_HELD
+            && let Some(oldest) = self.held_order.pop_front()
+        {
+            self.held.remove(&oldest);
+        }
+        self.held_order.push_back(root);
+        true
+    }
+
+    pub(super) fn release(&mut self, root: &BundleRoot) {
+        self.held.remove(root);
+    }
+
+    /// Notes that `validator`'s seal `sequence` stamps `root`.
+    pub(super) fn want(
+        &mut self,
+        root: BundleRoot,
+        validator: ValidatorIndex,
+        sequence: Sequence,
+        now: Timestamp,
+    ) {
+        if self.holds(&root) {
+            return;
+        }
+        let (prompt, patience) = (self.prompt(), self.patience(0));
+        let wanted = self.wanted.entry(root).or_insert_with(|| {
+            self.timers.push(Reverse((now + BETTER_OFFER, root)));
+            Wanted { stampers: Vec::new(), asked: None, tries: 0, due: now + BETTER_OFFER }
+        });
+        if wanted.stampers.iter().any(|&(stamper, _)| stamper == validator) {
+            return;
+        }
+        wanted.stampers.push((validator, sequence));
+        let (source, lone) =
+            (&mut self.sources[validator.as_usize()], wanted.stampers.len() <= self.byzantine);
+        if wanted.asked.is_none() && source.latency <= prompt && source.can_be_asked(&root, lone) {
+            source.ask(sequence, root, now);
+            (wanted.asked, wanted.due) = (Some(validator), now + patience);
+            self.timers.push(Reverse((wanted.due, root)));
+        }
+    }
+
+    /// Forgets all that `validator` made the reader want.
+    pub(super) fn withdraw(&mut self, validator: ValidatorIndex) {
+        self.wanted.retain(|_, wanted| {
+            wanted.stampers.retain(|&(stamper, _)| stamper != validator);
+            !wanted.stampers.is_empty()
+        });
+    }
+
+    /// The wanted bundles that one try has not brought, in order of root.
+    pub(super) fn overdue(&self) -> Vec<BundleRoot> {
+        let overdue = self.wanted.iter().filter(|(_, wanted)| wanted.tries > 0);
+        let mut roots: Vec<_> = overdue.map(|(root, _)| *root).collect();
+        roots.sort_unstable();
+        roots
+    }
+
+    /// The bundle, if this answer is the first good one.
+    pub(super) fn handle_body(
+        &mut self,
+        network: &Network,
+        validator: ValidatorIndex,
+        (root, body): (BundleRoot, Option<Body>),
+        now: Timestamp,
+    ) -> Option<Bundle> {
+        let source = &mut self.sources[validator.as_usize()];
+        let wanted = source.answered(&root, now).then(|| self.wanted.get_mut(&root))??;
+        if wanted.stampers.len() <= self.byzantine {
+            source.lone_budget.spend(body.as_ref().map_or(0, |body| body.0.len()));
+        }
+        let Some(bundle) = body.and_then(|body| Bundle::decode_as(network, root, body).ok()) else {
+            source.disgrace();
+            if wanted.tries == 0 {
+                wanted.due = now;
+                self.timers.push(Reverse((now, root)));
+            }
+            return None;
+        };
+        self.hold(root);
+        Some(bundle)
+    }
+
+    pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) {
+        self.catching_up = catching_up;
+        if now >= self.upkeep_at {
+            self.upkeep_at = now + UPKEEP;
+            self.sources.iter_mut().for_each(|source| source.handle_timeout(now));
+            let mut trips: Vec<_> = self.sources.iter().filter_map(|source| source.round_trip).collect();
+            trips.sort_unstable();
+            self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
+        }
+        while let Some(&Reverse((due, root))) = self.timers.peek()
+            && due <= now
+        {
+            self.timers.pop();
+            if self.wanted.get(&root).is_some_and(|wanted| wanted.due == due) {
+                self.try_again(root, now);
+            }
+        }
+    }
+
+    /// Asks the quickest stamper that does not already owe the body.
+    fn try_again(&mut self, root: BundleRoot, now: Timestamp) {
+        let patience = self.patience(self.wanted[&root].tries);
+        let wanted = self.wanted.get_mut(&root).expect("its timer is live");
+        if let Some(late) = wanted.asked.take() {
+            self.sources[late.as_usize()].kept_waiting(&root, now);
+        }
+        let lone = wanted.stampers.len() <= self.byzantine;
+        let best = (wanted.stampers.iter())
+            .filter(|(stamper, _)| self.sources[stamper.as_usize()].can_be_asked(&root, lone))
+            .min_by_key(|(stamper, _)| self.sources[stamper.as_usize()].latency);
+        let wait = if let Some(&(stamper, sequence)) = best {
+            self.sources[stamper.as_usize()].ask(sequence, root, now);
+            wanted.asked = Some(stamper);
+            patience
+        } else {
+            LONGEST_WAIT.min(BETTER_OFFER * (1 << wanted.tries.min(8)))
+        };
+        (wanted.tries, wanted.due) = (wanted.tries.saturating_add(1), now + wait);
+        self.timers.push(Reverse((wanted.due, root)));
+    }
+
+    /// The latency up to which a validator is asked at first sight.
+    fn prompt(&self) -> Duration {
+        if self.catching_up { LONGEST_WAIT } else { 2 * self.near + Duration::from_millis(20) }
+    }
+
+    /// How long one validator is given before another is asked. It grows slowly with each try, so that a
+    /// reader that is itself the bottleneck does not fetch everything many times.
+    fn patience(&self, tries: u32) -> Duration {
+        self.prompt() + Duration::from_millis(20) * (1 + tries.min(25))
+    }
+}

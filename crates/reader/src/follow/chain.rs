@@ -1,0 +1,232 @@
+//! One validator's log, on its way from the link to the consumer.
+//!
+//! A record is *received* if it is next in sequence, *accepted* once its signature holds, and *taken* once
+//! the consumer has every body that it names. Anything out of sequence is dropped, and a stream that stops
+//! making sense is asked for again, so nothing here relies on the link being reliable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::wire::Start;
+use tallyline_protocol::{
+    Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord,
+};
+
+use super::bodies::Bodies;
+use crate::budget::Budget;
+
+/// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
+const MAX_WEIGHT: usize = 1536;
+/// A queue this heavy means that the reader has fallen behind the validator.
+const BACKLOG_WEIGHT: usize = 192;
+/// What a validator may send a second while the others are current: ten times an honest one's peak.
+const WEIGHT_PER_S: u64 = 3000;
+/// How many stamps ahead of its head a validator can make the reader look for bodies.
+const LOOKAHEAD_STAMPS: usize = 2048;
+/// Twenty missed heartbeats.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A bad signature spoils a whole batch of checks, so its sender is ignored for a while.
+const SHUN: Duration = Duration::from_secs(5);
+/// How long a record may wait in the queue before a reader that may skip does so.
+const STUCK: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(super) struct Chain {
+    pub(super) validator: ValidatorIndex,
+    pub(super) link: Link,
+    /// What must be received next, and what must be accepted next.
+    to_receive: Start,
+    to_accept: Start,
+    /// The sequence number that the validator had reached when it was last greeted.
+    backlog_end: Sequence,
+    pub(super) accepted: Option<(Seal, SealHash)>,
+    pub(super) taken: Option<Seal>,
+    queue: VecDeque<(Arc<VerifiedRecord>, Timestamp)>,
+    /// Of all that is received and not yet taken.
+    weight: usize,
+    /// How many queued records have had their bodies asked for, and how many stamps those have.
+    looked_at: (usize, usize),
+    /// How many stamps of the first queued record were found to have their bodies.
+    stamps_ready: usize,
+    budget: Budget,
+    heard_at: Timestamp,
+    moved_at: Timestamp,
+    shunned_until: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Link {
+    Down,
+    Greeted(Timestamp),
+    Up,
+}
+
+/// Hashing 32 stamps costs about as much as checking one signature.
+fn weight(record: &Record) -> usize {
+    1 + record.stamps.len() / 32
+}
+
+impl Chain {
+    pub(super) fn new(validator: ValidatorIndex, start: Start, now: Timestamp) -> Self {
+        Self {
+            validator,
+            link: Link::Down,
+            to_receive: start,
+            to_accept: start,
+            backlog_end: Sequence(u64::MAX),
+            accepted: None,
+            taken: None,
+            queue: VecDeque::new(),
+            weight: 0,
+            looked_at: (0, 0),
+            stamps_ready: 0,
+            budget: Budget::new(WEIGHT_PER_S, 2),
+            heard_at: now,
+            moved_at: now,
+            shunned_until: Timestamp::ZERO,
+        }
+    }
+
+    /// Drops all that is queued, and goes on from `sequence`. Nothing may be waiting to be accepted.
+    pub(super) fn jump_to(&mut self, sequence: Sequence) {
+        (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
+        self.queue.clear();
+        (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
+        self.heard_at = Timestamp::ZERO;
+    }
+
+    /// Notes a welcome, and returns where the stream must start.
+    pub(super) fn welcomed(&mut self, next: Sequence, now: Timestamp) -> Start {
+        (self.link, self.backlog_end, self.heard_at, self.moved_at) = (Link::Up, next, now, now);
+        self.to_receive
+    }
+
+    /// Whether a log that now starts at `first` lacks the record that is needed next.
+    pub(super) fn is_cut_off_by(&self, first: Sequence) -> bool {
+        matches!(self.to_receive, Start::At(next) if next < first)
+    }
+
+    pub(super) fn has_room(&self, catching_up: bool) -> bool {
+        self.weight < MAX_WEIGHT && (catching_up || !self.budget.is_spent())
+    }
+
+    /// Whether `record` is the next one, and so worth checking.
+    pub(super) fn receive(&mut self, record: &Record, catching_up: bool, now: Timestamp) -> bool {
+        let header = &record.seal.header;
+        let in_sequence = !matches!(self.to_receive, Start::At(next) if next != header.sequence);
+        let welcome = self.has_room(catching_up) && now >= self.shunned_until;
+        if !(in_sequence && welcome && header.validator == self.validator) {
+            return false;
+        }
+        (self.to_receive, self.heard_at) = (Start::At(header.sequence.next()), now);
+        self.weight += weight(record);
+        self.budget.spend(if catching_up { 0 } else { weight(record) });
+        true
+    }
+
+    /// Queues a received record, and returns what it proves against its signer, if anything.
+    ///
+    /// A record that breaks the chain is queued all the same. Its signer is then one of the β, whose votes
+    /// the bounds allow for whatever they say, and they may be needed for a quorum.
+    pub(super) fn accept(&mut self, record: VerifiedRecord, now: Timestamp) -> Vec<Evidence> {
+        let mut evidence = Vec::new();
+        if now < self.shunned_until {
+            return evidence;
+        }
+        let seal = record.seal;
+        if let Some((last, hash)) = self.accepted.replace((seal, record.hash())) {
+            let consecutive = last.header.sequence.0.checked_add(1) == Some(seal.header.sequence.0);
+            if consecutive && seal.header.previous != hash {
+                evidence.push(Evidence::BrokenLink(last, seal));
+            }
+            if last.header.sequence < seal.header.sequence && last.header.timestamp > seal.header.timestamp {
+                evidence.push(Evidence::TimeReversed(Utterance::Seal(last), Utterance::Seal(seal)));
+            }
+        }
+        self.to_accept = Start::At(seal.header.sequence.next());
+        self.queue.push_back((Arc::new(record), now));
+        evidence
+    }
+
+    /// Drops a received record that failed its check, and those received after it.
+    pub(super) fn reject(&mut self, now: Timestamp) {
+        (self.to_receive, self.shunned_until) = (self.to_accept, now + SHUN);
+        self.weight = self.queue.iter().map(|(record, _)| weight(record)).sum();
+    }
+
+    /// Asks for the bodies of queued records made no later than `until`.
+    pub(super) fn look_ahead(&mut self, bodies: &mut Bodies, until: Timestamp, now: Timestamp) {
+        while let Some((record, _)) = self.queue.get(self.looked_at.0)
+            && self.looked_at.1 < LOOKAHEAD_STAMPS
+            && record.header().timestamp <= until
+        {
+            for stamp in &record.stamps {
+                bodies.want(stamp.bundle, self.validator, record.header().sequence, now);
+            }
+            self.looked_at = (self.looked_at.0 + 1, self.looked_at.1 + record.stamps.len());
+        }
+    }
+
+    /// The next record, if the consumer has all its bodies.
+    pub(super) fn take(&mut self, bodies: &mut Bodies, now: Timestamp) -> Option<Arc<VerifiedRecord>> {
+        let (record, _) = self.queue.front().filter(|_| self.looked_at.0 > 0)?;
+        // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.
+        for from in [self.stamps_ready].into_iter().chain((self.stamps_ready > 0).then_some(0)) {
+            if let Some(missing) = record.stamps[from..].iter().position(|stamp| !bodies.holds(&stamp.bundle))
+            {
+                self.stamps_ready = from + missing;
+                let root = record.stamps[self.stamps_ready].bundle;
+                bodies.want(root, self.validator, record.header().sequence, now);
+                return None;
+            }
+        }
+        let (record, _) = self.queue.pop_front()?;
+        self.looked_at = (self.looked_at.0 - 1, self.looked_at.1 - record.stamps.len());
+        self.weight -= weight(&record);
+        (self.taken, self.stamps_ready, self.moved_at) = (Some(record.seal), 0, now);
+        Some(record)
+    }
+
+    /// Where to ask for the stream again, if it has gone quiet.
+    pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) -> Option<Start> {
+        self.budget.refill(now);
+        if self.link != Link::Up || !self.has_room(catching_up) || now < self.shunned_until {
+            self.heard_at = now;
+        }
+        (now.since(self.heard_at) >= SILENCE).then(|| {
+            self.heard_at = now;
+            self.to_receive
+        })
+    }
+
+    /// The newest point known to exist, if the queue has been stuck for so long that it is better left.
+    pub(super) fn way_out(&self, now: Timestamp) -> Option<Sequence> {
+        let ((_, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
+        (now.since(*queued_at) >= STUCK).then(|| self.backlog_end.max(last.header().sequence.next()))
+    }
+
+    /// Whether the validator is known to have a good deal more than has been taken.
+    pub(super) fn is_behind(&self) -> bool {
+        let next = match (self.queue.front(), self.to_accept) {
+            (Some((record, _)), _) => record.header().sequence,
+            (None, Start::At(next)) => next,
+            (None, _) => Sequence(0),
+        };
+        next < self.backlog_end || self.weight >= BACKLOG_WEIGHT
+    }
+
+    /// How far the log has been read, for keeping the logs in step: unbounded if it is current, and `None`
+    /// if it is not worth waiting for.
+    pub(super) fn position(&self, until: Timestamp, now: Timestamp) -> Option<Timestamp> {
+        let next = self.queue.front().map(|(record, _)| record.header().timestamp);
+        let held_back = next.is_some_and(|next| next > until);
+        if now.since(self.moved_at) >= SILENCE && !held_back {
+            None
+        } else if self.is_behind() {
+            next.or(self.taken.map(|seal| seal.header.timestamp)).or(Some(Timestamp::ZERO))
+        } else {
+            (self.link == Link::Up).then_some(Timestamp(u64::MAX))
+        }
+    }
+}

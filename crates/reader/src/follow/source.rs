@@ -1,0 +1,90 @@
+//! One validator as a source of bodies: how quick it is, what it owes, and what it may still cost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::{BundleRoot, Sequence, Timestamp};
+
+use crate::budget::Budget;
+
+/// The most bodies that one validator owes at a time.
+const WINDOW: usize = 256;
+/// The most that it owes when the request is for a lone bundle, which bounds an overdraft of its budget.
+const LONE_WINDOW: usize = 32;
+/// After this, a request is taken to be lost.
+const EXPIRY: Duration = Duration::from_secs(3);
+/// The latency put down to a validator that denies a body or sends a wrong one.
+const DISGRACE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Source {
+    /// The quickest answer on this link, or `None` without a link.
+    pub(super) round_trip: Option<Duration>,
+    /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
+    pub(super) latency: Duration,
+    pub(super) lone_budget: Budget,
+    /// Requests that have yet to leave.
+    pub(super) unsent: Vec<(Sequence, BundleRoot)>,
+    owed: BTreeMap<BundleRoot, Timestamp>,
+}
+
+impl Source {
+    pub(super) fn new(lone_bytes_per_s: u64) -> Self {
+        let lone_budget = Budget::new(lone_bytes_per_s, 8);
+        Self {
+            round_trip: None,
+            latency: Duration::ZERO,
+            lone_budget,
+            unsent: Vec::new(),
+            owed: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn set_link(&mut self, round_trip: Option<Duration>) {
+        self.round_trip = round_trip;
+        self.latency = self.latency.max(round_trip.unwrap_or_default());
+        self.unsent.clear();
+        self.owed.clear();
+    }
+
+    pub(super) fn can_be_asked(&self, root: &BundleRoot, lone: bool) -> bool {
+        let affordable = !lone || (!self.lone_budget.is_spent() && self.owed.len() < LONE_WINDOW);
+        self.round_trip.is_some() && affordable && self.owed.len() < WINDOW && !self.owed.contains_key(root)
+    }
+
+    pub(super) fn ask(&mut self, sequence: Sequence, root: BundleRoot, now: Timestamp) {
+        self.unsent.push((sequence, root));
+        self.owed.insert(root, now);
+    }
+
+    /// Notes an answer, and says whether it was asked for.
+    pub(super) fn answered(&mut self, root: &BundleRoot, now: Timestamp) -> bool {
+        let Some(asked_at) = self.owed.remove(root) else { return false };
+        let took = now.since(asked_at);
+        self.round_trip = self.round_trip.map(|quickest| quickest.min(took));
+        self.latency = (3 * self.latency + took) / 4;
+        true
+    }
+
+    /// Notes that the reader has had to turn to someone else for `root`.
+    pub(super) fn kept_waiting(&mut self, root: &BundleRoot, now: Timestamp) {
+        if let Some(&asked_at) = self.owed.get(root) {
+            self.latency = self.latency.max(DISGRACE.min(4 * now.since(asked_at)));
+        }
+    }
+
+    pub(super) fn disgrace(&mut self) {
+        self.latency = self.latency.max(DISGRACE);
+    }
+
+    /// To be called ten times a second.
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        self.lone_budget.refill(now);
+        self.latency -= self.latency.saturating_sub(self.round_trip.unwrap_or_default()) / 128;
+        let owed = self.owed.len();
+        self.owed.retain(|_, asked_at| now.since(*asked_at) < EXPIRY);
+        if self.owed.len() < owed {
+            self.disgrace();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A full reader: it follows every validator's log and says what is final, trusting nobody.
+//!
+//! Two layers make the decisions, with no I/O:
+//!
+//! - A [`Follower`] takes each log strictly in sequence and fetches each bundle's body once.
+//! - A [`View`] merges the votes by payment, and turns them into [`Event`]s.
+//!
+//! [`Core`] joins the two. [`Links`] connects a follower to real validators, and [`Reader`] is all of it
+//! running in a task:
+//!
+//! ```no_run
+//! # async fn till(network: std::sync::Arc<tallyline_protocol::Network>) {
+//! use tallyline_reader::{Event, Options, Reader};
+//!
+//! let mut reader = Reader::start(network, Options::default());
+//! loop {
+//!     for event in reader.next().await {
+//!         if let Event::Confirmed(seen, _) = event {
+//!             println!("{} is final", seen.id());
+//!         }
+//!     }
+//! }
+//! # }
+//! ```
+
+mod budget;
+mod core;
+mod event;
+mod follow;
+mod line;
+mod options;
+mod shell;
+mod view;
+
+pub use event::{Event, Seen, Timing};
+pub use follow::{Followed, Follower, Progress};
+pub use line::Line;
+pub use options::{Begin, Options};
+pub use shell::{ArchiveSeals, Links, Reader};
+pub use view::{State, Status, View};
+
+pub use self::core::Core;

@@ -1,0 +1,73 @@
+//! Events as JSON lines: what `tallyline follow --json` prints and a history records.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{PaymentId, Timestamp, ValidatorIndex};
+
+use crate::Event;
+
+/// The stable, serialisable form of an [`Event`]. A narrowed range is another `confirmed` line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is documented on `Event`")]
+pub enum Line {
+    Pending {
+        id: PaymentId,
+    },
+    Confirmed {
+        id: PaymentId,
+        timestamp: Timestamp,
+        min: Timestamp,
+        max: Option<Timestamp>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        historical: bool,
+    },
+    Contested {
+        id: PaymentId,
+    },
+    Dead {
+        id: PaymentId,
+    },
+    Abandoned {
+        id: PaymentId,
+    },
+    PastPerfect {
+        timestamp: Timestamp,
+    },
+    Horizon {
+        timestamp: Timestamp,
+    },
+    Gap {
+        validator: ValidatorIndex,
+        from: Timestamp,
+        to: Timestamp,
+    },
+    Evidence {
+        validator: ValidatorIndex,
+        #[serde(default)]
+        kind: String,
+    },
+}
+
+impl From<&Event> for Line {
+    fn from(event: &Event) -> Self {
+        match *event {
+            Event::Pending(ref seen) => Self::Pending { id: seen.id() },
+            Event::Confirmed(ref seen, timing) | Event::Narrowed(ref seen, timing) => Self::Confirmed {
+                id: seen.id(),
+                timestamp: timing.timestamp,
+                min: timing.sway.min,
+                max: timing.sway.max,
+                historical: timing.historical,
+            },
+            Event::Contested(ref seen) => Self::Contested { id: seen.id() },
+            Event::Dead(ref seen, _) => Self::Dead { id: seen.id() },
+            Event::Abandoned(ref seen) => Self::Abandoned { id: seen.id() },
+            Event::PastPerfect(timestamp) => Self::PastPerfect { timestamp },
+            Event::Horizon(timestamp) => Self::Horizon { timestamp },
+            Event::Gap(validator, gap) => Self::Gap { validator, from: gap.from, to: gap.to },
+            Event::Evidence(ref evidence) => {
+                Self::Evidence { validator: evidence.accused(), kind: evidence.kind().to_owned() }
+            }
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Sockets, tasks and clocks. Nothing here makes a decision of the protocol's.
+
+mod archives;
+mod links;
+mod reader;
+
+pub use archives::ArchiveSeals;
+pub use links::Links;
+pub use reader::Reader;

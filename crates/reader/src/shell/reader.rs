@@ -1,0 +1,94 @@
+//! A whole reader, running in a task.
+
+use std::sync::Arc;
+
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofError, Receipt};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use super::{ArchiveSeals, Links};
+use crate::{Core, Event, Options, Status};
+
+/// Batches of events that may wait for the user: a second or two.
+const QUEUED_BATCHES: usize = 512;
+const QUEUED_QUESTIONS: usize = 64;
+
+type Question = Box<dyn FnOnce(&mut Core) + Send>;
+
+/// A running full reader. It stops when dropped, and pauses while its events are not being taken.
+#[derive(Debug)]
+pub struct Reader {
+    batches: mpsc::Receiver<Vec<Event>>,
+    questions: mpsc::Sender<Question>,
+    _task: JoinSet<()>,
+}
+
+impl Reader {
+    /// Starts following every validator. Needs a Tokio runtime, and at peak keeps one of its threads busy.
+    pub fn start(network: Arc<Network>, options: Options) -> Self {
+        let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
+        let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
+        let mut task = JoinSet::new();
+        task.spawn(run(network, options, reports, asked));
+        Self { batches, questions, _task: task }
+    }
+
+    /// The next events, in order and never none. Cancel-safe.
+    pub async fn next(&mut self) -> Vec<Event> {
+        self.batches.recv().await.expect("the task lives as long as the reader")
+    }
+
+    /// Looks at or acts on the reader's state, which may be ahead of the events taken so far.
+    pub async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&mut Core) -> T + Send + 'static) -> T {
+        let (answer, answered) = oneshot::channel();
+        _ = self.questions.send(Box::new(|core| _ = answer.send(question(core)))).await;
+        answered.await.expect("the task lives as long as the reader")
+    }
+
+    /// See [`crate::View::status`].
+    pub async fn status(&self, id: PaymentId) -> Option<Status> {
+        self.ask(move |core| core.view.status(&id)).await
+    }
+
+    /// See [`crate::View::receipt`].
+    pub async fn receipt(&self, id: PaymentId) -> Option<Receipt> {
+        self.ask(move |core| core.view.receipt(&id)).await
+    }
+
+    /// See [`crate::View::handle_receipt`].
+    pub async fn import(&self, receipt: Receipt) -> Result<Confirmation, ProofError> {
+        self.ask(move |core| core.view.handle_receipt(&receipt)).await
+    }
+}
+
+async fn run(
+    network: Arc<Network>,
+    options: Options,
+    reports: mpsc::Sender<Vec<Event>>,
+    mut asked: mpsc::Receiver<Question>,
+) {
+    let mut links = Links::start(&network, options.identity.as_ref());
+    let mut seals = ArchiveSeals::start(&network, options.identity.as_ref());
+    let mut core = Core::new(network, &options, links.now());
+    loop {
+        // Questions are answered even while the user takes no events, since it may be waiting for the answer.
+        let room = tokio::select! {
+            room = reports.reserve() => room,
+            Some(question) = asked.recv() => {
+                question(&mut core);
+                continue;
+            }
+        };
+        let Ok(room) = room else { return };
+        let now = links.turn(&mut core.follower).await;
+        std::iter::from_fn(|| seals.poll()).for_each(|seal| core.view.handle_seal(seal));
+        let questions = std::iter::from_fn(|| asked.try_recv().ok());
+        questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
+        core.handle_timeout(now);
+        links.flush(&mut core.follower);
+        let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
+        if !batch.is_empty() {
+            room.send(batch);
+        }
+    }
+}
