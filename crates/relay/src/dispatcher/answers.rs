@@ -1,0 +1,115 @@
+//! The validators' side: their answers, and the bodies of the earlier bundles that those cite.
+
+use std::sync::Arc;
+
+use tallyline_protocol::wire::{self, Answer, FromValidator, Rejection, ToValidator};
+use tallyline_protocol::{Bundle, BundleRoot, MAX_BODY_BYTES, Timestamp, ValidatorIndex};
+
+use super::{Dispatcher, Output};
+use crate::flight::{Delivery, FlightId};
+use crate::job::SourceId;
+use crate::measure::{Measure, Stage};
+
+impl Dispatcher {
+    /// Takes a message from a validator's link. It may be anything at all.
+    pub fn handle_message(&mut self, now: Timestamp, from: ValidatorIndex, message: FromValidator) {
+        match message {
+            FromValidator::Answer(answer) => {
+                self.heard(from, answer.bundle);
+                self.take_answer(now, from, *answer);
+            }
+            FromValidator::Rejected(root, rejection) => {
+                self.heard(from, root);
+                // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
+                if rejection == Rejection::Busy {
+                    self.peers[from.as_usize()].was_busy(now);
+                    self.owe(from, &root);
+                }
+            }
+            FromValidator::Body(root, body) => {
+                let body = body.filter(|body| body.0.len() <= MAX_BODY_BYTES);
+                if self.fetches.heard(now, from, root, body.as_ref().map(|body| body.0.len()))
+                    && let Some(body) = body
+                {
+                    self.jobs.queue_decode(from, root, body);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn heard(&mut self, from: ValidatorIndex, root: BundleRoot) {
+        for lost in self.peers[from.as_usize()].heard(root) {
+            self.owe(from, &lost);
+        }
+    }
+
+    fn take_answer(&mut self, now: Timestamp, from: ValidatorIndex, answer: Answer) {
+        let Some(&id) = self.flight_ids.get(&answer.bundle) else { return };
+        let flight = self.flights.get_mut(&id).expect("every id has a flight");
+        let before = std::mem::replace(&mut flight.delivery[from.as_usize()], Delivery::Answered);
+        if before == Delivery::Answered || !self.peers[from.as_usize()].is_trusted(now) {
+            return;
+        }
+        let had_quorum = flight.answered_at.is_some();
+        let well_cited = flight.take_answer(now, from, answer, &self.shelf);
+        let took = (!had_quorum && flight.answered_at.is_some()).then(|| now.since(flight.sent_at));
+        let hopeless = flight.close_hopeless();
+        let hopeless: Vec<_> =
+            hopeless.into_iter().map(|(position, why)| (flight.key(position), why)).collect();
+
+        if let Some(took) = took {
+            self.measure(Measure::Took(Stage::Answers, took));
+        }
+        if !hopeless.is_empty() {
+            self.window.record(now, hopeless.len());
+            self.fail(hopeless);
+        }
+        well_cited.into_iter().for_each(|root| self.fetch(now, id, root));
+        self.advance(now, id);
+    }
+
+    /// Ends a flight that has nothing open, or queues the checks that could confirm something in it.
+    pub(super) fn advance(&mut self, now: Timestamp, id: FlightId) {
+        let flight = self.flights.get_mut(&id).expect("only live flights advance");
+        if flight.open().is_empty() {
+            return self.end_flight(now, id);
+        }
+        for source in flight.sources_to_check() {
+            self.jobs.queue_check(SourceId { flight: id, source });
+        }
+    }
+
+    /// Makes an earlier bundle known to the flights that cite it now, and to those that will.
+    pub(super) fn shelve(&mut self, now: Timestamp, bundle: Arc<Bundle>) {
+        self.fetches.finish(&bundle.root());
+        let citing =
+            self.flights.iter_mut().filter_map(|(&id, flight)| flight.take_body(&bundle).then_some(id));
+        citing.collect::<Vec<_>>().into_iter().for_each(|id| self.advance(now, id));
+        self.shelf.put(bundle);
+    }
+
+    /// A bundle that few validators cite is wanted only once a quorum's answers have not been enough without it.
+    pub(super) fn fetch_what_is_missing(&mut self, now: Timestamp) {
+        let byzantine = self.network.quorum().byzantine();
+        let mut missing = Vec::new();
+        for (&id, flight) in &self.flights {
+            let wanted = |(_, votes): &(_, &Vec<_>)| flight.answered_at.is_some() || votes.len() > byzantine;
+            missing.extend(flight.cited().iter().filter(wanted).map(|(&root, _)| (id, root)));
+        }
+        missing.into_iter().for_each(|(id, root)| self.fetch(now, id, root));
+    }
+
+    fn fetch(&mut self, now: Timestamp, id: FlightId, root: BundleRoot) {
+        if self.jobs.is_decoding(&root) {
+            return;
+        }
+        let reachable = |validator: ValidatorIndex| self.peers[validator.as_usize()].is_connected();
+        for (validator, sequence) in
+            self.fetches.want(now, root, &self.flights[&id].cited()[&root], reachable)
+        {
+            let request = wire::encode(&ToValidator::GetBodies(vec![(sequence, root)]));
+            self.outputs.extend([Output::Send(validator, request), Output::Measure(Measure::Fetched)]);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Whom to ask for the body of an earlier bundle.
+//!
+//! Any validator that cites a bundle should have it, and the first to answer is usually the nearest. But it may
+//! be frozen, or a liar that withholds. So each round asks four times as many as the last, which reaches past
+//! any 29 liars in four rounds, and one that has failed us is asked last from then on.
+//!
+//! A bundle that more than β validators cite is real. One that fewer cite may be a liar's way of making us
+//! decode rubbish, so those are charged to a budget of the validator that is asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex, Vote};
+
+use crate::flight::voters;
+use crate::options::ms;
+
+const ROUND: Duration = ms(120);
+/// After this a fetch is forgotten, and starts afresh if it is still wanted.
+const LIFETIME: Duration = ms(5000);
+const MAX_FETCHES: usize = 8192;
+/// The budget is a megabyte a second, so a byte costs a microsecond. This is how far ahead it may be spent.
+const BUDGET_AHEAD: Duration = ms(2000);
+const REQUEST_COST: Duration = ms(4);
+
+#[derive(Debug)]
+struct Fetch {
+    started: Timestamp,
+    next_round: Timestamp,
+    doubtful: bool,
+    /// Who has been asked, and whether their answer is still to come.
+    asked: BTreeMap<ValidatorIndex, bool>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Holder {
+    failed_us: bool,
+    budget_spent_until: Timestamp,
+}
+
+#[derive(Debug)]
+pub(crate) struct Fetches {
+    byzantine: usize,
+    fetches: BTreeMap<BundleRoot, Fetch>,
+    holders: Vec<Holder>,
+}
+
+impl Fetches {
+    pub fn new(validators: usize, byzantine: usize) -> Self {
+        Self { byzantine, fetches: BTreeMap::new(), holders: vec![Holder::default(); validators] }
+    }
+
+    /// Whom to ask now for a bundle that these `votes` are on, among those who are `reachable`.
+    pub fn want(
+        &mut self,
+        now: Timestamp,
+        root: BundleRoot,
+        votes: &[Vote],
+        reachable: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<(ValidatorIndex, Sequence)> {
+        let known = self.fetches.get(&root);
+        if known.is_some_and(|fetch| now < fetch.next_round) {
+            return Vec::new();
+        }
+        let doubtful = voters(votes) <= self.byzantine;
+        if known.is_none() && self.fetches.len() >= if doubtful { MAX_FETCHES / 2 } else { MAX_FETCHES } {
+            return Vec::new();
+        }
+        for (validator, &awaited) in known.iter().flat_map(|fetch| &fetch.asked) {
+            self.holders[validator.as_usize()].failed_us |= awaited;
+        }
+        let affordable = |holder: &Holder| !doubtful || holder.budget_spent_until < now + BUDGET_AHEAD;
+        let mut chosen: Vec<_> = (votes.iter().map(|vote| (vote.validator, vote.sequence)))
+            .filter(|(validator, _)| known.is_none_or(|fetch| !fetch.asked.contains_key(validator)))
+            .filter(|&(validator, _)| reachable(validator) && affordable(&self.holders[validator.as_usize()]))
+            .collect();
+        chosen.dedup_by_key(|(validator, _)| *validator);
+        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].failed_us);
+        chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
+        if !chosen.is_empty() {
+            let fresh = Fetch { started: now, next_round: now, doubtful, asked: BTreeMap::new() };
+            let fetch = self.fetches.entry(root).or_insert(fresh);
+            (fetch.next_round, fetch.doubtful) = (now + ROUND, doubtful);
+            for &(validator, _) in &chosen {
+                fetch.asked.insert(validator, true);
+                self.holders[validator.as_usize()].charge(now, doubtful, REQUEST_COST);
+            }
+        }
+        chosen
+    }
+
+    /// Notes an answer with a body of this many bytes, or with none. Returns whether it was asked for.
+    pub fn heard(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        root: BundleRoot,
+        bytes: Option<usize>,
+    ) -> bool {
+        let Some(fetch) = self.fetches.get_mut(&root) else { return false };
+        if !fetch.asked.get_mut(&from).is_some_and(std::mem::take) {
+            return false;
+        }
+        let holder = &mut self.holders[from.as_usize()];
+        holder.failed_us = bytes.is_none();
+        holder.charge(now, fetch.doubtful, Duration::from_micros(bytes.unwrap_or(0) as u64));
+        fetch.next_round = if bytes.is_some() { now + ROUND } else { now };
+        true
+    }
+
+    /// A link has ended, so its validator may be asked again on the next one.
+    pub fn forget_requests_to(&mut self, validator: ValidatorIndex) {
+        for fetch in self.fetches.values_mut() {
+            fetch.asked.remove(&validator);
+        }
+    }
+
+    pub fn finish(&mut self, root: &BundleRoot) {
+        self.fetches.remove(root);
+    }
+
+    pub fn expire(&mut self, now: Timestamp) {
+        self.fetches.retain(|_, fetch| now.since(fetch.started) < LIFETIME);
+    }
+}
+
+impl Holder {
+    fn charge(&mut self, now: Timestamp, doubtful: bool, cost: Duration) {
+        if doubtful {
+            self.budget_spent_until = self.budget_spent_until.max(now) + cost;
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! One bundle, from when it is sent until each of its payments has a receipt or is given up.
+//!
+//! There are two tallies. Votes enter `claimed` as they arrive, and are checked only once they could make a
+//! quorum there, so that one batch of about α signatures usually settles the bundle. They enter `checked` only
+//! after that, and receipts come from `checked` alone.
+//!
+//! A payment that a validator has stamped before has its vote on an earlier bundle. Such votes wait in `cited`
+//! until that bundle's body says which of our payments they are for. Nothing else in the flight waits for them.
+
+mod positions;
+mod receipts;
+mod refusals;
+mod source;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+pub(crate) use positions::Positions;
+use refusals::Refusals;
+pub(crate) use source::Ballot;
+use source::Source;
+use tally::Tally;
+use tallyline_protocol::wire::{Answer, Failure};
+use tallyline_protocol::{
+    Bundle, BundleRoot, PaymentId, Quorum, ReceiptBatch, Signature, Timestamp, ValidatorIndex, Vote,
+};
+
+use crate::shelf::Shelf;
+
+/// The source that is the flight's own bundle.
+pub(crate) const OWN: usize = 0;
+
+/// Counts up, so flights sort by age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlightId(pub u64);
+
+/// How far the bundle has got with one validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Delivery {
+    Owed,
+    Sent,
+    Answered,
+}
+
+#[derive(Debug)]
+pub(crate) struct Flight {
+    pub frame: Bytes,
+    pub delivery: Vec<Delivery>,
+    /// When its oldest payment was submitted.
+    pub submitted_at: Timestamp,
+    pub sent_at: Timestamp,
+    /// When a quorum had answered, with votes or without.
+    pub answered_at: Option<Timestamp>,
+    quorum: Quorum,
+    open: Positions,
+    answers: usize,
+    sources: Vec<Source>,
+    source_numbers: BTreeMap<BundleRoot, usize>,
+    cited: BTreeMap<BundleRoot, Vec<Vote>>,
+    /// Our payments' positions. Empty until an earlier bundle needs them.
+    positions: HashMap<PaymentId, u16>,
+    claimed: Tally,
+    checked: Tally,
+    refusals: Refusals,
+}
+
+impl Flight {
+    pub fn new(
+        quorum: Quorum,
+        bundle: Arc<Bundle>,
+        frame: Bytes,
+        submitted_at: Timestamp,
+        now: Timestamp,
+    ) -> Self {
+        let (validators, payments) = (quorum.validators(), bundle.ids().len());
+        Self {
+            frame,
+            delivery: vec![Delivery::Owed; validators],
+            submitted_at,
+            sent_at: now,
+            answered_at: None,
+            quorum,
+            open: Positions::all(payments),
+            answers: 0,
+            source_numbers: BTreeMap::from([(bundle.root(), OWN)]),
+            sources: vec![Source::own(bundle, validators)],
+            cited: BTreeMap::new(),
+            positions: HashMap::default(),
+            claimed: Tally::new(validators, payments),
+            checked: Tally::new(validators, payments),
+            refusals: Refusals::default(),
+        }
+    }
+
+    pub fn bundle(&self) -> &Arc<Bundle> {
+        &self.sources[OWN].bundle
+    }
+
+    pub fn len(&self) -> usize {
+        self.bundle().ids().len()
+    }
+
+    /// What tells one submitted payment from another.
+    pub fn key(&self, position: usize) -> (PaymentId, Signature) {
+        (self.bundle().ids()[position], self.bundle().payments()[position].signature)
+    }
+
+    /// The payments that have had no reply yet.
+    pub fn open(&self) -> Positions {
+        self.open
+    }
+
+    /// The open payments that wait only on the validators' speed. One that is being refused may wait for ever,
+    /// at its payer's choice, which says nothing about the load.
+    pub fn load(&self) -> usize {
+        if self.answered_at.is_some() { self.open - self.refusals.positions() } else { self.open }.len()
+    }
+
+    /// The votes on bundles whose bodies are not known.
+    pub fn cited(&self) -> &BTreeMap<BundleRoot, Vec<Vote>> {
+        &self.cited
+    }
+
+    /// Takes a validator's one answer. Returns the unknown bundles that have now been cited β + 1 times.
+    pub fn take_answer(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        answer: Answer,
+        shelf: &Shelf,
+    ) -> Vec<BundleRoot> {
+        self.answers += 1;
+        if self.answers == self.quorum.size() {
+            self.answered_at = Some(now);
+        }
+        self.refusals.add(answer.refusals, self.open);
+        let earlier = answer.earlier.into_iter().take(self.len());
+        let votes = answer.vote.map(|vote| (answer.bundle, vote)).into_iter().chain(earlier);
+        let mut real = Vec::new();
+        for (root, vote) in votes.filter(|(_, vote)| vote.validator == from) {
+            let known = self.source_numbers.get(&root).copied();
+            if let Some(source) = known.or_else(|| shelf.get(&root).map(|bundle| self.add_source(bundle))) {
+                self.take_vote(source, vote);
+                continue;
+            }
+            let votes = self.cited.entry(root).or_default();
+            votes.push(vote);
+            if votes.len() == self.quorum.byzantine() + 1 {
+                real.push(root);
+            }
+        }
+        real
+    }
+
+    /// Counts the votes that were waiting for this body, and returns whether there were any.
+    pub fn take_body(&mut self, bundle: &Arc<Bundle>) -> bool {
+        let wanted = self.cited.contains_key(&bundle.root());
+        if wanted {
+            self.add_source(bundle);
+        }
+        wanted
+    }
+
+    /// The sources whose unchecked votes could now complete a quorum. Each is named once for each check.
+    pub fn sources_to_check(&mut self) -> Vec<usize> {
+        let in_reach = self.claimed.reaching(self.quorum.size(), self.open);
+        if in_reach.is_empty() {
+            return Vec::new();
+        }
+        let helps = |covers: Positions| !(covers & in_reach).is_empty();
+        let mut due = Vec::new();
+        for (number, source) in self.sources.iter_mut().enumerate() {
+            if !source.checking
+                && helps(source.holds)
+                && source.unchecked.iter().any(|ballot| helps(ballot.covers))
+            {
+                source.checking = true;
+                due.push(number);
+            }
+        }
+        due
+    }
+
+    pub fn begin_check(&mut self, source: usize) -> (BundleRoot, Vec<Ballot>) {
+        let source = &mut self.sources[source];
+        let mut ballots = std::mem::take(&mut source.unchecked);
+        ballots.retain(|ballot| !(ballot.covers & self.open).is_empty());
+        (source.bundle.root(), ballots)
+    }
+
+    /// Counts votes that hold, and closes and returns the payments that now have a quorum.
+    pub fn end_check(&mut self, source: usize, good: Vec<Ballot>) -> Positions {
+        good.iter().for_each(|ballot| self.checked.add(ballot.vote.validator, ballot.covers));
+        self.sources[source].checking = false;
+        self.sources[source].good.extend(good);
+        let confirmed = self.checked.reaching(self.quorum.size(), self.open);
+        self.open = self.open - confirmed;
+        confirmed
+    }
+
+    /// Forgets a liar's unchecked votes, so that they spoil no more batches.
+    pub fn disregard(&mut self, liar: ValidatorIndex) {
+        self.claimed.remove(liar);
+        for source in &mut self.sources {
+            source.unchecked.retain(|ballot| ballot.vote.validator != liar);
+        }
+        self.cited.retain(|_, votes| {
+            votes.retain(|vote| vote.validator != liar);
+            !votes.is_empty()
+        });
+    }
+
+    /// Closes and returns the payments that too many validators refuse.
+    pub fn close_hopeless(&mut self) -> Vec<(usize, Failure)> {
+        let hopeless = self.refusals.hopeless(self.quorum, self.answers, self.open);
+        self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();
+        hopeless
+    }
+
+    /// Receipts for some of the payments that [`Self::end_check`] has returned.
+    pub fn receipts(&self, confirmed: Positions) -> Vec<ReceiptBatch> {
+        receipts::assemble(self.quorum, &self.sources, confirmed)
+    }
+
+    fn take_vote(&mut self, source: usize, vote: Vote) {
+        let validator = vote.validator;
+        if let Some(covers) = self.sources[source].take(vote, self.open) {
+            self.claimed.add(validator, covers);
+        }
+    }
+
+    fn add_source(&mut self, bundle: &Arc<Bundle>) -> usize {
+        if self.positions.is_empty() {
+            self.positions = self.bundle().ids().iter().copied().zip(0..).collect();
+        }
+        let shared =
+            bundle.ids().iter().zip(0..).filter_map(|(id, there)| Some((*self.positions.get(id)?, there)));
+        let number = self.sources.len();
+        self.sources.push(Source::earlier(bundle.clone(), self.quorum.validators(), shared.collect()));
+        self.source_numbers.insert(bundle.root(), number);
+        for vote in self.cited.remove(&bundle.root()).unwrap_or_default() {
+            self.take_vote(number, vote);
+        }
+        number
+    }
+}
+
+/// How many validators these cited votes come from. Each answers once, so its votes lie side by side.
+pub(crate) fn voters(votes: &[Vote]) -> usize {
+    votes.chunk_by(|one, next| one.validator == next.validator).count()
+}

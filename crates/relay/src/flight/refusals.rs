@@ -1,0 +1,75 @@
+//! Why validators leave payments out, and when that is reason enough to give up on one.
+//!
+//! Refusals are unsigned hints, and liars may send any. So nothing is given up until more than n − α validators
+//! have refused it, which leaves no quorum, and `Overlaps`, after which a wallet stops retrying, takes that many
+//! who all say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyline_protocol::wire::{Failure, Refusal};
+use tallyline_protocol::{Quorum, Range};
+
+use super::positions::Positions;
+
+/// Each validator has holes of its own, so a wallet is told a few of each: the liars' cannot crowd out the rest.
+const HOLES_FROM_ONE_VALIDATOR: usize = 16;
+const MAX_HOLES: usize = 512;
+
+#[derive(Debug, Default)]
+struct Reasons {
+    overlaps: usize,
+    early: usize,
+    too_many_holes: usize,
+    holes: BTreeSet<Range>,
+}
+
+/// By position.
+#[derive(Debug, Default)]
+pub(super) struct Refusals(BTreeMap<usize, Reasons>);
+
+impl Refusals {
+    /// Adds all of one validator's refusals, as far as they concern `open` payments.
+    pub fn add(&mut self, mut refusals: Vec<(u16, Refusal)>, open: Positions) {
+        refusals.retain(|&(position, _)| open.contains(usize::from(position)));
+        refusals.sort_by_key(|&(position, _)| position);
+        refusals.dedup_by_key(|(position, _)| *position);
+        for (position, refusal) in refusals {
+            let reasons = self.0.entry(usize::from(position)).or_default();
+            match refusal {
+                Refusal::Overlaps => reasons.overlaps += 1,
+                Refusal::Early => reasons.early += 1,
+                Refusal::TooManyHoles(holes) => {
+                    reasons.too_many_holes += 1;
+                    let room = HOLES_FROM_ONE_VALIDATOR.min(MAX_HOLES - reasons.holes.len());
+                    reasons.holes.extend(holes.into_iter().take(room));
+                }
+            }
+        }
+    }
+
+    pub fn positions(&self) -> Positions {
+        self.0.keys().copied().collect()
+    }
+
+    /// The `open` payments that can no longer get a quorum, now that this many validators have answered.
+    pub fn hopeless(&self, quorum: Quorum, answers: usize, open: Positions) -> Vec<(usize, Failure)> {
+        let spare = quorum.validators() - quorum.size();
+        let verdict = |reasons: &Reasons| {
+            if reasons.overlaps > spare {
+                Some(Failure::Overlaps)
+            // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
+            } else if answers < quorum.size()
+                || reasons.overlaps + reasons.early + reasons.too_many_holes <= spare
+            {
+                None
+            } else if reasons.too_many_holes > 0 {
+                Some(Failure::TooManyHoles(reasons.holes.iter().copied().collect()))
+            } else {
+                Some(Failure::Early)
+            }
+        };
+        (self.0.iter().filter(|&(&position, _)| open.contains(position)))
+            .filter_map(|(&position, reasons)| Some((position, verdict(reasons)?)))
+            .collect()
+    }
+}

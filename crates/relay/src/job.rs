@@ -1,0 +1,138 @@
+//! The work that takes a millisecond or more: signatures and hashing. A job is a pure function, so a shell
+//! runs it on any thread and a simulator runs it in place.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use tallyline_protocol::wire::{self, Failure, ToValidator};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, PaymentId, Signature, Timestamp,
+    ValidatorIndex,
+};
+
+use crate::flight::{Ballot, FlightId};
+use crate::intake::{Origin, Waiting};
+
+/// Work for another thread. Its [`Done`] must go back to [`crate::Dispatcher::handle_done`].
+#[derive(Debug)]
+pub struct Job {
+    pub(crate) kind: Kind,
+    pub(crate) work: Work,
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done {
+    pub(crate) kind: Kind,
+    pub(crate) outcome: Outcome,
+}
+
+/// Each kind has its own workers, so that neither forgers nor a wave of retries can hold up fresh payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    FreshVotes,
+    Payments,
+    Recovery,
+    SuspectPayments,
+}
+
+/// One bundle's votes within one flight.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SourceId {
+    pub flight: FlightId,
+    pub source: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Pack { batch: Vec<Waiting>, cut_at: Timestamp },
+    Check { id: SourceId, root: BundleRoot, known_good: Vec<Ballot>, unknown: Vec<Ballot> },
+    Decode { from: ValidatorIndex, root: BundleRoot, body: Body },
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Packed(Packed),
+    Checked { id: SourceId, root: BundleRoot, good: Vec<Ballot>, liars: Vec<ValidatorIndex> },
+    Decoded { from: ValidatorIndex, bundle: Option<Arc<Bundle>> },
+}
+
+#[derive(Debug)]
+pub(crate) struct Packed {
+    /// The valid payments, if any, and the frame that submits them to every validator.
+    pub bundle: Option<(Arc<Bundle>, Bytes)>,
+    pub failed: Vec<((PaymentId, Signature), Failure)>,
+    /// How many of each origin's payments were valid, and how many forged.
+    pub conduct: BTreeMap<Origin, (usize, usize)>,
+    pub oldest: Timestamp,
+    pub cut_at: Timestamp,
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self, network: &Network) -> Done {
+        let outcome = match self.work {
+            Work::Pack { batch, cut_at } => Outcome::Packed(pack(network, &batch, cut_at)),
+            Work::Check { id, root, known_good: mut good, unknown } => {
+                let liars = check(network, &root, unknown, &mut good);
+                Outcome::Checked { id, root, good, liars }
+            }
+            Work::Decode { from, root, body } => {
+                Outcome::Decoded { from, bundle: Bundle::decode_as(network, root, body).ok().map(Arc::new) }
+            }
+        };
+        Done { kind: self.kind, outcome }
+    }
+}
+
+fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
+    let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
+    let oldest = batch.iter().map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
+    let mut packed = Packed { bundle: None, failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
+    let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());
+    let mut valid = Vec::with_capacity(batch.len());
+    for (waiting, verdict) in batch.iter().zip(Payment::verify_each(network, &payments)) {
+        let conduct = packed.conduct.entry(waiting.origin).or_default();
+        let key = (waiting.id, waiting.payment.signature);
+        match verdict {
+            Ok(id) if seen.insert(id) => {
+                conduct.0 += 1;
+                valid.push(waiting.payment);
+            }
+            // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
+            Ok(_) => packed.failed.push((key, Failure::Busy)),
+            Err(reason) => {
+                conduct.1 += usize::from(matches!(reason, Invalid::ForgedPayment | Invalid::ForgedAllowance));
+                packed.failed.push((key, Failure::Invalid(reason)));
+            }
+        }
+    }
+    if !valid.is_empty() {
+        let bundle = Bundle::new(network, valid);
+        let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
+        packed.bundle = Some((Arc::new(bundle), frame));
+    }
+    packed
+}
+
+/// Adds the true votes to `good`, and returns who sent the others.
+fn check(
+    network: &Network,
+    root: &BundleRoot,
+    ballots: Vec<Ballot>,
+    good: &mut Vec<Ballot>,
+) -> Vec<ValidatorIndex> {
+    let (mut claims, mut liars) = (Vec::with_capacity(ballots.len()), Vec::new());
+    for ballot in &ballots {
+        match ballot.vote.claim(network, root) {
+            Ok(claim) => claims.push((claim, ballot.vote.validator)),
+            Err(_) => liars.push(ballot.vote.validator),
+        }
+    }
+    let (claims, voters): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
+    liars.extend(Claim::failures(&claims).into_iter().map(|failed| voters[failed]));
+    good.extend(ballots.into_iter().filter(|ballot| !liars.contains(&ballot.vote.validator)));
+    liars
+}

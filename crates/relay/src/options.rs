@@ -1,0 +1,86 @@
+//! What can be tuned. The defaults suit a trickle and a peak alike.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
+
+/// When a bundle is cut. A full one always is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pacing {
+    /// Once it is worth its votes, or the last one is [`Options::longest_interval_ms`] old. So the first
+    /// payment after a silence leaves at once.
+    Adaptive,
+    /// At every multiple of [`Options::longest_interval_ms`].
+    Fixed,
+}
+
+/// A relay's tuning.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// When a bundle is cut.
+    pub pacing: Pacing,
+    /// How many payments make a bundle worth its votes.
+    pub enough_payments: usize,
+    /// How many payments fill a bundle. The protocol's own limit applies too.
+    pub full_payments: usize,
+    /// The least time between two bundles that are not full.
+    pub shortest_interval_ms: u64,
+    /// The most time between two bundles while payments wait.
+    pub longest_interval_ms: u64,
+    /// A payment that has waited this long for a bundle is answered `Busy`.
+    pub max_wait_ms: u64,
+    /// How many payments may wait for a bundle before the busiest clients are answered `Busy` at once.
+    pub max_waiting: usize,
+    /// When bundles take longer than this, new ones leave only as fast as old ones finish.
+    pub target_delay_ms: u64,
+    /// The most payments held in bundles that have not finished.
+    pub max_in_flight: usize,
+    /// A validator that has left a bundle unanswered for this long gets no more until it catches up.
+    pub straggler_ms: u64,
+    /// A payment that has no quorum after this long is answered `NoQuorum`.
+    pub timeout_ms: u64,
+    /// How many jobs of one kind run at once. Each checks about 80,000 payments a second.
+    pub workers: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            pacing: Pacing::Adaptive,
+            enough_payments: 48,
+            full_payments: 512,
+            shortest_interval_ms: 4,
+            longest_interval_ms: 25,
+            max_wait_ms: 150,
+            max_waiting: 32_768,
+            target_delay_ms: 500,
+            max_in_flight: 131_072,
+            straggler_ms: 600,
+            timeout_ms: 5_000,
+            workers: 3,
+        }
+    }
+}
+
+impl Options {
+    /// The same, with any value that would stop all progress moved to the nearest one that does not.
+    pub(crate) fn workable(self) -> Self {
+        let longest_interval_ms = self.longest_interval_ms.max(1);
+        Self {
+            full_payments: self.full_payments.clamp(1, MAX_BUNDLE_PAYMENTS),
+            longest_interval_ms,
+            max_wait_ms: self.max_wait_ms.max(longest_interval_ms.saturating_mul(2)),
+            max_waiting: self.max_waiting.max(1),
+            max_in_flight: self.max_in_flight.max(1),
+            workers: self.workers.max(1),
+            ..self
+        }
+    }
+}
+
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

@@ -1,0 +1,120 @@
+//! What a relay knows of one validator: whether it is keeping up, and whether it is to be believed.
+//!
+//! Bytes written to a socket cannot be taken back, so a lagging validator's queue is kept here instead, as the
+//! unfinished bundles that it is owed. A bundle that finishes meanwhile is simply never sent. What a frozen
+//! validator finds when it wakes is therefore a fraction of a second of traffic, however long it slept.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallyline_protocol::{BundleRoot, Timestamp};
+
+use crate::options::ms;
+
+/// Twice what one relay carrying a whole network's peak has on a distant link.
+pub(crate) const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+const MAX_UNANSWERED_BUNDLES: usize = 4096;
+/// A straggler still gets a bundle this often, in case what it has left unanswered was lost.
+const PROBE_INTERVAL: Duration = ms(1000);
+const BUSY_PAUSE: Duration = ms(50);
+const DISTRUST: Duration = ms(30_000);
+
+#[derive(Debug)]
+struct Sent {
+    root: BundleRoot,
+    at: Timestamp,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    patience: Duration,
+    connected: bool,
+    unanswered: VecDeque<Sent>,
+    unanswered_bytes: usize,
+    busy_until: Timestamp,
+    distrusted_until: Timestamp,
+    /// Whether some unfinished bundle may not have been sent to it.
+    pub owed: bool,
+}
+
+impl Peer {
+    pub fn new(patience: Duration) -> Self {
+        Self {
+            patience,
+            connected: false,
+            unanswered: VecDeque::new(),
+            unanswered_bytes: 0,
+            busy_until: Timestamp::ZERO,
+            distrusted_until: Timestamp::ZERO,
+            owed: false,
+        }
+    }
+
+    /// A link has begun or ended, and nothing sent before will be answered.
+    pub fn relink(&mut self, connected: bool) {
+        *self = Self {
+            connected,
+            owed: true,
+            distrusted_until: self.distrusted_until,
+            ..Self::new(self.patience)
+        };
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connected
+    }
+
+    pub fn takes_new(&self, now: Timestamp) -> bool {
+        let (Some(oldest), Some(newest)) = (self.unanswered.front(), self.unanswered.back()) else {
+            return self.connected;
+        };
+        let keeping_up = now.since(oldest.at) < self.patience && self.unanswered_bytes < MAX_UNANSWERED_BYTES;
+        keeping_up || now.since(newest.at) >= PROBE_INTERVAL
+    }
+
+    pub fn takes_owed(&self, now: Timestamp) -> bool {
+        self.owed && now >= self.busy_until && self.takes_new(now)
+    }
+
+    pub fn sent(&mut self, now: Timestamp, root: BundleRoot, bytes: usize) {
+        if self.unanswered.len() == MAX_UNANSWERED_BUNDLES {
+            self.unanswered_bytes -= self.unanswered.pop_front().map_or(0, |forgotten| forgotten.bytes);
+        }
+        self.unanswered.push_back(Sent { root, at: now, bytes });
+        self.unanswered_bytes += bytes;
+    }
+
+    /// Notes an answer or a rejection, and returns the bundles sent so long before it that they must be lost.
+    pub fn heard(&mut self, root: BundleRoot) -> Vec<BundleRoot> {
+        let position = self.unanswered.iter().position(|sent| sent.root == root);
+        let Some(answered) = position.and_then(|position| self.unanswered.remove(position)) else {
+            return Vec::new();
+        };
+        self.unanswered_bytes -= answered.bytes;
+        let mut lost = Vec::new();
+        while let Some(sent) =
+            self.unanswered.pop_front_if(|sent| answered.at.since(sent.at) > self.patience / 2)
+        {
+            self.unanswered_bytes -= sent.bytes;
+            lost.push(sent.root);
+        }
+        lost
+    }
+
+    pub fn was_busy(&mut self, now: Timestamp) {
+        // Not extended while it runs, or a validator that is often busy would never be sent anything again.
+        if now >= self.busy_until + BUSY_PAUSE / 2 {
+            self.busy_until = now + BUSY_PAUSE;
+        }
+    }
+
+    /// Links are authenticated, so whoever sends a false signature is a liar, and a quorum needs no liar.
+    pub fn distrust(&mut self, now: Timestamp) {
+        self.distrusted_until = now + DISTRUST;
+    }
+
+    pub fn is_trusted(&self, now: Timestamp) -> bool {
+        now >= self.distrusted_until
+    }
+}

@@ -1,0 +1,145 @@
+//! The task that owns the dispatcher: it feeds it events and carries out what it says.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tallyline_link::Outbox;
+use tallyline_protocol::{Network, Payment, SecretKey, Timestamp, ValidatorIndex};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::session::Sessions;
+use super::validator_link::{Event, ValidatorLink};
+use crate::{Client, Dispatcher, Done, Measure, Output};
+
+const QUEUED_EVENTS: usize = 512;
+/// How many events or submissions are taken before the others get a look.
+const TURN: usize = 64;
+
+pub(super) type Submission = (Client, Vec<Payment>);
+
+pub(super) struct Driver {
+    network: Arc<Network>,
+    dispatcher: Dispatcher,
+    sessions: Sessions,
+    connected: watch::Sender<usize>,
+    measured: Box<dyn FnMut(Measure) + Send>,
+    /// By validator. Dropping one ends its link.
+    outboxes: Vec<Option<Outbox>>,
+    jobs: JoinSet<Done>,
+    epoch: Instant,
+}
+
+impl Driver {
+    pub fn new(
+        network: Arc<Network>,
+        dispatcher: Dispatcher,
+        sessions: Sessions,
+        connected: watch::Sender<usize>,
+        measured: Box<dyn FnMut(Measure) + Send>,
+    ) -> Self {
+        let outboxes = vec![None; network.quorum().validators()];
+        Self {
+            network,
+            dispatcher,
+            sessions,
+            connected,
+            measured,
+            outboxes,
+            jobs: JoinSet::new(),
+            epoch: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self, identity: Option<SecretKey>, mut submitted: mpsc::Receiver<Submission>) {
+        let (report, mut reported) = mpsc::channel(QUEUED_EVENTS);
+        let mut links = JoinSet::new();
+        for (validator, _) in self.network.validators() {
+            links.spawn(
+                ValidatorLink::new(self.network.clone(), validator, identity.clone(), report.clone()).run(),
+            );
+        }
+        let (mut events, mut submissions) = (Vec::new(), Vec::new());
+        let mut timer = pin!(sleep_until(self.epoch));
+        loop {
+            let timeout = self.dispatcher.poll_timeout().map(|at| self.epoch + Duration::from_micros(at.0));
+            if let Some(at) = timeout.filter(|&at| at != timer.deadline()) {
+                timer.as_mut().reset(at);
+            }
+            tokio::select! {
+                Some(done) = self.jobs.join_next() => match done {
+                    Ok(done) => self.dispatcher.handle_done(self.now(), done),
+                    Err(error) if error.is_cancelled() => return,
+                    Err(error) => std::panic::resume_unwind(error.into_panic()),
+                },
+                _ = reported.recv_many(&mut events, TURN) => {
+                    events.drain(..).for_each(|(validator, event)| self.take(validator, event));
+                }
+                count = submitted.recv_many(&mut submissions, TURN / 8) => {
+                    if count == 0 {
+                        return;
+                    }
+                    for (client, payments) in submissions.drain(..) {
+                        self.dispatcher.handle_submit(self.now(), client, payments);
+                    }
+                }
+                () = &mut timer, if timeout.is_some() => self.dispatcher.handle_timeout(self.now()),
+            }
+            self.carry_out();
+        }
+    }
+
+    fn take(&mut self, validator: ValidatorIndex, event: Event) {
+        match event {
+            Event::Message(message) => return self.dispatcher.handle_message(self.now(), validator, message),
+            Event::Up(outbox) => {
+                self.outboxes[validator.as_usize()] = Some(outbox);
+                self.dispatcher.handle_connected(validator);
+            }
+            Event::Down => {
+                self.outboxes[validator.as_usize()] = None;
+                self.dispatcher.handle_disconnected(validator);
+            }
+        }
+        self.connected.send_replace(self.dispatcher.connected());
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(job) = self.dispatcher.poll_job(self.now()) {
+            let network = self.network.clone();
+            self.jobs.spawn_blocking(move || job.run(&network));
+        }
+        while let Some(output) = self.dispatcher.poll_output() {
+            match output {
+                Output::Send(validator, frame) => self.send(validator, frame),
+                Output::Reply(session, reply) => self.sessions.reply(session, reply),
+                Output::Measure(measure) => {
+                    if let Measure::Distrusted(validator) = measure {
+                        tracing::warn!(%validator, "a validator sent a false vote or body, and is ignored for now");
+                    }
+                    (self.measured)(measure);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, validator: ValidatorIndex, frame: Bytes) {
+        let outbox = &self.outboxes[validator.as_usize()];
+        if outbox.as_ref().is_some_and(|outbox| outbox.try_push(frame).is_err()) {
+            self.take(validator, Event::Down);
+        }
+    }
+
+    fn now(&self) -> Timestamp {
+        Timestamp::ZERO + self.epoch.elapsed()
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.sessions.close_all();
+    }
+}

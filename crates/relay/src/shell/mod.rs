@@ -1,0 +1,92 @@
+//! A [`Dispatcher`] with real links, threads and time.
+//!
+//! One task owns the dispatcher and never waits for a socket. Each validator's link has a task of its own, which
+//! does its encryption and decoding, and jobs run on the runtime's blocking threads.
+
+mod driver;
+mod session;
+mod validator_link;
+
+use std::sync::Arc;
+
+use driver::{Driver, Submission};
+pub use session::{Replies, Submitter};
+use tallyline_protocol::wire::{Failure, FromGateway};
+use tallyline_protocol::{Network, Payment, Receipt, SecretKey};
+use tokio::sync::{mpsc, watch};
+
+use crate::{Client, Dispatcher, Measure, Options, Origin};
+
+/// Submissions are taken in microseconds, so this only has to cover a hiccup.
+const QUEUED_SUBMISSIONS: usize = 256;
+
+/// A running relay. It stops when the last clone and the last [`Submitter`] are dropped.
+#[derive(Clone, Debug)]
+pub struct Relay {
+    network: Arc<Network>,
+    submissions: mpsc::Sender<Submission>,
+    sessions: session::Sessions,
+    connected: watch::Receiver<usize>,
+}
+
+impl Relay {
+    /// Starts connecting to every validator, as `identity` if given. Needs a Tokio runtime.
+    pub fn start(network: Arc<Network>, identity: Option<SecretKey>, options: Options) -> Self {
+        Self::start_measured(network, identity, options, |_| {})
+    }
+
+    /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick.
+    pub fn start_measured(
+        network: Arc<Network>,
+        identity: Option<SecretKey>,
+        options: Options,
+        measured: impl FnMut(Measure) + Send + 'static,
+    ) -> Self {
+        let (submissions, submitted) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (count, connected) = watch::channel(0);
+        let sessions = session::Sessions::default();
+        let dispatcher = Dispatcher::new(network.clone(), options);
+        let driver = Driver::new(network.clone(), dispatcher, sessions.clone(), count, Box::new(measured));
+        tokio::spawn(driver.run(identity, submitted));
+        Self { network, submissions, sessions, connected }
+    }
+
+    /// A stream of payments in and replies out, which takes its own turn among the relay's clients.
+    pub fn session(&self) -> (Submitter, Replies) {
+        self.session_from(None)
+    }
+
+    /// Submits one payment and waits for its receipt, or for the reason why there is none yet.
+    pub async fn confirm(&self, payment: Payment) -> Result<Receipt, Failure> {
+        self.confirm_from(Origin(0), payment).await
+    }
+
+    /// [`Self::confirm`] on behalf of `origin`. Sessions count their own origins up from 1, so choose it above 2⁶³.
+    pub async fn confirm_from(&self, origin: Origin, payment: Payment) -> Result<Receipt, Failure> {
+        let (submitter, mut replies) = self.session_from(Some(origin));
+        submitter.submit(vec![payment]).await;
+        match replies.next().await {
+            Some(FromGateway::Receipts(batch)) => {
+                Ok(batch.receipt(self.network.quorum(), &batch.entries[0], payment))
+            }
+            Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
+            None => Err(Failure::Busy),
+        }
+    }
+
+    /// How many validators have a link now.
+    pub fn connected(&self) -> usize {
+        *self.connected.borrow()
+    }
+
+    /// [`Self::connected`], as it changes.
+    pub fn watch_connected(&self) -> watch::Receiver<usize> {
+        self.connected.clone()
+    }
+
+    fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
+        let (session, replies) = self.sessions.open();
+        let client = Client { session, origin: origin.unwrap_or(Origin(session)) };
+        (Submitter { client, submissions: self.submissions.clone() }, replies)
+    }
+}

@@ -1,0 +1,93 @@
+//! One client's way in and out. A client that does not take its replies loses its session, and delays nobody.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tallyline_protocol::wire::FromGateway;
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment};
+use tokio::sync::mpsc;
+
+use super::driver::Submission;
+use crate::Client;
+
+/// Several seconds of replies for the busiest client.
+const QUEUED_REPLIES: usize = 2048;
+
+/// The half of a session that takes payments.
+#[derive(Clone, Debug)]
+pub struct Submitter {
+    pub(super) client: Client,
+    pub(super) submissions: mpsc::Sender<Submission>,
+}
+
+/// The half of a session that yields a receipt or a failure for each payment.
+#[derive(Debug)]
+pub struct Replies {
+    session: u64,
+    replies: mpsc::Receiver<FromGateway>,
+    sessions: Sessions,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sessions(Arc<Mutex<Open>>);
+
+#[derive(Debug, Default)]
+struct Open {
+    newest: u64,
+    senders: HashMap<u64, mpsc::Sender<FromGateway>>,
+}
+
+impl Submitter {
+    /// Hands over payments. It never waits long: a relay that is full says so in a reply.
+    pub async fn submit(&self, mut payments: Vec<Payment>) {
+        while !payments.is_empty() {
+            // In pieces, so that one submission never keeps the relay from its validators for long.
+            let piece = match payments.len() {
+                ..=MAX_BUNDLE_PAYMENTS => std::mem::take(&mut payments),
+                _ => payments.drain(..MAX_BUNDLE_PAYMENTS).collect(),
+            };
+            let _runtime_has_stopped = self.submissions.send((self.client, piece)).await;
+        }
+    }
+}
+
+impl Replies {
+    /// The next reply, or `None` once this session has fallen too far behind or the relay has stopped. Cancel-safe.
+    pub async fn next(&mut self) -> Option<FromGateway> {
+        self.replies.recv().await
+    }
+
+    /// The next reply, if one is ready.
+    pub fn try_next(&mut self) -> Option<FromGateway> {
+        self.replies.try_recv().ok()
+    }
+}
+
+impl Drop for Replies {
+    fn drop(&mut self) {
+        self.sessions.0.lock().senders.remove(&self.session);
+    }
+}
+
+impl Sessions {
+    pub fn open(&self) -> (u64, Replies) {
+        let (sender, replies) = mpsc::channel(QUEUED_REPLIES);
+        let mut open = self.0.lock();
+        open.newest += 1;
+        let session = open.newest;
+        open.senders.insert(session, sender);
+        (session, Replies { session, replies, sessions: self.clone() })
+    }
+
+    pub fn reply(&self, session: u64, reply: FromGateway) {
+        let senders = &mut self.0.lock().senders;
+        if senders.get(&session).is_some_and(|sender| sender.try_send(reply).is_err()) {
+            senders.remove(&session);
+        }
+    }
+
+    pub fn close_all(&self) {
+        self.0.lock().senders.clear();
+    }
+}
