@@ -1,0 +1,13 @@
+//! A validator's log as it and its witness both keep it, and what the two say to each other.
+//!
+//! The log is *unsigned*. A seal may be signed only once both copies hold it, so its signature cannot be
+//! among the bytes that they write. Ed25519 is deterministic, so the validator signs again whenever it
+//! serves an old seal, and a stolen or stale copy of the log can convict nobody.
+
+mod chain;
+mod entry;
+mod message;
+
+pub use chain::{Chain, Error, Extent, History};
+pub use entry::{Entry, Head, Span};
+pub use message::{FromWitness, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness, WitnessStatus};

@@ -1,0 +1,72 @@
+//! The link between a validator and its witness. Each request gets one reply, in order.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{NetworkId, SealHash, Sequence, Timestamp};
+
+use crate::chain::Extent;
+use crate::entry::Entry;
+
+/// No frame on this link is longer.
+pub const MAX_FRAME_BYTES: usize = 48 << 20;
+
+/// A validator never has more entries than this written but not yet signed. So only that many at the end of
+/// its log can honestly differ from its witness's.
+pub const MAX_UNSIGNED: u64 = 8;
+
+/// From the validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToWitness {
+    /// Starts a session and ends every earlier one. Answered by [`FromWitness::Holds`].
+    Hello {
+        /// The validator's network.
+        network: NetworkId,
+        /// The end of the validator's log.
+        next: Sequence,
+    },
+    /// Asks for [`FromWitness::Entries`] from here on.
+    Fetch(Sequence),
+    /// Says that the witness is far behind and is about to be refilled from a log with this extent.
+    Refill(Extent),
+    /// Asks the witness to save consecutive entries.
+    Append(Vec<Entry>),
+    /// Allows the witness to drop the entries before this.
+    Prune(Sequence),
+}
+
+/// What every acknowledgement says about the witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessStatus {
+    /// Its wall clock: a second opinion on the time.
+    pub clock: Timestamp,
+    /// Whether its disk is nearly full.
+    pub short_of_room: bool,
+}
+
+/// From the witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromWitness {
+    /// What the witness has.
+    Holds {
+        /// Its log's extent.
+        extent: Extent,
+        /// Its hashes of the last few entries that both logs reach, ascending.
+        hashes: Vec<(Sequence, SealHash)>,
+        /// How it is.
+        status: WitnessStatus,
+    },
+    /// Some consecutive entries.
+    Entries(Vec<Entry>),
+    /// The request is carried out, and every entry of it is on disk.
+    Saved {
+        /// The sequence number after the request's last entry, if it had entries.
+        through: Option<Sequence>,
+        /// How the witness is.
+        status: WitnessStatus,
+    },
+    /// The witness holds a different seal here, or before here. Another copy of the validator got in first.
+    Rejected(Sequence),
+    /// The session is over, or the request does not fit the log. Say hello again.
+    OutOfStep,
+    /// The witness serves another network.
+    WrongNetwork,
+}

@@ -1,0 +1,120 @@
+//! A validator's config file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::PublicKey;
+use tallyline_service::{HttpConfig, config::resolve};
+
+use crate::rules::{Pace, Quotas};
+
+/// Everything that a validator needs to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The key file. The validator finds its index by its signing key.
+    pub keys: PathBuf,
+    /// The folder for the log.
+    pub data: PathBuf,
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// The log is kept at least this long.
+    #[serde(default = "default_retention_s")]
+    pub retention_s: u64,
+    /// The link keys of archives that must all hold an entry before it is pruned.
+    #[serde(default)]
+    pub prune_after_archives: Vec<PublicKey>,
+    /// The validator's witness.
+    pub witness: WitnessAddress,
+    /// Where `/metrics` and `/ready` are served.
+    pub http: HttpConfig,
+    /// Speed against cost. No setting here affects safety.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Where the witness is, and how to recognise it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessAddress {
+    /// `host:port`.
+    pub address: String,
+    /// Its link key.
+    pub link_key: PublicKey,
+}
+
+/// Settings whose defaults suit the peak load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Tuning {
+    /// The most threads that check signatures at once.
+    pub verify_threads: usize,
+    /// The least time between two batches of signatures, unless a full one is waiting.
+    pub batch_interval_ms: u64,
+    /// The least time between two seals. Each costs two fsyncs, and every reader a signature check.
+    pub seal_interval_ms: u64,
+    /// The most time between two seals. Past-perfect time lags by up to this when the network is idle.
+    pub heartbeat_ms: u64,
+    /// How many seals may be on their way to the disks at once, up to 8. Raise it for a distant witness.
+    pub seals_in_flight: usize,
+    /// How many recent payments are answered with their original vote when they come again.
+    pub recent_payments: usize,
+    /// The payments a second that all clients without a listed link key may submit together.
+    pub stranger_payments_per_s: u32,
+    /// With less room than this on the disk, the validator stops stamping.
+    pub reserve_mib: u64,
+}
+
+fn default_retention_s() -> u64 {
+    3600
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let (pace, quotas) = (Pace::default(), Quotas::default());
+        Self {
+            verify_threads: 4,
+            batch_interval_ms: quotas.batch_interval.as_millis() as u64,
+            seal_interval_ms: pace.seal_interval.as_millis() as u64,
+            heartbeat_ms: pace.heartbeat.as_millis() as u64,
+            seals_in_flight: pace.seals_in_flight,
+            recent_payments: pace.recent_payments,
+            stranger_payments_per_s: quotas.stranger_payments_per_s,
+            reserve_mib: 256,
+        }
+    }
+}
+
+impl Tuning {
+    pub(crate) fn pace(&self) -> Pace {
+        Pace {
+            seal_interval: Duration::from_millis(self.seal_interval_ms),
+            heartbeat: Duration::from_millis(self.heartbeat_ms),
+            seals_in_flight: self.seals_in_flight,
+            recent_payments: self.recent_payments,
+            ..Pace::default()
+        }
+    }
+
+    pub(crate) fn quotas(&self) -> Quotas {
+        Quotas {
+            batch_interval: Duration::from_millis(self.batch_interval_ms),
+            stranger_payments_per_s: self.stranger_payments_per_s,
+            ..Quotas::default()
+        }
+    }
+}
+
+impl Config {
+    /// Makes relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        for path in [&mut self.network, &mut self.keys, &mut self.data] {
+            *path = resolve(config_file, &path);
+        }
+        self.http.resolve_paths(config_file);
+    }
+}

@@ -1,0 +1,17 @@
+//! A Tallyline validator. It checks payments, stamps those whose money it has not stamped before, and streams
+//! its log to whoever asks. It never connects to another validator.
+//!
+//! [`rules`] holds every decision, with no sockets, threads or clocks. `server` drives it with real ones.
+//! A bundle passes through:
+//!
+//! ```text
+//! Intake ──► signature checks ──► Stamper ──► own disk ─┬─► sign and release
+//! (quotas)   (worker threads)     (ranges)  └► witness ─┘   (answers, readers' streams)
+//! ```
+
+mod config;
+pub mod rules;
+mod server;
+
+pub use config::{Config, Tuning, WitnessAddress};
+pub use server::{Environment, Error, create_log, run, run_in};

@@ -1,0 +1,81 @@
+//! A checkpoint that never stops the world: shards of the range table ride in the log, one after another.
+//!
+//! Once every shard has appeared since some entry, replaying from that entry rebuilds the whole table, and
+//! everything older may be pruned. The witness gets the checkpoint by keeping the log, with the same
+//! durability and no second mechanism.
+
+use serde::Deserialize;
+use tallyline_protocol::{Sequence, wire};
+
+use super::ranges::{Ranges, SavedShard};
+
+/// The log grows by this many times a slice's size before the next slice. Lower means faster restarts and less
+/// disk held, but more written.
+const SPACING: u64 = 4;
+
+/// What an entry counts for at the least, so that a long idle time does not make a long replay.
+const ENTRY_WEIGHT: u64 = 4096;
+
+/// No entry takes on more slices after reaching this many bytes of them.
+const MAX_SLICE_BYTES: usize = 1 << 20;
+
+/// The slices of one entry, read back.
+#[derive(Default, Deserialize)]
+pub(super) struct Slices(Vec<(u16, SavedShard)>);
+
+pub(super) struct Checkpoint {
+    /// The entry in which each shard last appeared. At the start of the log every shard is empty.
+    written_at: Vec<Sequence>,
+    /// The shard that has waited longest.
+    cursor: usize,
+    /// Log bytes written and not yet paid for with a slice. Negative after a slice.
+    owed_bytes: i64,
+    least_spacing: u64,
+}
+
+impl Slices {
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+        if bytes.is_empty() { Some(Self::default()) } else { wire::decode(bytes).ok() }
+    }
+}
+
+impl Checkpoint {
+    pub(super) fn new(shards: usize, cycle_bytes: u64) -> Self {
+        let least_spacing = cycle_bytes / shards as u64;
+        Self { written_at: vec![Sequence(0); shards], cursor: 0, owed_bytes: 0, least_spacing }
+    }
+
+    pub(super) fn replay_from(&self) -> Sequence {
+        self.written_at[self.cursor]
+    }
+
+    /// Appends whatever slices are due to the payload of the entry `sequence`, whose stamps `ranges` already has.
+    pub(super) fn append_slices(&mut self, ranges: &Ranges, sequence: Sequence, payload: &mut Vec<u8>) {
+        self.owed_bytes += (payload.len() as u64).max(ENTRY_WEIGHT) as i64;
+        let (mut slices, mut count) = (Vec::new(), 0usize);
+        while self.owed_bytes > 0 && slices.len() < MAX_SLICE_BYTES && count < self.written_at.len() {
+            let slice = wire::encode(&(self.cursor as u16, &ranges.shards()[self.cursor]));
+            self.owed_bytes -= (SPACING * slice.len() as u64).max(self.least_spacing) as i64;
+            slices.extend_from_slice(&slice);
+            count += 1;
+            self.mark(self.cursor, sequence);
+        }
+        self.owed_bytes = self.owed_bytes.min(0);
+        if count > 0 {
+            payload.extend_from_slice(&wire::encode(&count));
+            payload.extend_from_slice(&slices);
+        }
+    }
+
+    pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Slices) {
+        for (shard, saved) in slices.0 {
+            ranges.restore_shard(saved);
+            self.mark(usize::from(shard), sequence);
+        }
+    }
+
+    fn mark(&mut self, shard: usize, sequence: Sequence) {
+        self.written_at[shard] = sequence;
+        self.cursor = (shard + 1) % self.written_at.len();
+    }
+}

@@ -1,0 +1,283 @@
+//! Decides whose bundles get their signatures checked, and when. Checking is nearly all of a validator's work,
+//! so this is where one sender is kept from crowding out the rest.
+//!
+//! Senders take turns. Strangers can open any number of connections, so they share one budget and are never
+//! batched with listed senders, whose batches a forgery would spoil. Whatever cannot be served soon is shed,
+//! oldest first: after a pause the backlog is confirmed already, and new traffic is what needs the vote.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, Network, ValidBundle};
+
+use super::Client;
+
+/// A batch this large is as cheap for each signature as batches get, so it does not wait.
+const FULL_BATCH: usize = 384;
+
+/// Every bundle costs every reader a stamp, so it counts as at least this many payments.
+const LEAST_COST: usize = 16;
+
+/// How long a sender of a bad bundle is refused.
+const PENALTY: Duration = Duration::from_secs(2);
+
+/// Finding the forgery in a batch costs about this many times what checking it did.
+const FORGERY_COST: usize = 4;
+
+/// How much unused budget may be saved up.
+const BURST: Duration = Duration::from_millis(250);
+
+/// Who is answerable for a bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    /// A gateway or archive of the network file, by any number that tells them apart.
+    Listed(usize),
+    /// Anyone else.
+    Stranger(Client),
+}
+
+/// A bundle that has not been looked at.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Where the answer goes.
+    pub client: Client,
+    /// Whose quota it counts against.
+    pub sender: Sender,
+    /// The root that it is said to have.
+    pub root: BundleRoot,
+    /// Its payments.
+    pub body: Body,
+}
+
+/// How much senders may ask.
+#[derive(Clone, Copy, Debug)]
+pub struct Quotas {
+    /// The least time between two batches that are not full.
+    pub batch_interval: Duration,
+    /// A bundle that has waited this long is shed.
+    pub patience: Duration,
+    /// The most payments that may wait, for listed senders together and again for strangers together.
+    pub waiting_payments: usize,
+    /// The most bundles a second from one listed sender.
+    pub listed_bundles_per_s: u32,
+    /// The most payments a second from all strangers together.
+    pub stranger_payments_per_s: u32,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            batch_interval: Duration::from_millis(2),
+            patience: Duration::from_millis(400),
+            waiting_payments: 65_536,
+            listed_bundles_per_s: 2000,
+            stranger_payments_per_s: 20_000,
+        }
+    }
+}
+
+/// The bundles waiting for their signatures to be checked.
+pub struct Intake {
+    quotas: Quotas,
+    listed: Lane,
+    strangers: Lane,
+    /// For each listed sender and, under `None`, all strangers: the uptime up to which the budget is spent.
+    spent_until: BTreeMap<Option<usize>, Duration>,
+    refused_until: BTreeMap<Sender, Duration>,
+    last_batch_at: Option<Duration>,
+    strangers_next: bool,
+    shed: VecDeque<Submission>,
+}
+
+/// One class of senders' queues, served in turn.
+#[derive(Default)]
+struct Lane {
+    queues: BTreeMap<Sender, Queue>,
+    cost: usize,
+    served_last: Option<Sender>,
+}
+
+#[derive(Default)]
+struct Queue {
+    bundles: VecDeque<(Duration, Submission)>,
+    cost: usize,
+}
+
+impl Submission {
+    /// In payments. The length counts too, since the claimed count may be a lie.
+    fn cost(&self) -> usize {
+        let claimed = self.body.claimed_count().min(tallyline_protocol::MAX_BUNDLE_PAYMENTS);
+        claimed.max(self.body.0.len() / tallyline_protocol::MAX_PAYMENT_BYTES).max(LEAST_COST)
+    }
+}
+
+/// Decodes a batch and checks all its signatures. This is the slow step, for a worker thread.
+pub fn check_batch(network: &Network, batch: &[Submission]) -> Vec<Result<ValidBundle, BundleError>> {
+    let decode = |sent: &Submission| Bundle::decode_as(network, sent.root, sent.body.clone()).map(Arc::new);
+    let decoded: Vec<_> = batch.iter().map(decode).collect();
+    let mut verdicts = Bundle::verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
+    decoded
+        .into_iter()
+        .map(|bundle| bundle.and_then(|_| verdicts.next().expect("one for each bundle")))
+        .collect()
+}
+
+impl Intake {
+    /// An empty intake.
+    pub fn new(quotas: Quotas) -> Self {
+        Self {
+            quotas,
+            listed: Lane::default(),
+            strangers: Lane::default(),
+            spent_until: BTreeMap::new(),
+            refused_until: BTreeMap::new(),
+            last_batch_at: None,
+            strangers_next: false,
+            shed: VecDeque::new(),
+        }
+    }
+
+    /// Queues a bundle, or sheds it.
+    pub fn handle_submission(&mut self, submission: Submission, uptime: Duration) {
+        let refused = self.refused_until.get(&submission.sender).is_some_and(|&until| uptime < until);
+        let lane = match submission.sender {
+            Sender::Stranger(_) if !refused => &mut self.strangers,
+            Sender::Listed(number) if !refused && self.ready_at(Some(number)) <= uptime => {
+                self.spend(
+                    Some(number),
+                    Duration::from_secs(1) / self.quotas.listed_bundles_per_s.max(1),
+                    uptime,
+                );
+                &mut self.listed
+            }
+            _ => return self.shed.push_back(submission),
+        };
+        lane.push(submission, uptime);
+        while lane.cost > self.quotas.waiting_payments {
+            self.shed.extend(lane.pop_from_longest());
+        }
+    }
+
+    /// A bundle of `batch` was bad. Its sender is refused for a while.
+    pub fn handle_bad_bundle(&mut self, sender: Sender, batch: &[Submission], uptime: Duration) {
+        self.refused_until.retain(|_, until| uptime < *until);
+        if self.refused_until.insert(sender, uptime + PENALTY).is_some() {
+            return;
+        }
+        let lane = if let Sender::Listed(_) = sender { &mut self.listed } else { &mut self.strangers };
+        self.shed.extend(std::iter::from_fn(|| lane.pop(sender)));
+        if let Sender::Stranger(_) = sender {
+            let own = batch.iter().filter(|sent| sent.sender == sender).map(Submission::cost).sum::<usize>();
+            self.charge_strangers(FORGERY_COST * own, uptime);
+        }
+    }
+
+    /// The uptime at which [`Self::poll_batch`] will next have a batch.
+    pub fn deadline(&self) -> Option<Duration> {
+        let (listed, strangers) = self.lane_deadlines();
+        listed.into_iter().chain(strangers).min()
+    }
+
+    /// The next batch, if one is due. Call it only when a worker is free.
+    pub fn poll_batch(&mut self, uptime: Duration) -> Option<Vec<Submission>> {
+        self.handle_time(uptime);
+        let (listed, strangers) = self.lane_deadlines();
+        let due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= uptime);
+        let for_strangers = due(strangers) && (self.strangers_next || !due(listed));
+        if !for_strangers && !due(listed) {
+            return None;
+        }
+        let batch = if for_strangers { self.strangers.take_batch() } else { self.listed.take_batch() };
+        if for_strangers {
+            self.charge_strangers(batch.iter().map(Submission::cost).sum(), uptime);
+        } else {
+            self.last_batch_at = Some(uptime);
+        }
+        self.strangers_next = !for_strangers;
+        Some(batch)
+    }
+
+    /// Sheds the bundles that have waited too long.
+    pub fn handle_time(&mut self, uptime: Duration) {
+        if let Some(cutoff) = uptime.checked_sub(self.quotas.patience) {
+            self.listed.shed_older(cutoff, &mut self.shed);
+            self.strangers.shed_older(cutoff, &mut self.shed);
+        }
+    }
+
+    /// A bundle that will not be checked. Its sender is told to retry later.
+    pub fn poll_shed(&mut self) -> Option<Submission> {
+        self.shed.pop_front()
+    }
+
+    fn lane_deadlines(&self) -> (Option<Duration>, Option<Duration>) {
+        let paced = self.last_batch_at.filter(|_| self.listed.cost < FULL_BATCH);
+        let listed = paced.map_or(Duration::ZERO, |last| last + self.quotas.batch_interval);
+        ((self.listed.cost > 0).then_some(listed), (self.strangers.cost > 0).then(|| self.ready_at(None)))
+    }
+
+    fn ready_at(&self, budget: Option<usize>) -> Duration {
+        self.spent_until.get(&budget).map_or(Duration::ZERO, |spent| spent.saturating_sub(BURST))
+    }
+
+    fn spend(&mut self, budget: Option<usize>, worth: Duration, uptime: Duration) {
+        let spent = self.spent_until.entry(budget).or_default();
+        *spent = uptime.max(*spent) + worth;
+    }
+
+    fn charge_strangers(&mut self, payments: usize, uptime: Duration) {
+        self.spend(
+            None,
+            Duration::from_secs(payments as u64) / self.quotas.stranger_payments_per_s.max(1),
+            uptime,
+        );
+    }
+}
+
+impl Lane {
+    fn push(&mut self, submission: Submission, uptime: Duration) {
+        let queue = self.queues.entry(submission.sender).or_default();
+        queue.cost += submission.cost();
+        self.cost += submission.cost();
+        queue.bundles.push_back((uptime, submission));
+    }
+
+    fn pop(&mut self, sender: Sender) -> Option<Submission> {
+        let queue = self.queues.get_mut(&sender)?;
+        let (_, submission) = queue.bundles.pop_front()?;
+        queue.cost -= submission.cost();
+        self.cost -= submission.cost();
+        if queue.bundles.is_empty() {
+            self.queues.remove(&sender);
+        }
+        Some(submission)
+    }
+
+    fn pop_from_longest(&mut self) -> Option<Submission> {
+        let (&longest, _) = self.queues.iter().max_by_key(|(_, queue)| queue.cost)?;
+        self.pop(longest)
+    }
+
+    fn take_batch(&mut self) -> Vec<Submission> {
+        let (mut batch, mut cost) = (Vec::new(), 0);
+        while cost < FULL_BATCH {
+            let after = self.queues.range((self.served_last.map_or(Unbounded, Excluded), Unbounded));
+            let Some((&sender, _)) = after.chain(&self.queues).next() else { break };
+            self.served_last = Some(sender);
+            batch.extend(self.pop(sender).inspect(|submission| cost += submission.cost()));
+        }
+        batch
+    }
+
+    fn shed_older(&mut self, cutoff: Duration, shed: &mut VecDeque<Submission>) {
+        let stale = |queue: &Queue| queue.bundles.iter().take_while(|(arrived, _)| *arrived < cutoff).count();
+        let senders: Vec<_> = self
+            .queues
+            .iter()
+            .flat_map(|(&sender, queue)| std::iter::repeat_n(sender, stale(queue)))
+            .collect();
+        shed.extend(senders.into_iter().filter_map(|sender| self.pop(sender)));
+    }
+}

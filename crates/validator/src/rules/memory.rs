@@ -1,0 +1,154 @@
+//! All that a validator knows of its own past, and the rule for stamping that rests on it.
+//!
+//! It is a function of the log alone. Whatever was decided for an entry that never reached a disk is
+//! forgotten with the process, which is safe because nobody was told.
+
+use std::sync::Arc;
+
+use tallyline_chain::{Entry, Error, History};
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{
+    Exclusions, MAX_ISSUED_AHEAD, Offset, PaymentId, Range, SealHeader, Sequence, Stamp, Timestamp,
+    ValidBundle,
+};
+
+use super::checkpoint::{Checkpoint, Slices};
+use super::ranges::{AccountKey, Ranges, Salt};
+use super::recent::{Logged, Recent, STAMP_WEIGHT};
+use super::{Identity, Pace};
+
+/// However quiet the network was, a restart looks no further back than this for recent payments.
+const MAX_RECENT_ENTRIES: u64 = 50_000;
+
+/// The ranges, the recent stamps and the checkpoint's progress, as of the newest entry.
+pub struct Memory {
+    /// The newest entry's header.
+    pub(super) tip: SealHeader,
+    salt: Salt,
+    ranges: Ranges,
+    recent: Recent,
+    checkpoint: Checkpoint,
+}
+
+/// What became of one bundle's payments.
+pub(super) struct Outcome {
+    pub(super) stamp: Option<Arc<Logged>>,
+    pub(super) earlier: Vec<Arc<Logged>>,
+    pub(super) refusals: Vec<(u16, Refusal)>,
+}
+
+/// An entry decoded and hashed, which is the part of replaying that needs no state.
+struct Digested {
+    sequence: Sequence,
+    claims: Vec<(AccountKey, Offset, Range)>,
+    recent: Vec<(Arc<Logged>, Vec<PaymentId>)>,
+    slices: Slices,
+}
+
+impl Memory {
+    /// Rebuilds the memory from a log that has been reconciled with the witness's.
+    pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
+        let newest = history.newest()?.expect("a reconciled log is never empty");
+        let ranges = Ranges::new(pace.shard_bits);
+        let mut memory = Self {
+            tip: newest.header,
+            salt: Salt::new(&identity.key),
+            checkpoint: Checkpoint::new(ranges.shards().len(), pace.checkpoint_cycle_bytes),
+            ranges,
+            recent: Recent::new(pace.recent_payments),
+        };
+        let recent_from = recent_from(history, pace.recent_payments)?;
+        for sequence in (newest.replay_from.min(recent_from).0..history.next().0).map(Sequence) {
+            let entry = history.entry(sequence)?;
+            let digested = digest(identity, memory.salt, &entry, sequence >= recent_from);
+            memory.restore(digested.ok_or(Error::Foreign(sequence))?);
+        }
+        Ok(memory)
+    }
+
+    /// The number of accounts with any stamped range.
+    pub fn accounts(&self) -> usize {
+        self.ranges.accounts()
+    }
+
+    /// Stamps each payment of the bundle whose money is still free.
+    pub(super) fn stamp(
+        &mut self,
+        bundle: &ValidBundle,
+        sequence: Sequence,
+        timestamp: Timestamp,
+    ) -> Outcome {
+        let mut outcome = Outcome { stamp: None, earlier: Vec::new(), refusals: Vec::new() };
+        let (mut exclusions, mut stamped) = (Exclusions::default(), false);
+        for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
+            let terms = &payment.terms;
+            let claimed = if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
+                Err(Refusal::Early)
+            } else {
+                self.ranges.claim(self.salt.key(&terms.payer), terms)
+            };
+            let Err(refusal) = claimed else {
+                stamped = true;
+                continue;
+            };
+            exclusions.insert(index);
+            match self.recent.find(id) {
+                Some(original) if outcome.earlier.iter().rev().any(|known| Arc::ptr_eq(known, original)) => {}
+                Some(original) => outcome.earlier.push(original.clone()),
+                None => outcome.refusals.push((index as u16, refusal)),
+            }
+        }
+        if stamped {
+            let logged = Logged::new(Stamp { bundle: bundle.root(), exclusions }, sequence, timestamp);
+            self.recent.insert(&logged, bundle.ids());
+            outcome.stamp = Some(logged);
+        }
+        outcome
+    }
+
+    /// Adds the checkpoint's share to an entry's payload, and returns where a replay would then start.
+    pub(super) fn checkpoint(&mut self, sequence: Sequence, payload: &mut Vec<u8>) -> Sequence {
+        self.checkpoint.append_slices(&self.ranges, sequence, payload);
+        self.checkpoint.replay_from()
+    }
+
+    fn restore(&mut self, entry: Digested) {
+        for (key, floor, range) in entry.claims {
+            self.ranges.restore(key, floor, range);
+        }
+        for (logged, ids) in &entry.recent {
+            self.recent.insert(logged, ids);
+        }
+        self.checkpoint.restore(&mut self.ranges, entry.sequence, entry.slices);
+    }
+}
+
+/// The oldest entry whose payments still count as recent.
+fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
+    let mut from = history.next();
+    let oldest = history.first().0.max(from.0.saturating_sub(MAX_RECENT_ENTRIES));
+    let mut weight = 0;
+    while from.0 > oldest && weight < payments {
+        from = Sequence(from.0 - 1);
+        let head = history.head(from)?;
+        weight += head.payments() + STAMP_WEIGHT * head.stamps.len();
+    }
+    Ok(from)
+}
+
+fn digest(identity: &Identity, salt: Salt, entry: &Entry, is_recent: bool) -> Option<Digested> {
+    let SealHeader { sequence, timestamp, .. } = entry.head.header;
+    let (mut claims, mut recent) = (Vec::with_capacity(entry.head.payments()), Vec::new());
+    for (stamp, body) in entry.bodies() {
+        let payments = body.payments().ok()?;
+        let stamped = payments.iter().enumerate().filter(|(index, _)| !stamp.exclusions.contains(*index));
+        claims.extend(
+            stamped.map(|(_, paid)| (salt.key(&paid.terms.payer), paid.terms.floor, paid.terms.range())),
+        );
+        if is_recent {
+            let ids = payments.iter().map(|payment| payment.id(&identity.network)).collect();
+            recent.push((Logged::new(stamp.clone(), sequence, timestamp), ids));
+        }
+    }
+    Some(Digested { sequence, claims, recent, slices: Slices::decode(entry.slices())? })
+}

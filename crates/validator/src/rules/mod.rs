@@ -1,0 +1,84 @@
+//! The validator's decisions. Inputs are `handle_*`, outputs are `poll_*`, and time is an argument.
+//!
+//! A driver starts a validator in three steps, and signs nothing before the third:
+//!
+//! 1. [`Reconciler`] makes the local log and the witness's equal.
+//! 2. [`Memory::replay`] rebuilds the ranges from that log.
+//! 3. [`Stamper`] turns the bundles that [`Intake`] admits into entries, and signs each once both copies hold it.
+//!
+//! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
+
+mod checkpoint;
+mod intake;
+mod memory;
+mod ranges;
+mod recent;
+mod reconcile;
+mod shown;
+mod stamper;
+mod timekeeper;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
+pub use memory::Memory;
+pub use ranges::MAX_HOLES;
+pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
+pub use shown::{Amnesia, check_shown};
+pub use stamper::{Release, Stamper};
+use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
+
+/// Who the validator is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// Its network.
+    pub network: Arc<Network>,
+    /// Its place in the network file.
+    pub index: ValidatorIndex,
+    /// Its signing key.
+    pub key: SecretKey,
+}
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// The wall clock, which may jump either way.
+    pub wall: Timestamp,
+    /// The time since the process started, which does not.
+    pub uptime: Duration,
+}
+
+/// The connection that an answer goes back to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Client(pub u64);
+
+/// How often to seal, and how much to remember.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The least time between two seals.
+    pub seal_interval: Duration,
+    /// The most.
+    pub heartbeat: Duration,
+    /// How many entries may wait for the disks at once.
+    pub seals_in_flight: usize,
+    /// How many payments are remembered with their votes.
+    pub recent_payments: usize,
+    /// A checkpoint of few accounts is still spread over this much log.
+    pub checkpoint_cycle_bytes: u64,
+    /// The range table has `1 << shard_bits` shards. It must never change for an existing log.
+    pub shard_bits: u8,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            seal_interval: Duration::from_millis(5),
+            heartbeat: Duration::from_millis(100),
+            seals_in_flight: 2,
+            recent_payments: 3_600_000,
+            checkpoint_cycle_bytes: 256 << 20,
+            shard_bits: 11,
+        }
+    }
+}

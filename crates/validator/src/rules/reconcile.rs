@@ -1,0 +1,173 @@
+//! Makes the local log and the witness's equal, before the validator signs or answers anything.
+//!
+//! Every seal that was ever signed reached both copies. Unless both have since been lost, the longer copy has
+//! them all, so the longer fills the shorter. Where the two differ, the witness never acknowledged the local
+//! entry, so it was never signed and can be dropped.
+
+use tallyline_chain::{Chain, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
+use tallyline_protocol::{SealHash, Sequence};
+
+/// When the comparison takes place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Before the log is replayed. Either copy may change.
+    Starting,
+    /// After a lost link, with every local entry synced. Memory rests on the local log, so that cannot change.
+    Running,
+}
+
+/// What the driver does next.
+#[derive(Debug)]
+pub enum Step {
+    /// Sends this and passes on the reply.
+    Send(ToWitness),
+    /// Both copies are synced and equal, and end before this sequence number.
+    Done(Sequence, WitnessStatus),
+}
+
+/// Why the copies could not be made equal.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ReconcileError {
+    #[error("the witness answered out of step; connecting again")]
+    OutOfStep,
+    #[error(
+        "neither this validator nor its witness has a log. If its key has never signed, create both with \
+         --create-log; if it has, the key must not sign again"
+    )]
+    NoLog,
+    #[error(
+        "the log once reached seal {0}, but neither this validator nor its witness has that much of it now"
+    )]
+    Incomplete(Sequence),
+    #[error("the witness holds another seal {0}: a second copy of this validator is running, or has run")]
+    Fenced(Sequence),
+    #[error(
+        "the local log and the witness's differ by more than an unsigned tail; one is from another history"
+    )]
+    Diverged,
+    #[error("the witness serves another network")]
+    WrongNetwork,
+    #[error(transparent)]
+    Log(#[from] tallyline_chain::Error),
+}
+
+impl ReconcileError {
+    /// Whether to connect again. Every other error stops the validator.
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::OutOfStep)
+    }
+}
+
+/// One comparison, on one link.
+#[derive(Debug)]
+pub struct Reconciler {
+    phase: Phase,
+    /// How far the witness's log reaches and how the witness is, once it has said so.
+    witness: Option<(Sequence, WitnessStatus)>,
+}
+
+impl Reconciler {
+    /// Starts a comparison, and gives the first request.
+    pub fn start(phase: Phase, chain: &Chain) -> (Self, ToWitness) {
+        let hello = ToWitness::Hello { network: chain.history().network().id(), next: chain.extent().next };
+        (Self { phase, witness: None }, hello)
+    }
+
+    /// Takes the reply to the last request.
+    pub fn handle(&mut self, chain: &mut Chain, reply: FromWitness) -> Result<Step, ReconcileError> {
+        match (reply, self.witness) {
+            (FromWitness::Holds { extent, hashes, status }, None) => {
+                self.drop_differing_tail(chain, &hashes)?;
+                return self.plan(chain, extent, status);
+            }
+            (FromWitness::Entries(entries), Some(_))
+                if !entries.is_empty() && self.phase == Phase::Starting =>
+            {
+                entries.iter().try_for_each(|entry| chain.append(entry))?;
+                chain.sync()?;
+            }
+            (FromWitness::Saved { through, status }, Some((next, _))) => {
+                self.witness = Some((through.unwrap_or(next), status));
+            }
+            (FromWitness::Rejected(sequence), _) => return Err(ReconcileError::Fenced(sequence)),
+            (FromWitness::WrongNetwork, _) => return Err(ReconcileError::WrongNetwork),
+            _ => return Err(ReconcileError::OutOfStep),
+        }
+        self.copy(chain)
+    }
+
+    fn drop_differing_tail(
+        &self,
+        chain: &mut Chain,
+        hashes: &[(Sequence, SealHash)],
+    ) -> Result<(), ReconcileError> {
+        let local = chain.extent();
+        for &(sequence, hash) in
+            hashes.iter().filter(|(sequence, _)| (local.first..local.next).contains(sequence))
+        {
+            match chain.history().hash(sequence) {
+                Err(error) if error.is_pruned() => continue,
+                ours => {
+                    if ours? == hash {
+                        continue;
+                    }
+                }
+            }
+            return match self.phase {
+                Phase::Running => Err(ReconcileError::Fenced(sequence)),
+                Phase::Starting if local.next.0 - sequence.0 > MAX_UNSIGNED => Err(ReconcileError::Diverged),
+                Phase::Starting => Ok(chain.truncate(sequence)?),
+            };
+        }
+        Ok(())
+    }
+
+    fn plan(
+        &mut self,
+        chain: &mut Chain,
+        witness: Extent,
+        status: WitnessStatus,
+    ) -> Result<Step, ReconcileError> {
+        let local = chain.extent();
+        let (reach, owed) = (local.reach().max(witness.reach()), local.owed.max(witness.owed));
+        if reach < owed {
+            return Err(ReconcileError::Incomplete(owed));
+        }
+        if reach == Sequence(0) {
+            return Err(ReconcileError::NoLog);
+        }
+        self.witness = Some((witness.next, status));
+        if witness.reach() > local.reach() {
+            if self.phase == Phase::Running {
+                return Err(ReconcileError::Fenced(local.next));
+            }
+            if needs_refill(local, witness) {
+                chain.prepare_refill(witness)?;
+            }
+        } else if needs_refill(witness, local) {
+            self.witness = Some((witness.reach().max(local.first), status));
+            return Ok(Step::Send(ToWitness::Refill(local)));
+        }
+        self.copy(chain)
+    }
+
+    fn copy(&self, chain: &Chain) -> Result<Step, ReconcileError> {
+        let (theirs, status) = self.witness.expect("the witness has said what it holds");
+        let ours = chain.extent().next;
+        Ok(match theirs.cmp(&ours) {
+            std::cmp::Ordering::Greater => Step::Send(ToWitness::Fetch(ours)),
+            std::cmp::Ordering::Equal => Step::Done(ours, status),
+            std::cmp::Ordering::Less => match chain.history().run(theirs) {
+                Err(error) if error.is_pruned() => return Err(ReconcileError::OutOfStep),
+                entries => Step::Send(ToWitness::Append(entries?)),
+            },
+        })
+    }
+}
+
+/// Whether `shorter` lacks more than the last few entries, which a crash alone would explain.
+fn needs_refill(shorter: Extent, longer: Extent) -> bool {
+    shorter.reach() < longer.reach()
+        && (shorter.reach() <= longer.first || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
+}

@@ -1,0 +1,53 @@
+//! The backstop for losing both disks: clients and archives show the validator what it once signed.
+
+use tallyline_chain::{Error, History};
+use tallyline_protocol::{Sequence, Utterance};
+
+use super::Identity;
+
+/// The validator's key has signed something that its log does not have. It must never sign again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this validator was shown its own signature on seal {0}, which its log does not have: both of its disks were \
+     rolled back, or its key is in use elsewhere"
+)]
+pub struct Amnesia(pub Sequence);
+
+/// Compares something said to be signed by this validator with its log, whose seals below `released` are all
+/// that it can have signed. A forgery shows nothing, and neither does a seal that has merely been pruned.
+pub fn check_shown(
+    identity: &Identity,
+    history: &History,
+    released: Sequence,
+    shown: &Utterance,
+) -> Result<Option<Amnesia>, Error> {
+    let (validator, sequence, genuine) = match shown {
+        Utterance::Seal(seal) => {
+            (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
+        }
+        Utterance::Vote(bundle, vote) => {
+            (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
+        }
+    };
+    if validator != identity.index || !genuine {
+        return Ok(None);
+    }
+    if sequence >= released {
+        return Ok(Some(Amnesia(sequence)));
+    }
+    let head = match history.head(sequence) {
+        Err(error) if error.is_pruned() => return Ok(None),
+        head => head?,
+    };
+    let remembered = match shown {
+        Utterance::Seal(seal) => seal.header == head.header,
+        Utterance::Vote(bundle, vote) => {
+            vote.timestamp == head.header.timestamp
+                && head
+                    .stamps
+                    .iter()
+                    .any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions)
+        }
+    };
+    Ok((!remembered).then_some(Amnesia(sequence)))
+}

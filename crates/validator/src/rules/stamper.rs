@@ -1,0 +1,216 @@
+//! Turns checked bundles into entries, and guards the release of every signature.
+//!
+//! [`Stamper::poll_release`] is the only place where a new seal or vote is signed, and it waits for both the
+//! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
+//! validator continues after it, and the ranges that it took are still taken.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallyline_chain::{Entry, Head, MAX_UNSIGNED, Span, WitnessStatus};
+use tallyline_protocol::wire::Answer;
+use tallyline_protocol::{
+    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
+};
+
+use super::memory::{Memory, Outcome};
+use super::timekeeper::Timekeeper;
+use super::{Client, Identity, Moment, Pace};
+
+/// An entry takes no more bundles once it has this many payments, which bounds its size and its delay.
+const MAX_ENTRY_PAYMENTS: usize = 8192;
+
+/// A seal this much later than a heartbeat was due means that the validator was not running.
+const STALL: Duration = Duration::from_millis(400);
+
+/// An entry that both copies hold, signed, with the answers that waited for it.
+#[derive(Debug)]
+pub struct Release {
+    /// The entry.
+    pub entry: Entry,
+    /// Its seal and stamps, for readers.
+    pub record: Record,
+    /// One for each bundle that was decided with it.
+    pub answers: Vec<(Client, Answer)>,
+}
+
+struct Unsigned {
+    entry: Entry,
+    outcomes: Vec<(Client, BundleRoot, Outcome)>,
+}
+
+/// A running validator's state machine.
+pub struct Stamper {
+    identity: Identity,
+    pace: Pace,
+    memory: Memory,
+    timekeeper: Timekeeper,
+    waiting: VecDeque<(Client, ValidBundle)>,
+    unsigned: VecDeque<Unsigned>,
+    /// The sequence numbers after the newest entry that each copy has synced.
+    synced: Sequence,
+    witnessed: Sequence,
+    witness_in_step: bool,
+    last_entry_at: Option<Duration>,
+    receiving: bool,
+    /// Whether the validator has been away at some time that no seal has declared yet.
+    was_away: bool,
+}
+
+impl Stamper {
+    /// Continues a log that has just been reconciled and replayed. `witness` was reported at `uptime`.
+    pub fn new(
+        identity: Identity,
+        pace: Pace,
+        memory: Memory,
+        witness: WitnessStatus,
+        uptime: Duration,
+    ) -> Self {
+        let next = memory.tip.sequence.next();
+        Self {
+            timekeeper: Timekeeper::new(memory.tip.timestamp, witness.clock, uptime),
+            pace: Pace { seals_in_flight: pace.seals_in_flight.clamp(1, MAX_UNSIGNED as usize), ..pace },
+            identity,
+            memory,
+            waiting: VecDeque::new(),
+            unsigned: VecDeque::new(),
+            synced: next,
+            witnessed: next,
+            witness_in_step: true,
+            last_entry_at: None,
+            receiving: false,
+            was_away: true,
+        }
+    }
+
+    /// Queues a bundle for the next entry. The caller bounds the queue by [`Self::waiting_payments`].
+    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle) {
+        self.waiting.push_back((client, bundle));
+    }
+
+    /// Says whether payments can reach the validator: some client that submits is connected, and there is room
+    /// on both disks. Any other time is declared as a gap.
+    pub fn handle_receiving(&mut self, receiving: bool) {
+        self.receiving = receiving;
+        self.was_away |= !receiving;
+    }
+
+    /// The local disk has synced every entry below `next`.
+    pub fn handle_synced(&mut self, next: Sequence) {
+        self.synced = self.synced.max(next);
+    }
+
+    /// The witness has synced every entry below `next`. After a lost link, this says that it is reconciled.
+    pub fn handle_witnessed(&mut self, next: Sequence, witness: WitnessStatus, uptime: Duration) {
+        self.witnessed = self.witnessed.max(next);
+        self.witness_in_step = true;
+        self.timekeeper.handle_witness_clock(witness.clock, uptime);
+    }
+
+    /// The link to the witness has ended. No entry is made until the two have been reconciled.
+    pub fn handle_witness_lost(&mut self) {
+        self.witness_in_step = false;
+    }
+
+    /// The uptime at which [`Self::poll_entry`] will next have an entry, if no other input comes first.
+    pub fn deadline(&self) -> Option<Duration> {
+        let interval = if self.waiting.is_empty() { self.pace.heartbeat } else { self.pace.seal_interval };
+        let has_room = self.witness_in_step && self.unsigned.len() < self.pace.seals_in_flight;
+        has_room.then(|| self.last_entry_at.map_or(Duration::ZERO, |last| last + interval))
+    }
+
+    /// The next entry, if one is due. The caller writes it to the disk and to the witness, side by side.
+    ///
+    /// A crash before either has it forgets the entry and its ranges together. A crash after one has it makes
+    /// the restart copy it to the other and sign it; its senders retry and get their votes as duplicates.
+    pub fn poll_entry(&mut self, now: Moment) -> Option<Entry> {
+        if self.deadline()? > now.uptime {
+            return None;
+        }
+        let tip = self.memory.tip;
+        let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
+        let (mut stamps, mut spans, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
+        let bundles = self.take_bundles();
+        let mut payload = Vec::with_capacity(bundles.iter().map(|(_, bundle)| bundle.body().0.len()).sum());
+        for (client, bundle) in bundles {
+            let outcome = self.memory.stamp(&bundle, sequence, timestamp);
+            if let Some(logged) = &outcome.stamp {
+                stamps.push(logged.stamp.clone());
+                spans.push(Span { bytes: bundle.body().0.len() as u32, payments: bundle.ids().len() as u16 });
+                payload.extend_from_slice(&bundle.body().0);
+            }
+            outcomes.push((client, bundle.root(), outcome));
+        }
+        let header = SealHeader {
+            validator: self.identity.index,
+            sequence,
+            timestamp,
+            previous: tip.hash(&self.identity.network),
+            stamps: SealHeader::stamps_root(&stamps),
+            gap: self.take_gap(timestamp, now.uptime),
+        };
+        let replay_from = self.memory.checkpoint(sequence, &mut payload);
+        let entry = Entry { head: Head { header, stamps, spans, replay_from }, payload: payload.into() };
+        self.memory.tip = header;
+        self.last_entry_at = Some(now.uptime);
+        self.unsigned.push_back(Unsigned { entry: entry.clone(), outcomes });
+        Some(entry)
+    }
+
+    /// Signs the oldest unsigned entry, if both copies hold it.
+    pub fn poll_release(&mut self) -> Option<Release> {
+        let durable = self.synced.min(self.witnessed);
+        let Unsigned { entry, outcomes } =
+            self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
+        // Earlier stamps are in this entry or before it, so they are durable too.
+        let answer = |(client, bundle, outcome): (Client, BundleRoot, Outcome)| {
+            let vote = outcome.stamp.map(|logged| logged.vote(&self.identity));
+            let earlier =
+                outcome.earlier.iter().map(|logged| (logged.stamp.bundle, logged.vote(&self.identity)));
+            (client, Answer { bundle, vote, earlier: earlier.collect(), refusals: outcome.refusals })
+        };
+        let answers = outcomes.into_iter().map(answer).collect();
+        Some(Release { record: entry.head.sign(&self.identity.network, &self.identity.key), entry, answers })
+    }
+
+    /// The sequence number after the newest seal that may be signed and served.
+    pub fn released(&self) -> Sequence {
+        self.unsigned.front().map_or(self.memory.tip.sequence.next(), |oldest| oldest.entry.sequence())
+    }
+
+    /// The payments that are checked and not yet in an entry.
+    pub fn waiting_payments(&self) -> usize {
+        self.waiting.iter().map(|(_, bundle)| bundle.ids().len()).sum()
+    }
+
+    /// Whether the wall clock has leapt, and is being ignored.
+    pub fn clock_alarm(&self) -> bool {
+        self.timekeeper.alarm()
+    }
+
+    /// What the validator remembers.
+    pub fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
+    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {
+        let mut payments = 0;
+        let fits = |(_, bundle): &&(Client, ValidBundle)| {
+            let before = payments;
+            payments += bundle.ids().len();
+            before < MAX_ENTRY_PAYMENTS
+        };
+        let count = self.waiting.iter().take(MAX_SEAL_STAMPS).take_while(fits).count();
+        self.waiting.drain(..count).collect()
+    }
+
+    /// A gap runs from the last seal to this one, so no stamp can ever fall strictly inside it.
+    fn take_gap(&mut self, timestamp: Timestamp, uptime: Duration) -> Option<Gap> {
+        let from = self.memory.tip.timestamp;
+        let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
+        self.was_away |= silence.max(timestamp.since(from)) > self.pace.heartbeat + STALL;
+        let gap = (self.was_away && from < timestamp).then_some(Gap { from, to: timestamp })?;
+        self.was_away = !self.receiving;
+        Some(gap)
+    }
+}

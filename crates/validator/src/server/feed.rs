@@ -1,0 +1,156 @@
+//! The released log, as readers see it: the last second or so from memory, and the rest from disk.
+//!
+//! The disk also holds entries that the witness has not acknowledged, so every read here stops at the newest
+//! release. Readers pull at their own pace, and the validator keeps nothing for one that falls behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tallyline_chain::{Entry, History};
+use tallyline_protocol::wire::{self, FromValidator, Start};
+use tallyline_protocol::{Record, Sequence, Utterance};
+use tokio::sync::{Semaphore, watch};
+
+use super::{Error, blocking};
+use crate::rules::{Identity, check_shown};
+
+const TAIL_BYTES: usize = 48 << 20;
+const TAIL_ENTRIES: usize = 1024;
+
+/// How many records one read returns.
+const RUN: u64 = 128;
+
+/// Reads from disk are rationed, so that strangers cannot take the archives' share or the writer's.
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Listed,
+    Stranger,
+}
+
+pub(super) struct Feed {
+    pub(super) identity: Identity,
+    history: History,
+    tail: RwLock<Tail>,
+    released: watch::Sender<Sequence>,
+    reads: [Semaphore; 2],
+}
+
+#[derive(Default)]
+struct Tail {
+    /// Consecutive entries up to the newest release, each with its record as a ready frame.
+    entries: VecDeque<(Arc<Entry>, Bytes)>,
+    bytes: usize,
+}
+
+fn frame(record: Record) -> Bytes {
+    wire::encode(&FromValidator::Record(Box::new(record)))
+}
+
+impl Tail {
+    fn from(&self, sequence: Sequence) -> Option<impl Iterator<Item = &(Arc<Entry>, Bytes)>> {
+        let position = usize::try_from(sequence.0.checked_sub(self.entries.front()?.0.sequence().0)?).ok()?;
+        (position < self.entries.len()).then(|| self.entries.range(position..))
+    }
+}
+
+impl Feed {
+    /// The feed of a log that has just been reconciled, so that all of it may be signed.
+    pub(super) fn new(identity: Identity, history: History) -> Self {
+        let (released, reads) = (watch::Sender::new(history.next()), [Semaphore::new(2), Semaphore::new(1)]);
+        Self { identity, history, tail: RwLock::default(), released, reads }
+    }
+
+    pub(super) fn first(&self) -> Sequence {
+        self.history.first()
+    }
+
+    pub(super) fn released(&self) -> Sequence {
+        *self.released.borrow()
+    }
+
+    /// Must come before any answer that has a vote from the entry, or that vote could look like a forgotten one.
+    pub(super) fn publish(&self, entry: Entry, record: Record) {
+        let (next, frame) = (entry.sequence().next(), frame(record));
+        let mut tail = self.tail.write();
+        tail.bytes += entry.payload.len();
+        tail.entries.push_back((Arc::new(entry), frame));
+        // Moved under the lock, so that nobody can hold a seal that is not yet counted as released.
+        self.released.send_replace(next);
+        while tail.bytes > TAIL_BYTES || tail.entries.len() > TAIL_ENTRIES {
+            tail.bytes -= tail.entries.pop_front().map_or(0, |(oldest, _)| oldest.payload.len());
+        }
+    }
+
+    /// Fails if the validator's key has signed `shown` and its log does not have it.
+    pub(super) async fn check_shown(&self, shown: Utterance) -> Result<(), Error> {
+        let (identity, released) = (self.identity.clone(), self.released());
+        let check = move |history: &History| check_shown(&identity, history, released, &shown);
+        self.read(Standing::Listed, check).await?.map_or(Ok(()), |amnesia| Err(amnesia.into()))
+    }
+
+    pub(super) async fn find(
+        &self,
+        start: Start,
+        standing: Standing,
+    ) -> Result<Sequence, tallyline_chain::Error> {
+        let released = self.released();
+        match start {
+            Start::At(sequence) => Ok(sequence),
+            Start::Newest => Ok(Sequence(released.0 - 1)),
+            Start::Before(time) => {
+                self.read(standing, move |history| history.last_before(time, released)).await
+            }
+        }
+    }
+
+    /// Waits until `from` is released, and returns the frames of one or more records starting there.
+    pub(super) async fn records(
+        &self,
+        from: Sequence,
+        standing: Standing,
+    ) -> Result<Vec<Bytes>, tallyline_chain::Error> {
+        let released =
+            *self.released.subscribe().wait_for(|&next| from < next).await.expect("the feed has the sender");
+        if let Some(entries) = self.tail.read().from(from) {
+            return Ok(entries.take(RUN as usize).map(|(_, frame)| frame.clone()).collect());
+        }
+        let identity = self.identity.clone();
+        self.read(standing, move |history| {
+            let sign = |sequence| {
+                Ok(frame(history.head(Sequence(sequence))?.sign(&identity.network, &identity.key)))
+            };
+            (from.0..released.0.min(from.0 + RUN)).map(sign).collect()
+        })
+        .await
+    }
+
+    /// An entry, if it is released and retained.
+    pub(super) async fn entry(
+        &self,
+        sequence: Sequence,
+        standing: Standing,
+    ) -> Result<Option<Arc<Entry>>, tallyline_chain::Error> {
+        if sequence >= self.released() {
+            return Ok(None);
+        }
+        if let Some((entry, _)) = self.tail.read().from(sequence).and_then(|mut entries| entries.next()) {
+            return Ok(Some(entry.clone()));
+        }
+        match self.read(standing, move |history| history.entry(sequence)).await {
+            Err(error) if error.is_pruned() => Ok(None),
+            entry => entry.map(|entry| Some(Arc::new(entry))),
+        }
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        standing: Standing,
+        work: impl FnOnce(&History) -> T + Send + 'static,
+    ) -> T {
+        let _turn = self.reads[standing as usize].acquire().await;
+        let history = self.history.clone();
+        blocking(move || work(&history)).await
+    }
+}

@@ -1,0 +1,54 @@
+//! What an operator can see of a validator.
+
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
+use tallyline_service::Monitor;
+
+pub(super) struct Metrics {
+    pub(super) monitor: Monitor,
+    pub(super) payments: Counter,
+    pub(super) stamps: Counter,
+    pub(super) seals: Counter,
+    pub(super) gaps: Counter,
+    pub(super) refusals: Counter,
+    pub(super) bad_bundles: Counter,
+    pub(super) shed_bundles: Counter,
+    pub(super) next_sequence: Gauge,
+    pub(super) first_sequence: Gauge,
+    pub(super) accounts: Gauge,
+    pub(super) clients: Gauge,
+    pub(super) free_bytes: Gauge,
+    pub(super) clock_alarm: Gauge,
+    pub(super) witness_connected: Gauge,
+    pub(super) verify_seconds: Histogram,
+    pub(super) sync_seconds: Histogram,
+    pub(super) witness_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(super) fn new(monitor: &Monitor) -> Self {
+        Self {
+            monitor: monitor.clone(),
+            payments: monitor.counter("validator_payments", "Payments stamped"),
+            stamps: monitor.counter("validator_stamps", "Bundles stamped"),
+            seals: monitor.counter("validator_seals", "Seals released, heartbeats included"),
+            gaps: monitor.counter("validator_gaps", "Seals that declared a gap"),
+            refusals: monitor.counter("validator_refusals", "Valid payments that got no vote"),
+            bad_bundles: monitor.counter("validator_bad_bundles", "Bundles refused whole"),
+            shed_bundles: monitor
+                .counter("validator_shed_bundles", "Bundles whose sender was told to retry later"),
+            next_sequence: monitor.gauge("validator_next_sequence", "The sequence number of the next seal"),
+            first_sequence: monitor.gauge("validator_first_sequence", "The oldest seal retained"),
+            accounts: monitor.gauge("validator_accounts", "Accounts with a stamped range"),
+            clients: monitor.gauge("validator_clients", "Connected clients"),
+            free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
+            clock_alarm: monitor
+                .gauge("validator_clock_alarm", "1 while the wall clock has leapt and is ignored"),
+            witness_connected: monitor.gauge("validator_witness_connected", "1 while the witness is in step"),
+            verify_seconds: monitor.histogram("validator_verify_seconds", "Checking one batch of bundles"),
+            sync_seconds: monitor
+                .histogram("validator_sync_seconds", "From making an entry to its local fsync"),
+            witness_seconds: monitor
+                .histogram("validator_witness_seconds", "From making an entry to its witness's"),
+        }
+    }
+}

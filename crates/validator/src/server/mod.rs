@@ -1,0 +1,74 @@
+//! The validator's process: sockets, threads and clocks around [`crate::rules`].
+//!
+//! One thread runs the [`node`] loop and the links of listed gateways and archives. Signatures are checked on
+//! worker threads, the log is written on its own, and strangers' links share one more, so that however many
+//! they open they can take at most that thread.
+
+mod connection;
+mod disk;
+mod feed;
+mod metrics;
+mod node;
+mod pruning;
+mod start;
+mod witness;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+pub use start::{create_log, run, run_in};
+use tallyline_service::{Clock, ConfigError};
+use tallyline_store::Disk;
+
+use crate::rules::{Amnesia, Moment, ReconcileError};
+
+/// The clock and the disk that a validator runs on.
+pub struct Environment {
+    /// The wall clock.
+    pub clock: Arc<dyn Clock>,
+    /// The folder for the log.
+    pub disk: Arc<dyn Disk>,
+}
+
+/// Why a validator stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the log cannot be used: {0}")]
+    Log(#[from] tallyline_chain::Error),
+    #[error(transparent)]
+    Reconcile(#[from] ReconcileError),
+    #[error(transparent)]
+    Amnesia(#[from] Amnesia),
+    #[error("this validator has stopped for good; the file `{}` in its data folder says why", start::HALTED)]
+    Halted,
+    #[error("cannot listen: {0}")]
+    Listen(#[from] tallyline_link::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// Reads both clocks.
+#[derive(Clone)]
+struct Clocks {
+    wall: Arc<dyn Clock>,
+    started: Instant,
+}
+
+impl Clocks {
+    fn now(&self) -> Moment {
+        Moment { wall: self.wall.now(), uptime: self.started.elapsed() }
+    }
+}
+
+/// Runs disk reads or signature checks off the calling thread.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

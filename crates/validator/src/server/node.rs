@@ -1,0 +1,338 @@
+//! The running validator's loop: it feeds the rules what has happened, and does what they ask.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use prometheus_client::metrics::histogram::Histogram;
+use tallyline_chain::{FromWitness, ToWitness};
+use tallyline_link::Outbox;
+use tallyline_protocol::wire::{self, FromValidator, Rejection};
+use tallyline_protocol::{BundleError, Network, Sequence, ValidBundle};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::connection::Door;
+use super::disk::Writer;
+use super::feed::Feed;
+use super::metrics::Metrics;
+use super::pruning::{Pruned, Pruning};
+use super::witness::{WitnessDialer, WitnessLink};
+use super::{Clocks, Error};
+use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
+
+/// While this many checked payments wait for a seal, no more are checked.
+const MAX_WAITING_PAYMENTS: usize = 16_384;
+
+const HOUSEKEEPING: Duration = Duration::from_millis(500);
+
+/// What clients' links tell the loop.
+pub(super) enum Event {
+    Joined { client: Client, outbox: Outbox, submits: bool },
+    Submitted(Submission),
+    Left(Client),
+    Failed(Error),
+}
+
+/// What the loop's own background work comes back with.
+enum Finished {
+    Checked(Vec<Submission>, Vec<Result<ValidBundle, BundleError>>),
+    Reconciled(Result<Box<WitnessLink>, ReconcileError>),
+    Pruned(Result<Pruned, Error>),
+}
+
+/// What start-up hands over.
+pub(super) struct Parts {
+    pub(super) network: Arc<Network>,
+    pub(super) intake: Intake,
+    pub(super) stamper: Stamper,
+    pub(super) verify_threads: usize,
+    pub(super) metrics: Metrics,
+    pub(super) clocks: Clocks,
+    pub(super) writer: Writer,
+    pub(super) dialer: WitnessDialer,
+    pub(super) feed: Arc<Feed>,
+    pub(super) pruning: Arc<Pruning>,
+    pub(super) door: Door,
+}
+
+pub(super) struct Node {
+    parts: Parts,
+    inbox: mpsc::Receiver<Event>,
+    witness: Option<WitnessLink>,
+    work: JoinSet<Finished>,
+    checking: usize,
+    is_pruning: bool,
+    clients: HashMap<Client, (Outbox, bool)>,
+    short_of_room: bool,
+    witness_short_of_room: bool,
+    /// When each unreleased entry was made, for the metrics.
+    made_at: VecDeque<(Sequence, Instant)>,
+}
+
+impl Node {
+    pub(super) const INBOX: usize = 256;
+
+    pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
+        Self {
+            parts,
+            inbox,
+            witness_short_of_room: witness.status.short_of_room,
+            witness: Some(witness),
+            work: JoinSet::new(),
+            checking: 0,
+            is_pruning: false,
+            clients: HashMap::default(),
+            short_of_room: false,
+            made_at: VecDeque::new(),
+        }
+    }
+
+    pub(super) async fn run(mut self) -> Result<Infallible, Error> {
+        // A forgotten seal shown during start-up must stop the validator before it signs anything.
+        self.take_events()?;
+        self.parts.door.welcome();
+        let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
+        housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            self.act();
+            let wake_at = self.parts.clocks.started + self.deadline();
+            tokio::select! {
+                Some(event) = self.inbox.recv() => {
+                    self.handle_event(event)?;
+                    self.take_events()?;
+                }
+                Some(finished) = self.work.join_next() => self.handle_finished(finished.expect("workers do not panic"))?,
+                synced = self.parts.writer.synced() => self.handle_synced(synced?),
+                reply = reply_from(&mut self.witness) => self.handle_witness(reply)?,
+                _ = housekeeping.tick() => self.keep_house(),
+                () = tokio::time::sleep_until(wake_at.into()) => {}
+            }
+        }
+    }
+
+    fn act(&mut self) {
+        while let Some(release) = self.parts.stamper.poll_release() {
+            self.release(release);
+        }
+        let now = self.parts.clocks.now();
+        if let Some(entry) = self.parts.stamper.poll_entry(now) {
+            self.made_at.push_back((entry.sequence(), Instant::now()));
+            self.parts.writer.append(entry.clone());
+            self.witness
+                .as_ref()
+                .expect("no entry is made without the witness")
+                .send(&ToWitness::Append(vec![entry]));
+        }
+        while self.can_check()
+            && let Some(batch) = self.parts.intake.poll_batch(now.uptime)
+        {
+            self.check(batch);
+        }
+        while let Some(shed) = self.parts.intake.poll_shed() {
+            self.parts.metrics.shed_bundles.inc();
+            self.send(shed.client, &FromValidator::Rejected(shed.root, Rejection::Busy));
+        }
+    }
+
+    fn deadline(&self) -> Duration {
+        let batch = self.parts.intake.deadline().filter(|_| self.can_check());
+        let next = batch.into_iter().chain(self.parts.stamper.deadline()).min();
+        next.unwrap_or_else(|| self.parts.clocks.started.elapsed() + HOUSEKEEPING)
+    }
+
+    fn can_check(&self) -> bool {
+        self.checking < self.parts.verify_threads
+            && self.has_room()
+            && self.parts.stamper.waiting_payments() < MAX_WAITING_PAYMENTS
+    }
+
+    fn has_room(&self) -> bool {
+        !self.short_of_room && !self.witness_short_of_room
+    }
+
+    fn check(&mut self, batch: Vec<Submission>) {
+        let (network, seconds) = (self.parts.network.clone(), self.parts.metrics.verify_seconds.clone());
+        self.checking += 1;
+        self.work.spawn_blocking(move || {
+            let started = Instant::now();
+            let verdicts = check_batch(&network, &batch);
+            seconds.observe(started.elapsed().as_secs_f64());
+            Finished::Checked(batch, verdicts)
+        });
+    }
+
+    fn release(&mut self, Release { entry, record, answers }: Release) {
+        let metrics = &self.parts.metrics;
+        let left_out: usize = record.stamps.iter().map(|stamp| stamp.exclusions.iter().count()).sum();
+        metrics.payments.inc_by((entry.head.payments() - left_out) as u64);
+        metrics.stamps.inc_by(record.stamps.len() as u64);
+        metrics.seals.inc();
+        metrics.gaps.inc_by(u64::from(record.seal.header.gap.is_some()));
+        self.made_at.pop_front();
+        self.parts.feed.publish(entry, record);
+        for (client, answer) in answers {
+            metrics.refusals.inc_by(answer.refusals.len() as u64);
+            self.send(client, &FromValidator::Answer(Box::new(answer)));
+        }
+    }
+
+    /// A client that has left or is not reading loses the message, and gets the same votes when it retries.
+    fn send(&self, client: Client, message: &FromValidator) {
+        if let Some((outbox, _)) = self.clients.get(&client) {
+            let _ = outbox.try_push(wire::encode(message));
+        }
+    }
+
+    fn take_events(&mut self) -> Result<(), Error> {
+        for _ in 0..Self::INBOX {
+            let Ok(event) = self.inbox.try_recv() else { break };
+            self.handle_event(event)?;
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Error> {
+        match event {
+            Event::Submitted(submission) => {
+                self.parts.intake.handle_submission(submission, self.parts.clocks.started.elapsed());
+                return Ok(());
+            }
+            Event::Joined { client, outbox, submits } => drop(self.clients.insert(client, (outbox, submits))),
+            Event::Left(client) => drop(self.clients.remove(&client)),
+            Event::Failed(failure) => return Err(failure),
+        }
+        self.note_receiving();
+        Ok(())
+    }
+
+    fn handle_finished(&mut self, finished: Finished) -> Result<(), Error> {
+        match finished {
+            Finished::Checked(batch, verdicts) => self.handle_verdicts(&batch, verdicts),
+            Finished::Reconciled(link) => {
+                let link = *link?;
+                tracing::info!(next = link.next.0, "the witness is in step again");
+                self.parts.stamper.handle_witnessed(
+                    link.next,
+                    link.status,
+                    self.parts.clocks.started.elapsed(),
+                );
+                self.witness = Some(link);
+                self.report_readiness();
+            }
+            Finished::Pruned(pruned) => {
+                let Pruned { before, free_bytes, short_of_room } = pruned?;
+                (self.is_pruning, self.short_of_room) = (false, short_of_room);
+                self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
+                if let Some(witness) = &self.witness {
+                    witness.send(&ToWitness::Prune(before));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<ValidBundle, BundleError>>) {
+        self.checking -= 1;
+        for (sent, verdict) in batch.iter().zip(verdicts) {
+            match verdict {
+                Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),
+                Err(error) => {
+                    tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
+                    self.parts.metrics.bad_bundles.inc();
+                    self.parts.intake.handle_bad_bundle(
+                        sent.sender,
+                        batch,
+                        self.parts.clocks.started.elapsed(),
+                    );
+                    self.send(sent.client, &FromValidator::Rejected(sent.root, Rejection::Bad(error)));
+                }
+            }
+        }
+    }
+
+    fn handle_synced(&mut self, next: Sequence) {
+        self.observe(&self.parts.metrics.sync_seconds, next);
+        self.parts.stamper.handle_synced(next);
+    }
+
+    fn handle_witness(&mut self, reply: tallyline_link::Result<FromWitness>) -> Result<(), Error> {
+        match reply {
+            Ok(FromWitness::Saved { through, status }) => {
+                self.witness_short_of_room = status.short_of_room;
+                if let Some(next) = through {
+                    self.observe(&self.parts.metrics.witness_seconds, next);
+                    self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.started.elapsed());
+                }
+            }
+            Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),
+            lost => {
+                tracing::warn!(reason = ?lost.err(), "lost the witness; nothing is signed until it is back");
+                self.witness = None;
+                self.parts.stamper.handle_witness_lost();
+                let dialer = self.parts.dialer.clone();
+                self.work.spawn(async move {
+                    Finished::Reconciled(dialer.reconcile(Phase::Running).await.map(Box::new))
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn observe(&self, seconds: &Histogram, next: Sequence) {
+        if let Some((_, made_at)) = self.made_at.iter().find(|(sequence, _)| sequence.next() == next) {
+            seconds.observe(made_at.elapsed().as_secs_f64());
+        }
+    }
+
+    fn note_receiving(&mut self) {
+        let receiving = self.has_room() && self.clients.values().any(|(_, submits)| *submits);
+        self.parts.stamper.handle_receiving(receiving);
+    }
+
+    fn keep_house(&mut self) {
+        self.parts.intake.handle_time(self.parts.clocks.started.elapsed());
+        self.note_receiving();
+        self.report_readiness();
+        let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;
+        if metrics.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
+            tracing::error!(
+                "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
+            );
+        }
+        metrics.next_sequence.set(stamper.released().0 as i64);
+        metrics.first_sequence.set(feed.first().0 as i64);
+        metrics.accounts.set(stamper.memory().accounts() as i64);
+        metrics.clients.set(self.clients.len() as i64);
+        metrics.witness_connected.set(i64::from(self.witness.is_some()));
+        if !std::mem::replace(&mut self.is_pruning, true) {
+            let (pruning, released) = (pruning.clone(), stamper.released());
+            self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released)));
+        }
+    }
+
+    /// While the witness is away, its dialer gives the reason.
+    fn report_readiness(&self) {
+        let monitor = &self.parts.metrics.monitor;
+        let stalled = self.made_at.front().is_some_and(|(_, made_at)| made_at.elapsed() > 2 * HOUSEKEEPING);
+        match (&self.witness, self.has_room()) {
+            (None, _) => {}
+            (Some(_), false) => {
+                monitor.set_not_ready("the disk, or the witness's, is nearly full; not stamping")
+            }
+            (Some(_), true) if stalled => {
+                monitor.set_not_ready("the disk or the witness has not saved the last seal")
+            }
+            (Some(_), true) => monitor.set_ready(),
+        }
+    }
+}
+
+async fn reply_from(witness: &mut Option<WitnessLink>) -> tallyline_link::Result<FromWitness> {
+    match witness {
+        Some(link) => link.reply().await,
+        None => std::future::pending().await,
+    }
+}

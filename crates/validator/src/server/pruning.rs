@@ -1,0 +1,63 @@
+//! Drops the part of the log that is past its retention time, behind the checkpoint, and in every archive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tallyline_chain::History;
+use tallyline_protocol::{PublicKey, Sequence};
+use tallyline_store::{Disk, Pruner};
+
+use super::Error;
+use crate::config::Config;
+
+pub(super) struct Pruning {
+    history: History,
+    pruner: Pruner,
+    disk: Arc<dyn Disk>,
+    retention: Duration,
+    reserve_bytes: u64,
+    /// How far each archive has said it holds. They say it again after a restart, so it need not be saved.
+    archived: Mutex<BTreeMap<PublicKey, Sequence>>,
+}
+
+/// The outcome of one round.
+pub(super) struct Pruned {
+    /// Entries before this are no longer needed, by the witness either.
+    pub(super) before: Sequence,
+    pub(super) free_bytes: u64,
+    pub(super) short_of_room: bool,
+}
+
+impl Pruning {
+    pub(super) fn new(config: &Config, history: History, pruner: Pruner, disk: Arc<dyn Disk>) -> Self {
+        Self {
+            history,
+            pruner,
+            disk,
+            retention: Duration::from_secs(config.retention_s),
+            reserve_bytes: config.tuning.reserve_mib << 20,
+            archived: Mutex::new(config.prune_after_archives.iter().map(|&key| (key, Sequence(0))).collect()),
+        }
+    }
+
+    /// The latest word counts even if it is lower: an archive that has lost its disk needs the log again.
+    pub(super) fn handle_archived(&self, peer: Option<PublicKey>, next: Sequence) {
+        if let Some(key) = peer {
+            self.archived.lock().entry(key).and_modify(|held| *held = next);
+        }
+    }
+
+    /// Prunes, and measures the room left. It blocks on the disk.
+    pub(super) fn run(&self, released: Sequence) -> Result<Pruned, Error> {
+        // An unsigned entry may yet be dropped, so only a released one's checkpoint can be relied on.
+        let newest = self.history.head(Sequence(released.0 - 1))?;
+        let expired = self.history.last_before(newest.header.timestamp - self.retention, released)?;
+        let archived = self.archived.lock().values().min().copied();
+        let before = newest.replay_from.min(expired).min(archived.unwrap_or(released));
+        self.pruner.prune(before.0).map_err(tallyline_chain::Error::from)?;
+        let free_bytes = self.disk.free_bytes()?;
+        Ok(Pruned { before, free_bytes, short_of_room: free_bytes < self.reserve_bytes })
+    }
+}

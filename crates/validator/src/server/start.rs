@@ -1,0 +1,153 @@
+//! Starting up: everything that must be true before the first signature.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tallyline_chain::Chain;
+use tallyline_link::{Listener, connect};
+use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{SecretKey, ServiceInfo, Utterance};
+use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
+use tallyline_store::{Disk, Options, RealDisk};
+use tokio::sync::mpsc;
+
+use super::connection::Door;
+use super::disk::Writer;
+use super::feed::Feed;
+use super::metrics::Metrics;
+use super::node::{Event, Node};
+use super::pruning::Pruning;
+use super::witness::WitnessDialer;
+use super::{Clocks, Environment, Error, blocking};
+use crate::config::Config;
+use crate::rules::{Identity, Intake, Memory, Phase, Stamper};
+
+/// While a file of this name is in the data folder, the validator does not start.
+pub(super) const HALTED: &str = "HALTED";
+
+/// How long clients and archives get to show a starting validator a seal that it has forgotten. Every client
+/// that lost it reconnects within this time.
+const LISTENING: Duration = Duration::from_millis(600);
+
+/// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
+pub fn create_log(config: &Config) -> Result<(), Error> {
+    let (identity, _) = identify(config)?;
+    Ok(open(Arc::new(RealDisk::open(&config.data)?), &identity)?.create()?)
+}
+
+/// Runs a validator until `shutdown`, or until it must not go on.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let environment =
+        Environment { clock: Arc::new(SystemClock), disk: Arc::new(RealDisk::open(&config.data)?) };
+    run_in(config, environment, shutdown).await
+}
+
+/// [`run`], on a given clock and disk.
+pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown) -> Result<(), Error> {
+    let disk = environment.disk.clone();
+    if disk.list()?.iter().any(|name| name == HALTED) {
+        return Err(Error::Halted);
+    }
+    let monitor = Monitor::new();
+    let http = http::Server::bind(config.http.clone()).await?;
+    // A stop needs no ceremony: whatever has been signed is on both disks already.
+    let outcome = tokio::select! {
+        failure = validate(&config, environment, &monitor) => Err(failure.unwrap_err()),
+        stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
+    };
+    if let Err(Error::Amnesia(amnesia)) = &outcome {
+        let file = disk.create(HALTED)?;
+        file.write_at(0, format!("{amnesia}\n").as_bytes())?;
+        file.sync()?;
+        disk.sync()?;
+    }
+    outcome
+}
+
+async fn validate(
+    config: &Config,
+    environment: Environment,
+    monitor: &Monitor,
+) -> Result<std::convert::Infallible, Error> {
+    let (identity, link_key) = identify(config)?;
+    let clocks = Clocks { wall: environment.clock, started: Instant::now() };
+    let (events, inbox) = mpsc::channel(Node::INBOX);
+
+    monitor.set_not_ready("opening the log");
+    let (opener, disk) = (identity.clone(), environment.disk.clone());
+    let chain = blocking(move || open(disk, &opener)).await?;
+    let (history, pruner) = (chain.history().clone(), chain.pruner());
+    let writer = Writer::start(chain)?;
+
+    let dialer =
+        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
+    let witness = dialer.reconcile(Phase::Starting).await?;
+    let reconciled_at = clocks.now().uptime;
+
+    // From here the log is whole, so it can be compared with what others hold while it is replayed.
+    monitor.set_not_ready("replaying the log");
+    let feed = Arc::new(Feed::new(identity.clone(), history.clone()));
+    let pruning = Arc::new(Pruning::new(config, history.clone(), pruner, environment.disk));
+    let listener = Listener::bind(config.listen, &link_key, MAX_FRAME_BYTES).await?;
+    let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone())?;
+    let (replayer, pace) = (identity.clone(), config.tuning.pace());
+    let (memory, (), ()) = tokio::join!(
+        blocking(move || Memory::replay(&replayer, &pace, &history)),
+        ask_archives(&identity, &link_key, &feed, &events),
+        tokio::time::sleep(LISTENING),
+    );
+    let stamper = Stamper::new(identity.clone(), pace, memory?, witness.status, reconciled_at);
+    let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
+    tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
+
+    let parts = super::node::Parts {
+        network: identity.network,
+        intake: Intake::new(config.tuning.quotas()),
+        verify_threads: config.tuning.verify_threads.max(1),
+        metrics: Metrics::new(monitor),
+        stamper,
+        clocks,
+        writer,
+        dialer,
+        feed,
+        pruning,
+        door,
+    };
+    Node::new(parts, witness, inbox).run().await
+}
+
+fn identify(config: &Config) -> Result<(Identity, SecretKey), Error> {
+    let network = Arc::new(load_network(&config.network)?);
+    let NodeKeys { signing, link } = NodeKeys::load(&config.keys)?;
+    let listed =
+        network.validators().find(|(_, info)| (info.key, info.link_key) == (signing.public(), link.public()));
+    let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
+    let (index, _) = listed.ok_or_else(unlisted)?;
+    Ok((Identity { network, index, key: signing }, link))
+}
+
+fn open(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {
+    Chain::open(disk, Options::default(), identity.network.clone(), identity.index)
+}
+
+/// Asks every archive that answers in time for its newest seal of this validator.
+async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, events: &mpsc::Sender<Event>) {
+    let newest_seal = async |archive: &ServiceInfo| {
+        let link =
+            connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await.ok()?;
+        let (mut receiver, mut sender) = link.split();
+        sender.send(&ToArchive::NewestSeal(identity.index)).await.ok()?;
+        match receiver.next().await {
+            Ok(FromArchive::NewestSeal(seal)) => seal,
+            _ => None,
+        }
+    };
+    let ask = async |archive| {
+        if let Ok(Some(seal)) = tokio::time::timeout(2 * LISTENING, newest_seal(archive)).await
+            && let Err(failure) = feed.check_shown(Utterance::Seal(*seal)).await
+        {
+            let _ = events.send(Event::Failed(failure)).await;
+        }
+    };
+    futures_util::future::join_all(identity.network.file().archives.iter().map(ask)).await;
+}

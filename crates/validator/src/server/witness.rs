@@ -1,0 +1,127 @@
+//! The validator's end of the link to its witness.
+
+use std::time::Duration;
+
+use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, ToWitness, WitnessStatus};
+use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
+use tallyline_protocol::{SecretKey, Sequence, wire};
+use tallyline_service::Monitor;
+use tokio::task::JoinSet;
+
+use super::disk::WriterHandle;
+use crate::config::WitnessAddress;
+use crate::rules::{Phase, ReconcileError, Reconciler, Step};
+
+/// A witness that takes longer than this over one step of a comparison is dialled again.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Connects to the witness and compares logs.
+#[derive(Clone)]
+pub(super) struct WitnessDialer {
+    witness: WitnessAddress,
+    link_key: SecretKey,
+    writer: WriterHandle,
+    monitor: Monitor,
+}
+
+/// A link on which the two logs were equal.
+pub(super) struct WitnessLink {
+    /// Where both logs ended.
+    pub(super) next: Sequence,
+    pub(super) status: WitnessStatus,
+    receiver: Receiver,
+    outbox: Outbox,
+    _sending: JoinSet<tallyline_link::Result<()>>,
+}
+
+enum Setback {
+    Passing(String),
+    Final(ReconcileError),
+}
+
+impl WitnessDialer {
+    pub(super) fn new(
+        witness: WitnessAddress,
+        link_key: SecretKey,
+        writer: WriterHandle,
+        monitor: Monitor,
+    ) -> Self {
+        Self { witness, link_key, writer, monitor }
+    }
+
+    /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
+    pub(super) async fn reconcile(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
+        let (mut backoff, mut reported) = (Backoff::new(), String::new());
+        loop {
+            match self.attempt(phase).await {
+                Ok(link) => return Ok(link),
+                Err(Setback::Final(error)) => return Err(error),
+                Err(Setback::Passing(reason)) if reason == reported => {}
+                Err(Setback::Passing(reason)) => {
+                    tracing::warn!(witness = self.witness.address, reason, "waiting for the witness");
+                    reported = reason;
+                }
+            }
+            self.monitor
+                .set_not_ready(format!("waiting for the witness at {}: {reported}", self.witness.address));
+            backoff.wait().await;
+        }
+    }
+
+    async fn attempt(&self, phase: Phase) -> Result<WitnessLink, Setback> {
+        let WitnessAddress { address, link_key } = &self.witness;
+        let (mut receiver, mut sender) =
+            connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
+        self.monitor.set_not_ready("comparing logs with the witness");
+        let (mut reconciler, mut request) =
+            self.writer.borrow(move |chain| Reconciler::start(phase, chain)).await;
+        loop {
+            let exchange = async {
+                sender.send(&request).await?;
+                receiver.next().await
+            };
+            let reply = tokio::time::timeout(PATIENCE, exchange)
+                .await
+                .unwrap_or(Err(tallyline_link::Error::TimedOut))?;
+            let step;
+            (step, reconciler) =
+                self.writer.borrow(move |chain| (reconciler.handle(chain, reply), reconciler)).await;
+            match step? {
+                Step::Send(next) => request = next,
+                Step::Done(next, status) => {
+                    let (outbox, drain) = outbox(tallyline_chain::MAX_UNSIGNED as usize * MAX_FRAME_BYTES);
+                    let mut sending = JoinSet::new();
+                    sending.spawn(drain.run(sender));
+                    return Ok(WitnessLink { next, status, receiver, outbox, _sending: sending });
+                }
+            }
+        }
+    }
+}
+
+impl WitnessLink {
+    /// The queue has room for all that can be in flight. If the link has failed, [`Self::reply`] says so.
+    pub(super) fn send(&self, request: &ToWitness) {
+        let _ = self.outbox.try_push(wire::encode(request));
+    }
+
+    /// The next reply. Cancel-safe.
+    pub(super) async fn reply(&mut self) -> tallyline_link::Result<FromWitness> {
+        tokio::select! {
+            reply = self.receiver.next() => reply,
+            () = self.outbox.closed() => Err(tallyline_link::Error::Closed),
+        }
+    }
+}
+
+impl From<tallyline_link::Error> for Setback {
+    fn from(error: tallyline_link::Error) -> Self {
+        Self::Passing(error.to_string())
+    }
+}
+
+impl From<ReconcileError> for Setback {
+    fn from(error: ReconcileError) -> Self {
+        if error.is_passing() { Self::Passing(error.to_string()) } else { Self::Final(error) }
+    }
+}

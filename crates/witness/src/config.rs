@@ -1,0 +1,43 @@
+//! A witness's config file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::ValidatorIndex;
+use tallyline_service::{HttpConfig, config::resolve};
+
+/// Everything that a witness needs to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The witness's own key file. Only its link key is used.
+    pub keys: PathBuf,
+    /// The folder for the log.
+    pub data: PathBuf,
+    /// Where the validator connects.
+    pub listen: SocketAddr,
+    /// Whose witness this is. No other link key is let in.
+    pub validator: ValidatorIndex,
+    /// With less room than this on the disk, the validator is told to stop stamping.
+    #[serde(default = "default_reserve_mib")]
+    pub reserve_mib: u64,
+    /// Where `/metrics` and `/ready` are served.
+    pub http: HttpConfig,
+}
+
+fn default_reserve_mib() -> u64 {
+    256
+}
+
+impl Config {
+    /// Makes relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        for path in [&mut self.network, &mut self.keys, &mut self.data] {
+            *path = resolve(config_file, &path);
+        }
+        self.http.resolve_paths(config_file);
+    }
+}

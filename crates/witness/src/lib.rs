@@ -1,0 +1,13 @@
+//! A validator's witness: a second copy of its log, which its own bank runs on another machine.
+//!
+//! An old disk looks like a good one, so the guard against signing twice has to live elsewhere. The witness
+//! holds no signing key and judges no payment. It takes one seal for each sequence number, and gives the log
+//! back to a validator that has lost it.
+
+mod config;
+mod server;
+mod witness;
+
+pub use config::Config;
+pub use server::{Error, create_log, run};
+pub use witness::{Session, Witness};

@@ -1,0 +1,142 @@
+//! The witness's process: one link, one disk.
+
+use std::sync::Arc;
+
+use prometheus_client::metrics::gauge::Gauge;
+use tallyline_chain::{Chain, MAX_FRAME_BYTES, ToWitness};
+use tallyline_link::{Link, Listener, Receiver, Sender};
+use tallyline_protocol::{Network, PublicKey};
+use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
+use tallyline_store::{Options, RealDisk};
+use tokio::task::JoinSet;
+
+use crate::config::Config;
+use crate::witness::{Session, Witness};
+
+/// Why a witness stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the log cannot be used: {0}")]
+    Log(#[from] tallyline_chain::Error),
+    #[error("cannot listen: {0}")]
+    Listen(#[from] tallyline_link::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// Starts the copy of a log that has never been signed. A lost copy is refilled by the validator instead.
+pub fn create_log(config: &Config) -> Result<(), Error> {
+    Ok(open(config, load_network(&config.network)?)?.create()?)
+}
+
+/// Serves the validator until `shutdown`, or until the disk fails.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let network = load_network(&config.network)?;
+    let unknown = || ConfigError::new(&config.network, format!("it has no validator {}", config.validator));
+    let validator_key = network.validator(config.validator).ok_or_else(unknown)?.link_key;
+    let keys = NodeKeys::load(&config.keys)?;
+    let witness = Witness::new(open(&config, network)?, config.reserve_mib << 20);
+
+    let monitor = Monitor::new();
+    let mut server = Server {
+        listener: Listener::bind(config.listen, &keys.link, MAX_FRAME_BYTES).await?,
+        validator_key,
+        witness,
+        pruning: JoinSet::new(),
+        next_sequence: monitor
+            .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
+        connected: monitor.gauge("witness_connected", "1 while the validator is connected"),
+    };
+    let http = http::Server::bind(config.http).await?;
+    monitor.set_ready();
+    tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is ready");
+    tokio::select! {
+        failure = server.serve() => failure,
+        stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
+    }
+}
+
+fn open(config: &Config, network: Network) -> Result<Chain, Error> {
+    let disk = Arc::new(RealDisk::open(&config.data)?);
+    Ok(Chain::open(disk, Options::default(), Arc::new(network), config.validator)?)
+}
+
+struct Server {
+    listener: Listener,
+    validator_key: PublicKey,
+    witness: Witness,
+    pruning: JoinSet<tallyline_store::Result<()>>,
+    next_sequence: Gauge,
+    connected: Gauge,
+}
+
+impl Server {
+    /// Serves one link at a time. A new one from the validator replaces the old, which may be dead unnoticed.
+    async fn serve(&mut self) -> Result<(), Error> {
+        let mut link = accept(&self.listener, self.validator_key).await;
+        for session in (0..).map(Session) {
+            self.connected.set(1);
+            let (receiver, sender) = link.split();
+            let successor = self.serve_link(session, receiver, sender).await?;
+            self.connected.set(0);
+            link = match successor {
+                Some(link) => link,
+                None => accept(&self.listener, self.validator_key).await,
+            };
+        }
+        Ok(())
+    }
+
+    async fn serve_link(
+        &mut self,
+        session: Session,
+        mut receiver: Receiver,
+        mut sender: Sender,
+    ) -> Result<Option<Link>, Error> {
+        loop {
+            let request = tokio::select! {
+                successor = accept(&self.listener, self.validator_key) => return Ok(Some(successor)),
+                request = receiver.next::<ToWitness>() => request,
+            };
+            let Ok(request) = request.inspect_err(|error| tracing::warn!(%error, "lost the validator"))
+            else {
+                return Ok(None);
+            };
+            // This blocks on the disk. The witness has nothing else to do meanwhile, and a hand-over to another
+            // thread would only add to every payment's latency.
+            let reply = self.witness.handle(session, request, SystemClock.now())?;
+            tokio::select! {
+                successor = accept(&self.listener, self.validator_key) => return Ok(Some(successor)),
+                sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
+            }
+            self.next_sequence.set(self.witness.chain().extent().next.0 as i64);
+            self.prune()?;
+        }
+    }
+
+    fn prune(&mut self) -> Result<(), Error> {
+        if let Some(Ok(outcome)) = self.pruning.try_join_next() {
+            outcome.map_err(tallyline_chain::Error::from)?;
+        }
+        if self.pruning.is_empty()
+            && let Some(before) = self.witness.poll_prune()
+        {
+            let pruner = self.witness.chain().pruner();
+            self.pruning.spawn_blocking(move || pruner.prune(before.0));
+        }
+        Ok(())
+    }
+}
+
+async fn accept(listener: &Listener, validator_key: PublicKey) -> Link {
+    loop {
+        let link = listener.accept().await;
+        if link.peer() == Some(validator_key) {
+            return link;
+        }
+        tracing::warn!(peer = %link.peer_address(), "turned away a client that is not this witness's validator");
+    }
+}

@@ -1,0 +1,129 @@
+//! The witness's decisions.
+//!
+//! It acknowledges an entry only once it is on disk, and never replaces one. Two copies of a validator can
+//! therefore never both get an acknowledgement for different seals with one sequence number, and since
+//! neither signs without one, they cannot sign a fork.
+
+use tallyline_chain::{Chain, Entry, Error, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
+use tallyline_protocol::{NetworkId, Sequence, Timestamp};
+
+/// Tells one connection from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session(pub u64);
+
+/// A copy of the log and the rules for changing it.
+pub struct Witness {
+    chain: Chain,
+    /// Only the newest session is served. A killed validator's last entry may still be in a socket's buffer,
+    /// and must not slip in after its successor has compared logs.
+    session: Option<Session>,
+    prune_before: Option<Sequence>,
+    reserve_bytes: u64,
+    short_of_room: bool,
+}
+
+impl Witness {
+    /// A witness that asks its validator to stop stamping when less than `reserve_bytes` are free.
+    pub fn new(chain: Chain, reserve_bytes: u64) -> Self {
+        Self { chain, session: None, prune_before: None, reserve_bytes, short_of_room: false }
+    }
+
+    /// The copy of the log.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Carries out a request, syncing the disk if it wrote. An error means that the disk has failed.
+    pub fn handle(
+        &mut self,
+        session: Session,
+        request: ToWitness,
+        now: Timestamp,
+    ) -> Result<FromWitness, Error> {
+        match request {
+            ToWitness::Hello { network, next } => self.greet(session, network, next, now),
+            _ if self.session != Some(session) => Ok(FromWitness::OutOfStep),
+            ToWitness::Fetch(from) => match self.chain.history().run(from) {
+                Err(error) if error.is_pruned() => Ok(FromWitness::OutOfStep),
+                entries => entries.map(FromWitness::Entries),
+            },
+            ToWitness::Refill(source) => self.refill(source, now),
+            ToWitness::Append(entries) => self.append(&entries, now),
+            ToWitness::Prune(before) => self.allow_pruning(before, now),
+        }
+    }
+
+    /// The entries before this may be dropped, on any thread.
+    pub fn poll_prune(&mut self) -> Option<Sequence> {
+        self.prune_before.take()
+    }
+
+    fn greet(
+        &mut self,
+        session: Session,
+        network: NetworkId,
+        next: Sequence,
+        now: Timestamp,
+    ) -> Result<FromWitness, Error> {
+        if network != self.chain.history().network().id() {
+            return Ok(FromWitness::WrongNetwork);
+        }
+        self.session = Some(session);
+        self.measure_room()?;
+        let extent = self.chain.extent();
+        let end = extent.next.min(next).0;
+        let mut hashes = Vec::new();
+        for sequence in (end.saturating_sub(MAX_UNSIGNED + 1).max(extent.first.0)..end).map(Sequence) {
+            match self.chain.history().hash(sequence) {
+                Err(error) if error.is_pruned() => return Ok(FromWitness::OutOfStep),
+                hash => hashes.push((sequence, hash?)),
+            }
+        }
+        Ok(FromWitness::Holds { extent, hashes, status: self.status(now) })
+    }
+
+    fn refill(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {
+        if source.reach() <= self.chain.extent().reach() {
+            return Ok(FromWitness::OutOfStep);
+        }
+        self.chain.prepare_refill(source)?;
+        Ok(FromWitness::Saved { through: None, status: self.status(now) })
+    }
+
+    fn append(&mut self, entries: &[Entry], now: Timestamp) -> Result<FromWitness, Error> {
+        let mut reply = FromWitness::Saved {
+            through: entries.last().map(|last| last.sequence().next()),
+            status: self.status(now),
+        };
+        for entry in entries {
+            match self.chain.append(entry) {
+                Ok(()) => {}
+                Err(Error::Unlinked(sequence) | Error::Foreign(sequence)) => {
+                    let beyond = sequence > self.chain.extent().next;
+                    reply = if beyond { FromWitness::OutOfStep } else { FromWitness::Rejected(sequence) };
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        // A crash before this returns loses entries that nobody has been told of, and so nobody has signed.
+        self.chain.sync()?;
+        Ok(reply)
+    }
+
+    fn allow_pruning(&mut self, before: Sequence, now: Timestamp) -> Result<FromWitness, Error> {
+        // Whatever it is told, the witness keeps enough to rebuild the validator's ranges.
+        self.prune_before = self.chain.history().newest()?.map(|head| head.replay_from.min(before));
+        self.measure_room()?;
+        Ok(FromWitness::Saved { through: None, status: self.status(now) })
+    }
+
+    fn measure_room(&mut self) -> Result<(), Error> {
+        self.short_of_room = self.chain.free_bytes()? < self.reserve_bytes;
+        Ok(())
+    }
+
+    fn status(&self, now: Timestamp) -> WitnessStatus {
+        WitnessStatus { clock: now, short_of_room: self.short_of_room }
+    }
+}
