@@ -1,0 +1,74 @@
+//! Timestamps and gaps.
+
+use std::time::Duration;
+
+use tallyline_protocol::Gap;
+
+use crate::rig::Site;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+#[test]
+fn timestamps_never_go_back() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let mut last = site.heartbeat(&mut running).seal.header.timestamp;
+    for step in [Duration::from_secs(2), DAY] {
+        (site.now.wall, site.witness_clock) = (site.now.wall - step, site.witness_clock - step);
+        for _ in 0..2 {
+            let timestamp = site.heartbeat(&mut running).seal.header.timestamp;
+            assert!(timestamp >= last);
+            last = timestamp;
+            running = site.start().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_leap_is_followed_only_once_the_witness_agrees() {
+    for restart in [false, true] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        site.heartbeat(&mut running);
+        site.now.wall = site.now.wall + DAY;
+        if restart {
+            running = site.start().unwrap();
+        }
+        assert_eq!(site.heartbeat(&mut running).seal.header.timestamp, site.witness_clock);
+        assert!(running.stamper.clock_alarm());
+
+        site.witness_clock = site.now.wall;
+        site.heartbeat(&mut running);
+        assert_eq!(site.heartbeat(&mut running).seal.header.timestamp, site.now.wall);
+        assert!(!running.stamper.clock_alarm());
+    }
+}
+
+#[test]
+fn a_wrong_witness_clock_is_ignored() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    site.heartbeat(&mut running);
+    site.witness_clock = site.witness_clock + DAY;
+    site.heartbeat(&mut running);
+    assert_eq!(site.heartbeat(&mut running).seal.header.timestamp, site.now.wall);
+}
+
+#[test]
+fn a_restart_a_pause_and_a_time_without_clients_are_each_declared() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    site.heartbeat(&mut running);
+    for cause in ["restart", "pause", "no clients"] {
+        let before = site.heartbeat(&mut running).seal.header;
+        assert_eq!(before.gap, None, "before the {cause}");
+        site.wait(Duration::from_millis(if cause == "pause" { 600 } else { 1 }));
+        match cause {
+            "restart" => running = site.start().unwrap(),
+            "no clients" => [false, true].into_iter().for_each(|now| running.stamper.handle_receiving(now)),
+            _ => {}
+        }
+        let after = site.heartbeat(&mut running).seal.header;
+        assert_eq!(after.gap, Some(Gap { from: before.timestamp, to: after.timestamp }), "after the {cause}");
+    }
+}

@@ -1,0 +1,82 @@
+//! Fair shares, shedding and forgeries.
+
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Bundle, BundleError, Invalid};
+use tallyline_validator::rules::{Client, Intake, Quotas, Sender, Submission, check_batch};
+
+const MS: Duration = Duration::from_millis(1);
+
+fn submission(sample: &Sample, sender: Sender, payments: Vec<tallyline_protocol::Payment>) -> Submission {
+    let bundle = Bundle::new(&sample.network, payments);
+    Submission { client: Client(0), sender, root: bundle.root(), body: bundle.body().clone() }
+}
+
+fn of_size(sender: Sender, payments: usize) -> Submission {
+    let sample = Sample::new(1, 1);
+    submission(&sample, sender, vec![sample.payment(1, 2, 0, 1); payments])
+}
+
+#[test]
+fn a_bad_bundle_is_refused_whole_and_its_neighbours_pass() {
+    let sample = Sample::new(1, 6);
+    let (good, mut forged) = (sample.payment(1, 2, 0, 1), sample.payment(3, 2, 0, 1));
+    forged.terms.amount.0 += 1;
+    let send = |payments| submission(&sample, Sender::Listed(0), payments);
+    let mut batch =
+        vec![send(vec![good]), send(vec![good, forged]), send(vec![good, good]), send(vec![good])];
+    batch.push(Submission { root: batch[1].root, ..batch[0].clone() });
+    let verdicts: Vec<_> = check_batch(&sample.network, &batch).into_iter().map(Result::err).collect();
+    let invalid = BundleError::Invalid { index: 1, reason: Invalid::ForgedPayment };
+    let expected =
+        [None, Some(invalid), Some(BundleError::Repeated { index: 1 }), None, Some(BundleError::WrongRoot)];
+    assert_eq!(verdicts, expected);
+}
+
+#[test]
+fn a_flooding_sender_loses_its_own_bundles_and_delays_nobody() {
+    let mut intake = Intake::new(Quotas { waiting_payments: 2000, ..Quotas::default() });
+    let flood = of_size(Sender::Listed(0), 200);
+    (0..50).for_each(|_| intake.handle_submission(flood.clone(), MS));
+    intake.handle_submission(of_size(Sender::Listed(1), 50), MS);
+    assert!(intake.poll_batch(MS).unwrap().iter().any(|sent| sent.sender == Sender::Listed(1)));
+    let shed: Vec<_> = std::iter::from_fn(|| intake.poll_shed()).collect();
+    assert!(shed.len() == 41 && shed.iter().all(|sent| sent.sender == Sender::Listed(0)));
+}
+
+#[test]
+fn strangers_share_one_budget_however_many_links_they_open() {
+    let mut intake = Intake::new(Quotas { stranger_payments_per_s: 1000, ..Quotas::default() });
+    let (template, mut checked) = (of_size(Sender::Listed(0), 100), 0);
+    for tick in 0..10_000 {
+        let sender = Sender::Stranger(Client(u64::from(tick)));
+        intake.handle_submission(Submission { sender, ..template.clone() }, MS * tick);
+        checked += 100 * intake.poll_batch(MS * tick).map_or(0, |batch| batch.len());
+    }
+    assert!((9000..=11_000).contains(&checked), "{checked} payments were checked in ten seconds");
+}
+
+#[test]
+fn a_forger_is_refused_for_a_while() {
+    let mut intake = Intake::new(Quotas::default());
+    let sent = of_size(Sender::Listed(0), 1);
+    intake.handle_bad_bundle(sent.sender, std::slice::from_ref(&sent), MS);
+    intake.handle_submission(sent.clone(), MS * 1000);
+    assert!(intake.poll_shed().is_some() && intake.poll_batch(MS * 1000).is_none());
+    intake.handle_submission(sent, MS * 3000);
+    assert!(intake.poll_batch(MS * 3000).is_some());
+}
+
+#[test]
+fn a_backlog_is_shed_so_that_new_traffic_goes_first() {
+    let mut intake = Intake::new(Quotas::default());
+    intake.handle_submission(of_size(Sender::Listed(0), 1), MS);
+    let new = of_size(Sender::Listed(0), 2);
+    intake.handle_submission(new.clone(), MS * 1000);
+    assert_eq!(
+        intake.poll_batch(MS * 1000).unwrap().iter().map(|sent| sent.root).collect::<Vec<_>>(),
+        [new.root]
+    );
+    assert!(intake.poll_shed().is_some());
+}

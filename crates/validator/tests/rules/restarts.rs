@@ -1,0 +1,175 @@
+//! Crashes, lost disks and second copies.
+
+use tallyline_chain::{FromWitness, ToWitness};
+use tallyline_protocol::{Sequence, Utterance};
+use tallyline_store::MemoryDisk;
+use tallyline_validator::rules::{Amnesia, Phase, ReconcileError, check_shown};
+
+use crate::rig::{Running, Site, open};
+
+/// A validator that has stamped the first ten points of forty accounts, and pruned all that it may.
+fn busy_site() -> (Site, Running) {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    for payer in 1..=40 {
+        assert!(site.stamps(&mut running, payer, 0, 10));
+    }
+    site.tell_witness(&running, ToWitness::Prune(Sequence(u64::MAX)));
+    let before = site.witness.poll_prune().unwrap();
+    site.witness.chain().pruner().prune(before.0).unwrap();
+    running.chain.pruner().prune(before.0).unwrap();
+    assert!(running.chain.extent().first > Sequence(5), "the first payments survive only in the checkpoint");
+    (site, running)
+}
+
+fn assert_remembers(site: &mut Site, last: tallyline_protocol::Record) {
+    let mut running = site.start().unwrap();
+    let next = site.heartbeat(&mut running).seal.header;
+    assert_eq!(next.previous, last.seal.header.hash(&site.sample.network));
+    for payer in 1..=40 {
+        assert!(!site.stamps(&mut running, payer, 9, 2), "a double spend of payer {payer} was stamped");
+        assert!(site.stamps(&mut running, payer, 20, 2));
+    }
+}
+
+#[test]
+fn an_empty_disk_is_restored_from_the_witness() {
+    let (mut site, mut running) = busy_site();
+    let last = site.heartbeat(&mut running);
+    site.disk = MemoryDisk::new();
+    assert_remembers(&mut site, last);
+}
+
+#[test]
+fn an_old_disk_is_brought_up_to_date() {
+    let (mut site, mut running) = busy_site();
+    let old = site.disk.snapshot();
+    assert!(site.stamps(&mut running, 50, 0, 10));
+    let last = site.heartbeat(&mut running);
+    site.disk.restore(&old);
+    assert_remembers(&mut site, last);
+    let mut running = site.start().unwrap();
+    assert!(!site.stamps(&mut running, 50, 0, 10));
+}
+
+#[test]
+fn a_refilled_witness_can_restore_the_validator_in_turn() {
+    let (mut site, mut running) = busy_site();
+    site.restart_witness_on(MemoryDisk::new());
+    site.reconnect(&mut running).unwrap();
+    let last = site.heartbeat(&mut running);
+    site.disk = MemoryDisk::new();
+    assert_remembers(&mut site, last);
+}
+
+#[test]
+fn two_empty_disks_are_not_a_new_log() {
+    let (mut site, _) = busy_site();
+    site.restart_witness_on(MemoryDisk::new());
+    site.disk = MemoryDisk::new();
+    assert!(matches!(site.start(), Err(ReconcileError::NoLog)));
+}
+
+#[test]
+fn a_half_refilled_witness_does_not_pass_for_the_whole_log() {
+    let (mut site, mut running) = busy_site();
+    let old = site.disk.snapshot();
+    (0..20).for_each(|_| drop(site.heartbeat(&mut running)));
+    site.restart_witness_on(MemoryDisk::new());
+    assert!(site.reconcile(Phase::Running, &mut running.chain, 2).unwrap().is_none());
+    site.disk.restore(&old);
+    assert!(matches!(site.start(), Err(ReconcileError::Incomplete(_))));
+}
+
+#[test]
+fn an_entry_that_reached_one_copy_is_kept_and_its_vote_is_given_on_retry() {
+    for reached_witness in [false, true] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let payment = site.sample.payment(1, 2, 0, 10);
+        let entry = site.entry(&mut running, &[payment]);
+        if reached_witness {
+            site.save_at_witness(&mut running, &entry);
+        } else {
+            site.save_locally(&mut running, &entry);
+        }
+        let mut running = site.start().unwrap();
+        assert_eq!(site.submit(&mut running, &[payment]).earlier[0].1.sequence, entry.sequence());
+    }
+}
+
+#[test]
+fn a_second_copy_cannot_sign_a_fork_and_its_unsigned_tail_is_dropped() {
+    let mut site = Site::new();
+    let mut first = site.start().unwrap();
+    site.heartbeat(&mut first);
+    let twin_disk = MemoryDisk::new();
+    let first_disk = std::mem::replace(&mut site.disk, twin_disk);
+    let mut twin = site.start().unwrap();
+    assert!(site.stamps(&mut twin, 1, 0, 10));
+
+    let rival = site.entry(&mut first, &[site.sample.payment(1, 3, 0, 10)]);
+    site.save_locally(&mut first, &rival);
+    assert_eq!(site.save_at_witness(&mut first, &rival), FromWitness::OutOfStep);
+    assert!(first.stamper.poll_release().is_none());
+    assert!(matches!(site.reconnect(&mut first), Err(ReconcileError::Fenced(_))));
+
+    site.disk = first_disk;
+    let restarted = site.start().unwrap();
+    let hash = |running: &Running| running.chain.history().hash(rival.sequence()).unwrap();
+    assert_eq!(hash(&restarted), hash(&twin));
+}
+
+#[test]
+fn the_witness_takes_one_seal_for_each_sequence_number() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let mut entry = site.commit(&mut running, &[]).entry;
+    entry.head.header.timestamp.0 += 1;
+    assert_eq!(site.save_at_witness(&mut running, &entry), FromWitness::Rejected(Sequence(1)));
+    entry.head.header.sequence = Sequence(2);
+    assert_eq!(
+        site.save_at_witness(&mut running, &entry),
+        FromWitness::Rejected(Sequence(2)),
+        "its link is wrong"
+    );
+}
+
+#[test]
+fn only_a_genuine_forgotten_seal_stops_a_validator() {
+    let mut site = Site::new();
+    let (old, old_witness) = (site.disk.snapshot(), site.witness_disk.snapshot());
+    let mut running = site.start().unwrap();
+    let release = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+    let answer = &release.answers[0].1;
+    let signed =
+        [Utterance::Seal(release.record.seal), Utterance::Vote(answer.bundle, answer.vote.clone().unwrap())];
+    let verdicts = |site: &Site, running: &Running, shown: &[Utterance; 2]| {
+        let (history, released) = (running.chain.history(), running.stamper.released());
+        shown.clone().map(|shown| check_shown(&site.identity, history, released, &shown).unwrap())
+    };
+    assert_eq!(verdicts(&site, &running, &signed), [None, None]);
+
+    let mut forged = release.record.seal;
+    forged.header.sequence = Sequence(99);
+    let foreign = site.sample.record(3, Some(&release.record), site.now.wall, Vec::new()).seal;
+    assert_eq!(verdicts(&site, &running, &[Utterance::Seal(forged), Utterance::Seal(foreign)]), [None, None]);
+
+    site.disk.restore(&old);
+    site.witness_disk.restore(&old_witness);
+    site.restart_witness_on(site.witness_disk.clone());
+    let mut running = site.start().unwrap();
+    assert_eq!(verdicts(&site, &running, &signed), [Some(Amnesia(Sequence(1))); 2], "above its head");
+    site.heartbeat(&mut running);
+    assert_eq!(
+        verdicts(&site, &running, &signed),
+        [Some(Amnesia(Sequence(1))); 2],
+        "not the seal that it has"
+    );
+}
+
+#[test]
+fn a_log_cannot_be_created_twice() {
+    let site = Site::new();
+    assert!(open(&site.identity, &site.disk).create().is_err());
+}

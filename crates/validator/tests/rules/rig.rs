@@ -1,0 +1,158 @@
+//! One validator and its witness, driven step by step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_chain::{Chain, Entry, FromWitness, ToWitness};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::Answer;
+use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
+use tallyline_store::{MemoryDisk, Options};
+use tallyline_validator::rules::{
+    Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper, Step,
+};
+use tallyline_witness::{Session, Witness};
+
+pub const PACE: Pace = Pace {
+    seal_interval: Duration::from_millis(5),
+    heartbeat: Duration::from_millis(100),
+    seals_in_flight: 2,
+    recent_payments: 400,
+    checkpoint_cycle_bytes: 32 << 10,
+    shard_bits: 2,
+};
+
+/// What outlives a validator's process.
+pub struct Site {
+    pub sample: Sample,
+    pub identity: Identity,
+    pub disk: MemoryDisk,
+    pub witness_disk: MemoryDisk,
+    pub witness: Witness,
+    pub now: Moment,
+    pub witness_clock: Timestamp,
+    sessions: u64,
+}
+
+/// A validator's process.
+pub struct Running {
+    pub chain: Chain,
+    pub stamper: Stamper,
+    session: Session,
+}
+
+pub fn open(identity: &Identity, disk: &MemoryDisk) -> Chain {
+    let options = Options { segment_bytes: 2048 };
+    Chain::open(Arc::new(disk.clone()), options, identity.network.clone(), identity.index).unwrap()
+}
+
+impl Site {
+    pub fn new() -> Self {
+        let sample = Sample::new(1, 6);
+        let network = Arc::new(sample.network.clone());
+        let identity = Identity { network, index: ValidatorIndex(2), key: sample.validators[2].clone() };
+        let (disk, witness_disk) = (MemoryDisk::new(), MemoryDisk::new());
+        open(&identity, &disk).create().unwrap();
+        open(&identity, &witness_disk).create().unwrap();
+        let witness = Witness::new(open(&identity, &witness_disk), 0);
+        let now = Moment { wall: Sample::EPOCH, uptime: Duration::ZERO };
+        Self { sample, identity, disk, witness_disk, witness, now, witness_clock: Sample::EPOCH, sessions: 0 }
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        self.now = Moment { wall: self.now.wall + time, uptime: self.now.uptime + time };
+        self.witness_clock = self.witness_clock + time;
+    }
+
+    pub fn restart_witness_on(&mut self, disk: MemoryDisk) {
+        self.witness = Witness::new(open(&self.identity, &disk), 0);
+        self.witness_disk = disk;
+    }
+
+    pub fn start(&mut self) -> Result<Running, ReconcileError> {
+        let mut chain = open(&self.identity, &self.disk);
+        let (session, status) = self.reconcile(Phase::Starting, &mut chain, usize::MAX)?.unwrap();
+        let memory = Memory::replay(&self.identity, &PACE, chain.history()).unwrap();
+        let mut stamper = Stamper::new(self.identity.clone(), PACE, memory, status, self.now.uptime);
+        stamper.handle_receiving(true);
+        Ok(Running { chain, stamper, session })
+    }
+
+    /// Gives up, as a crash would, after `steps` exchanges.
+    pub fn reconcile(
+        &mut self,
+        phase: Phase,
+        chain: &mut Chain,
+        steps: usize,
+    ) -> Result<Option<(Session, tallyline_chain::WitnessStatus)>, ReconcileError> {
+        self.sessions += 1;
+        let session = Session(self.sessions);
+        let (mut reconciler, mut request) = Reconciler::start(phase, chain);
+        for _ in 0..steps {
+            match reconciler
+                .handle(chain, self.witness.handle(session, request, self.witness_clock).unwrap())?
+            {
+                Step::Send(next) => request = next,
+                Step::Done(_, status) => return Ok(Some((session, status))),
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn reconnect(&mut self, running: &mut Running) -> Result<(), ReconcileError> {
+        running.session = self.reconcile(Phase::Running, &mut running.chain, usize::MAX)?.unwrap().0;
+        Ok(())
+    }
+
+    /// Makes an entry, and saves it nowhere.
+    pub fn entry(&mut self, running: &mut Running, payments: &[Payment]) -> Entry {
+        if !payments.is_empty() {
+            let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
+            running.stamper.handle_bundle(Client(1), bundle.verify(&self.sample.network).unwrap());
+        }
+        self.wait(running.stamper.deadline().unwrap().saturating_sub(self.now.uptime));
+        running.stamper.poll_entry(self.now).unwrap()
+    }
+
+    pub fn save_locally(&mut self, running: &mut Running, entry: &Entry) {
+        running.chain.append(entry).unwrap();
+        running.chain.sync().unwrap();
+        running.stamper.handle_synced(entry.sequence().next());
+    }
+
+    pub fn save_at_witness(&mut self, running: &mut Running, entry: &Entry) -> FromWitness {
+        let reply = self.tell_witness(running, ToWitness::Append(vec![entry.clone()]));
+        if let FromWitness::Saved { through: Some(next), status } = reply {
+            running.stamper.handle_witnessed(next, status, self.now.uptime);
+        }
+        reply
+    }
+
+    pub fn tell_witness(&mut self, running: &Running, request: ToWitness) -> FromWitness {
+        self.witness.handle(running.session, request, self.witness_clock).unwrap()
+    }
+
+    pub fn commit(&mut self, running: &mut Running, payments: &[Payment]) -> Release {
+        let entry = self.entry(running, payments);
+        self.save_locally(running, &entry);
+        self.save_at_witness(running, &entry);
+        running.stamper.poll_release().unwrap()
+    }
+
+    pub fn submit(&mut self, running: &mut Running, payments: &[Payment]) -> Answer {
+        self.commit(running, payments).answers.remove(0).1
+    }
+
+    pub fn heartbeat(&mut self, running: &mut Running) -> Record {
+        self.commit(running, &[]).record
+    }
+
+    /// Whether a payment of wallet `payer` for this range gets a new vote. Each call makes a different payment.
+    pub fn stamps(&mut self, running: &mut Running, payer: u64, offset: u64, amount: u64) -> bool {
+        let mut terms = self.sample.terms(payer, 0, offset, amount);
+        terms.reference =
+            tallyline_protocol::Reference::new(&self.now.uptime.as_micros().to_le_bytes()).unwrap();
+        let payment = terms.sign(&self.sample.network, &self.sample.wallet(payer));
+        self.submit(running, &[payment]).vote.is_some()
+    }
+}

@@ -1,0 +1,124 @@
+//! Which payments get a vote, and when it is released.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{Offset, Range};
+use tallyline_validator::rules::MAX_HOLES;
+
+use crate::rig::Site;
+
+#[test]
+fn nothing_is_signed_until_both_copies_hold_it() {
+    for witness_first in [false, true] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+        for to_witness in [witness_first, !witness_first] {
+            assert!(running.stamper.poll_release().is_none());
+            if to_witness {
+                site.save_at_witness(&mut running, &entry);
+            } else {
+                site.save_locally(&mut running, &entry);
+            }
+        }
+        let release = running.stamper.poll_release().unwrap();
+        let answer = &release.answers[0].1;
+        answer.vote.as_ref().unwrap().verify(&site.sample.network, &answer.bundle).unwrap();
+        release.record.verify(&site.sample.network).unwrap();
+    }
+}
+
+#[test]
+fn a_rival_is_left_out_and_the_rest_of_its_bundle_is_stamped() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let pay = |payee, offset| site.sample.payment(1, payee, offset, 10);
+    let answer = site.submit(&mut running, &[pay(2, 0), pay(3, 9), pay(3, 10)]);
+    assert_eq!(answer.vote.unwrap().exclusions.iter().collect::<Vec<_>>(), [1]);
+    assert_eq!(answer.refusals, [(1, Refusal::Overlaps)]);
+}
+
+#[test]
+fn a_duplicate_gets_its_original_vote_even_after_a_restart() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let (payment, other) = (site.sample.payment(1, 2, 0, 10), site.sample.payment(3, 2, 0, 10));
+    let first = site.submit(&mut running, &[other, payment]);
+    for _ in 0..2 {
+        let release = site.commit(&mut running, &[payment]);
+        let again = &release.answers[0].1;
+        assert!(release.record.stamps.is_empty() && again.vote.is_none() && again.refusals.is_empty());
+        assert_eq!(again.earlier, [(first.bundle, first.vote.clone().unwrap())]);
+        running = site.start().unwrap();
+    }
+}
+
+#[test]
+fn a_payment_from_the_future_waits_and_takes_no_range() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let mut terms = site.sample.terms(1, 2, 0, 10);
+    terms.issued_at = Sample::EPOCH + Duration::from_secs(31);
+    let payment = terms.sign(&site.sample.network, &site.sample.wallet(1));
+    assert_eq!(site.submit(&mut running, &[payment]).refusals, [(0, Refusal::Early)]);
+    site.wait(Duration::from_secs(1));
+    assert!(site.submit(&mut running, &[payment]).vote.is_some());
+}
+
+#[test]
+fn too_many_holes_are_named_and_a_floor_closes_them() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let (template, key) = (site.sample.terms(1, 2, 0, 1), site.sample.wallet(1));
+    let network = site.sample.network.clone();
+    let pay = |offset, floor| {
+        tallyline_protocol::Terms { offset: Offset(offset), floor: Offset(floor), ..template }
+            .sign(&network, &key)
+    };
+    let spaced: Vec<_> = (1..=MAX_HOLES as u64).map(|hole| pay(10 * hole, 0)).collect();
+    for bundle in spaced.chunks(1024) {
+        assert!(site.submit(&mut running, bundle).refusals.is_empty());
+    }
+    let end = 10 * MAX_HOLES as u64 + 1;
+    let refused = site.submit(&mut running, &[pay(end + 5, 0)]);
+    let [(0, Refusal::TooManyHoles(holes))] = &refused.refusals[..] else { panic!("{refused:?}") };
+    assert_eq!(holes[0], Range { start: Offset(0), end: Offset(10) });
+
+    assert!(site.submit(&mut running, &[pay(end, 0)]).vote.is_some(), "this one makes no new hole");
+    assert!(site.submit(&mut running, &[pay(end + 5, 100)]).vote.is_some());
+    assert_eq!(site.submit(&mut running, &[pay(5, 0)]).refusals, [(0, Refusal::Overlaps)]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// The sharded table, its checkpoint, pruning and replay together behave as a plain set of points does.
+    #[test]
+    fn ranges_match_a_set_of_points_across_restarts_and_pruning(
+        steps in prop::collection::vec((1..6u64, 0..60u64, 1..5u64, 0..40u64, 0..12u8), 1..120),
+    ) {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let mut taken = BTreeSet::new();
+        for (number, (payer, offset, amount, floor, action)) in (100..).zip(steps) {
+            let mut terms = site.sample.terms(payer, number, offset, amount);
+            terms.floor = Offset(if action == 1 { floor.min(offset) } else { 0 });
+            let payment = terms.sign(&site.sample.network, &site.sample.wallet(payer));
+            let free = (offset..offset + amount).all(|point| !taken.contains(&(payer, point)));
+            let release = site.commit(&mut running, &[payment]);
+            prop_assert_eq!(release.answers[0].1.vote.is_some(), free);
+            if free {
+                taken.extend((0..terms.floor.0).chain(offset..offset + amount).map(|point| (payer, point)));
+            }
+            if action == 0 {
+                running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
+                site.disk.crash(number);
+                running = site.start().unwrap();
+            }
+        }
+    }
+}
