@@ -59,7 +59,7 @@ impl<'a> Chain<'a> {
     }
 
     /// Blames the record that comes next.
-    pub(crate) fn flaw(&self, fault: Fault) -> Flaw {
+    fn flaw(&self, fault: Fault) -> Flaw {
         fault.at(self.validator, self.next_sequence())
     }
 

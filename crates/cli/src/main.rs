@@ -5,6 +5,7 @@
 
 mod commands;
 mod exit;
+mod origin;
 mod runtime;
 
 use std::process::ExitCode;

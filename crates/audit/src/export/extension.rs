@@ -9,10 +9,10 @@ use std::io::BufWriter;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tallyline_protocol::{BundleRoot, Network, Record, Seal, ValidatorIndex, wire};
+use tallyline_protocol::{BundleRoot, Network, Record, Seal, Sequence, ValidatorIndex, wire};
 
 use super::frames::{self, Frames};
-use super::stragglers::Stragglers;
+use super::stragglers::{Hurried, Stragglers};
 use super::{Export, Goal};
 use crate::chain::Chain;
 use crate::cut::{Cut, after};
@@ -106,7 +106,7 @@ impl<'a> Extension<'a> {
             if matches!(self.goal, Goal::Cut(_)) {
                 strand.head = base;
             }
-            let Some(flaw) = self.copy_from(source, strand, stragglers)? else {
+            let Some(flaw) = self.copy_from(&Hurried(source, stragglers), strand)? else {
                 strand.flaw.take_if(|flaw| flaw.evidence().is_none() || matches!(self.goal, Goal::Cut(_)));
                 break;
             };
@@ -121,17 +121,12 @@ impl<'a> Extension<'a> {
     }
 
     /// Appends after the strand's head. A flaw is the source's fault, and an error is our own disk's.
-    fn copy_from(
-        &self,
-        source: &dyn Source,
-        strand: &mut Strand,
-        stragglers: &Stragglers,
-    ) -> Result<Option<Flaw>, Error> {
+    fn copy_from(&self, source: &dyn Source, strand: &mut Strand) -> Result<Option<Flaw>, Error> {
         let (path, held) = (self.export.log_path(strand.validator), after(strand.head.as_ref()));
         let mut stored = Frames::open(&path).map_err(Error::file(&path))?;
         let found = stored.skip(held.0).map_err(Error::file(&path))?;
         if found < held.0 {
-            return Err(Fault::Missing.at(strand.validator, tallyline_protocol::Sequence(found)).into());
+            return Err(Fault::Missing.at(strand.validator, Sequence(found)).into());
         }
         let mut out = BufWriter::new(frames::append_at(&path, stored.offset()).map_err(Error::file(&path))?);
 
@@ -140,10 +135,10 @@ impl<'a> Extension<'a> {
             Err(flaw) => return Ok(Some(flaw)),
         };
         let flaw = loop {
-            let next = stragglers.check().map_err(|fault| chain.flaw(fault)).and_then(|()| match self.goal {
+            let next = match self.goal {
                 Goal::Cut(cut) => chain.take_until(cut.head(strand.validator)),
                 Goal::Newest => chain.take(),
-            });
+            };
             let Ok(Some(record)) = next else { break next.err() };
             frames::write(&mut out, &[&wire::encode(&*record)]).map_err(Error::file(&path))?;
             strand.head = Some(record.seal);
@@ -189,7 +184,7 @@ impl<'a> Extension<'a> {
         let mut flaws = Vec::new();
         for source in sources {
             let Some(first) = wanted.first() else { break };
-            let mut bodies = match stragglers.check().and_then(|()| source.bodies(&wanted)) {
+            let mut bodies = match Hurried(*source, stragglers).bodies(&wanted) {
                 Ok(bodies) => bodies.into_iter(),
                 Err(fault) => {
                     flaws.push(first.flaw(fault));

@@ -7,7 +7,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use tallyline_protocol::{Body, Sequence, ValidatorIndex};
+
 use crate::error::Fault;
+use crate::source::{Records, Source, Wanted};
 
 /// Long enough for a validator to time out and for an archive to stand in for it.
 const LEAST_GRACE: Duration = Duration::from_secs(15);
@@ -31,10 +34,24 @@ impl Stragglers {
         }
     }
 
-    pub fn check(&self) -> Result<(), Fault> {
+    fn check(&self) -> Result<(), Fault> {
         if self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline) {
             return Err(Fault::Unavailable("it took far longer than a quorum of the others".into()));
         }
         Ok(())
+    }
+}
+
+/// A source that falls silent at the deadline.
+pub(super) struct Hurried<'a>(pub &'a dyn Source, pub &'a Stragglers);
+
+impl Source for Hurried<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.1.check()?;
+        Ok(Box::new(self.0.records(validator, from)?.map(|record| self.1.check().and(record))))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.1.check().and_then(|()| self.0.bodies(wanted))
     }
 }

@@ -75,11 +75,10 @@ impl Source for Archive<'_> {
         let request = ToArchive::Bodies(wanted.iter().map(|one| one.bundle).collect());
         self.ask(first.validator, |call| {
             call.send(&request)?;
-            let receive = |wanted: &Wanted| match call.receive()? {
-                FromArchive::Body(root, body) if root == wanted.bundle => Ok(body),
-                _ => Err(call.unexpected()),
-            };
-            wanted.iter().map(receive).collect()
+            call.receive_bodies(wanted, |message| match message {
+                FromArchive::Body(root, body) => Some((root, body)),
+                _ => None,
+            })
         })
     }
 }

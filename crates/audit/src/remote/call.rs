@@ -6,13 +6,17 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_link::{Receiver, Sender};
-use tallyline_protocol::{PublicKey, wire};
+use tallyline_protocol::{Body, BundleRoot, PublicKey, wire};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout};
 
 use crate::error::Fault;
+use crate::source::Wanted;
 
 /// How long a peer may take over one message.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long it may take over all the bodies of one request, however they trickle in.
+const BODIES_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Call {
     runtime: Handle,
@@ -36,6 +40,21 @@ impl Call {
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
         wait(&self.runtime, &self.peer, self.receiver.next())
+    }
+
+    /// Receives one body for each of `wanted`, in order. `unpack` knows the peer's kind of message.
+    pub fn receive_bodies<T: DeserializeOwned>(
+        &mut self,
+        wanted: &[Wanted],
+        unpack: impl Fn(T) -> Option<(BundleRoot, Option<Body>)>,
+    ) -> Result<Vec<Option<Body>>, Fault> {
+        let deadline = Instant::now() + BODIES_PATIENCE;
+        let receive = |wanted: &Wanted| match unpack(self.receive()?) {
+            _ if Instant::now() > deadline => Err(blame(&self.peer, tallyline_link::Error::TimedOut)),
+            Some((root, body)) if root == wanted.bundle => Ok(body),
+            _ => Err(self.unexpected()),
+        };
+        wanted.iter().map(receive).collect()
     }
 
     /// For a message that does not answer what was asked.
@@ -64,7 +83,7 @@ fn wait<T>(
     peer: &str,
     work: impl Future<Output = tallyline_link::Result<T>>,
 ) -> Result<T, Fault> {
-    let outcome = runtime.block_on(async { tokio::time::timeout(PATIENCE, work).await });
+    let outcome = runtime.block_on(async { timeout(PATIENCE, work).await });
     outcome.unwrap_or(Err(tallyline_link::Error::TimedOut)).map_err(|error| blame(peer, error))
 }
 

@@ -56,11 +56,10 @@ impl Source for Validators<'_> {
         let request = ToValidator::GetBodies(wanted.iter().map(|one| (one.sequence, one.bundle)).collect());
         let exchange = |call: &mut Call| {
             call.send(&request)?;
-            let receive = |wanted: &Wanted| match call.receive()? {
-                FromValidator::Body(root, body) if root == wanted.bundle => Ok(body),
-                _ => Err(call.unexpected()),
-            };
-            wanted.iter().map(receive).collect()
+            call.receive_bodies(wanted, |message| match message {
+                FromValidator::Body(root, body) => Some((root, body)),
+                _ => None,
+            })
         };
         let slot = self.calls.get(validator.as_usize()).ok_or(Fault::Missing)?;
         reuse(&mut slot.lock(), || self.greet(validator).map(|(call, _)| call), exchange)

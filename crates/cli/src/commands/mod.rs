@@ -1,8 +1,10 @@
 //! The subcommands. Each file has its `Args`, and a `run` that takes them.
 
+mod audit;
 mod devnet;
 mod keygen;
 mod network;
+mod settle;
 mod status;
 mod verify;
 
@@ -17,6 +19,10 @@ pub enum Command {
     Devnet(devnet::Args),
     /// Check a receipt, a proof of death or evidence, offline
     Verify(verify::Args),
+    /// Rebuild the log from signed validator output, and check every signature
+    Audit(audit::Args),
+    /// Write the next statement of the banks' net positions, or recheck statements
+    Settle(settle::Args),
     /// Show the health of every node of a network
     Status(status::Args),
     /// Make a node's secret keys, and print the public part to share
@@ -31,6 +37,8 @@ impl Command {
         match self {
             Self::Devnet(args) => block_on(1, devnet::run(args)),
             Self::Verify(args) => verify::run(args),
+            Self::Audit(args) => audit::run(args),
+            Self::Settle(args) => settle::run(args),
             Self::Status(args) => block_on(1, status::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Network(args) => network::run(args),

@@ -1,0 +1,180 @@
+//! `tallyline audit`: rebuilds the log at a cut, trusting nothing but the network file.
+
+use std::fs::File;
+use std::io::{self, BufWriter};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tallyline_audit::{Cut, Flaw, Log, State, json, listing};
+use tallyline_protocol::{
+    Digest, Evidence, Network, Order, PaymentId, ProofFile, Sequence, Timestamp, ValidatorIndex,
+};
+use tallyline_service::{load_network, write_atomic};
+
+use crate::origin::{Origin, with_progress};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline audit --network net/network.toml --save-cut cut.json --export exported
+  tallyline audit --network net/network.toml --cut cut.json --from archive-1 --json
+  tallyline audit --network net/network.toml --from exported --csv payments.csv
+  tallyline audit --network net/network.toml --order PAYMENT_ID OTHER_ID
+
+Two audits of one cut print the same digest, whatever they read from. A changed, missing or reordered record
+exits with 1, and is named. Evidence against a validator is a finding of a good audit, and exits with 0.")]
+pub struct Args {
+    /// The network file
+    #[arg(long)]
+    network: PathBuf,
+    /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder
+    #[arg(long, value_name = "SOURCE", default_value = "network")]
+    from: Origin,
+    /// Audit this cut instead of the newest
+    #[arg(long, value_name = "FILE")]
+    cut: Option<PathBuf>,
+    /// Write the cut that was audited
+    #[arg(long, value_name = "FILE")]
+    save_cut: Option<PathBuf>,
+    /// Keep the signed output here, for auditing offline. If it is an export already, only what is new is fetched
+    #[arg(long, value_name = "FOLDER")]
+    export: Option<PathBuf>,
+    /// Write every payment as a line of JSON
+    #[arg(long, value_name = "FILE")]
+    jsonl: Option<PathBuf>,
+    /// Write every payment as a row of CSV
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
+    /// Write each piece of evidence as a file for `tallyline verify`
+    #[arg(long, value_name = "FOLDER")]
+    evidence: Option<PathBuf>,
+    /// Say whether payment A is before, after or concurrent with payment B
+    #[arg(long, num_args = 2, value_names = ["A", "B"], action = clap::ArgAction::Set)]
+    order: Vec<PaymentId>,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    digest: Digest,
+    confirmed: usize,
+    pending: usize,
+    contested: usize,
+    dead: usize,
+    past_perfect: Timestamp,
+    evidence: usize,
+    convictions: Vec<Conviction>,
+    gaps: Vec<Gap>,
+    cut_short: Vec<Shortfall>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order: Option<Order>,
+}
+
+#[derive(Serialize)]
+struct Conviction {
+    validator: ValidatorIndex,
+    offence: &'static str,
+}
+
+#[derive(Serialize)]
+struct Gap {
+    validator: ValidatorIndex,
+    from: Timestamp,
+    to: Timestamp,
+}
+
+#[derive(Serialize)]
+struct Shortfall {
+    validator: ValidatorIndex,
+    sequence: Sequence,
+    reason: String,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let network = load_network(&args.network)?;
+    let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
+    let (cut, log, flaws) = with_progress(|progress| {
+        let fetched = args.from.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
+        let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
+        let log = Log::at(&network, &cut, &fetched.export, progress)?;
+        anyhow::Ok((cut, log, fetched.flaws))
+    })?;
+    // A broken link ends a log, so it always lies just outside the cut.
+    let evidence: Vec<_> = log.evidence().iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
+
+    args.save_cut.map(|path| json::write(&path, &cut)).transpose()?;
+    args.jsonl.map(|path| list(&path, |out| listing::json_lines(&log, out))).transpose()?;
+    args.csv.map(|path| list(&path, |out| listing::csv(&log, out))).transpose()?;
+    args.evidence.map(|folder| save_evidence(&network, &evidence, &folder)).transpose()?;
+
+    let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
+    let report = Report::new(&log, &evidence, &flaws, order);
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        report.print();
+    }
+    Ok(())
+}
+
+fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
+    File::create(path).and_then(|file| write(&mut BufWriter::new(file))).context(path.display().to_string())
+}
+
+fn save_evidence(network: &Network, evidence: &[&Evidence], folder: &Path) -> Result<()> {
+    let save = |&evidence: &&Evidence| {
+        let name = format!("validator-{}-{}.evidence", evidence.accused(), evidence.kind());
+        write_atomic(folder.join(name), ProofFile::Evidence(Box::new(evidence.clone())).encode(network))
+    };
+    let saved = std::fs::create_dir_all(folder).and_then(|()| evidence.iter().try_for_each(save));
+    saved.context(folder.display().to_string())
+}
+
+impl Report {
+    fn new(log: &Log, evidence: &[&Evidence], flaws: &[Flaw], order: Option<Order>) -> Self {
+        let conviction = |found: &&Evidence| Conviction { validator: found.accused(), offence: found.kind() };
+        let shortfall = |&Flaw { validator, sequence, ref fault }: &Flaw| Shortfall {
+            validator,
+            sequence,
+            reason: fault.to_string(),
+        };
+        Self {
+            digest: log.digest(),
+            confirmed: log.count(State::Confirmed),
+            pending: log.count(State::Pending),
+            contested: log.count(State::Contested),
+            dead: log.count(State::Dead),
+            past_perfect: log.past_perfect(),
+            evidence: evidence.len(),
+            convictions: evidence.iter().map(conviction).collect(),
+            gaps: log
+                .gaps()
+                .iter()
+                .map(|&(validator, gap)| Gap { validator, from: gap.from, to: gap.to })
+                .collect(),
+            cut_short: flaws.iter().map(shortfall).collect(),
+            order,
+        }
+    }
+
+    fn print(&self) {
+        let Self { digest, confirmed, pending, contested, dead, past_perfect, evidence, .. } = self;
+        println!("Every signature and link under the cut was checked.");
+        println!("  digest        {digest}");
+        println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
+        println!("  past_perfect  {past_perfect}");
+        println!("  gaps          {}", self.gaps.len());
+        println!("  evidence      {evidence}");
+        for Conviction { validator, offence } in &self.convictions {
+            println!("    validator {validator}: {offence}");
+        }
+        match self.order {
+            Some(Order::Before) => println!("A is before B, for every honest reader."),
+            Some(Order::After) => println!("A is after B, for every honest reader."),
+            Some(Order::Concurrent) => println!("A and B are concurrent: honest readers may differ."),
+            None => {}
+        }
+    }
+}
