@@ -1,11 +1,51 @@
-//! Why a wallet could not do what was asked.
+//! Why a wallet or a till could not do what was asked.
 
+use std::path::PathBuf;
+
+use tallyline_protocol::{DeathProof, Retry};
 use tallyline_service::ConfigError;
+use tallyline_service::api::client::CallError;
 
-/// Why a wallet could not do what was asked.
+use crate::Declined;
+
+/// Why a wallet or a till could not do what was asked.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
-    /// Its key file cannot be read or made.
+    #[error(transparent)]
+    Declined(#[from] Declined),
+    #[error("another payment took the same money, so this one paid nobody; the bill can be paid again")]
+    Dead(Box<DeathProof>),
+    #[error("the bank gave no allowance: {0}")]
+    Bank(#[source] CallError),
+    #[error("the network file gives no address for the account's bank")]
+    NoBank,
+    #[error("no archive answered: {0}")]
+    Archive(#[source] CallError),
+    #[error("the network file lists no archive")]
+    NoArchive,
+    #[error("the wallet was used on another network")]
+    WrongNetwork,
+    #[error("{} is in use by another process; retry later", .0.display())]
+    InUse(PathBuf),
     #[error(transparent)]
     Key(#[from] ConfigError),
+    #[error("the purse cannot be read or written: {0}")]
+    Purse(#[from] tallyline_store::Error),
+    #[error("the purse's disk failed; open the wallet again to learn what was saved")]
+    Stopped,
+    #[error("the till cannot be read or written: {0}")]
+    Till(#[from] fjall::Error),
+}
+
+impl Error {
+    /// Whether the same request may succeed later.
+    pub fn retry(&self) -> Retry {
+        match self {
+            Self::Declined(declined) => declined.retry(),
+            Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
+            Self::Bank(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
+            _ => Retry::No,
+        }
+    }
 }

@@ -1,11 +1,18 @@
 //! Paying and being paid.
 //!
-//! - A [`Wallet`] is a key and a durable purse. It saves a payment, sends it, and verifies the receipt.
+//! - A [`Wallet`] is a key and a durable [`Purse`]. It saves a payment, sends it, and verifies the receipt.
+//! - A [`Till`] is a payee's verified record of the payments made to it.
 //! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means.
+//!
+//! The decisions, [`Purse`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
 mod courier;
 mod error;
 mod identity;
+mod inquiry;
+mod purse;
+mod pursuit;
+mod till;
 mod wallet;
 
 pub use courier::{
@@ -13,4 +20,7 @@ pub use courier::{
     Submission,
 };
 pub use error::Error;
-pub use wallet::{Paid, Wallet, WalletOptions};
+pub use identity::Identity;
+pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Paid, Purse, State};
+pub use till::{Taking, Till};
+pub use wallet::{Wallet, WalletOptions};

@@ -83,6 +83,14 @@ impl Dispatcher {
         }
     }
 
+    /// Stops sending a payment, and returns how many submissions will now get no outcome. Copies that have
+    /// left may still confirm it.
+    pub fn handle_withdrawal(&mut self, id: PaymentId) -> usize {
+        let Some(flight) = self.flights.remove(&id) else { return 0 };
+        self.free_windows(&flight);
+        1 + flight.more_tags.len()
+    }
+
     /// A route can carry payments.
     pub fn handle_connected(&mut self, now: Timestamp, route: usize) {
         self.routes.note_connected(route);
@@ -309,12 +317,16 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, id: PaymentId, flight: Flight, outcome: Outcome) {
-        for attempt in flight.attempts().filter(|attempt| attempt.is_retry) {
-            self.routes.note_retry_ended(attempt.route);
-        }
+        self.free_windows(&flight);
         let others = flight.more_tags.iter().map(|&tag| Delivery { tag, id, outcome: outcome.clone() });
         self.deliveries.extend(others);
         self.deliveries.push(Delivery { tag: flight.tag, id, outcome });
+    }
+
+    fn free_windows(&mut self, flight: &Flight) {
+        for attempt in flight.attempts().filter(|attempt| attempt.is_retry) {
+            self.routes.note_retry_ended(attempt.route);
+        }
     }
 
     fn flight(&mut self, id: PaymentId) -> &mut Flight {

@@ -19,7 +19,7 @@ pub use dispatcher::Dispatcher;
 use parking_lot::Mutex;
 pub use route::Route;
 use tallyline_protocol::wire::Failure;
-use tallyline_protocol::{Network, Payment, Timestamp};
+use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -100,6 +100,12 @@ impl Courier {
                 .for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
         });
         Ok(())
+    }
+
+    /// Stops sending a payment, which then gets no outcome. Copies that have left may still confirm it.
+    pub fn withdraw(&self, id: PaymentId) {
+        let submissions = self.shared.dispatcher.lock().handle_withdrawal(id);
+        self.shared.unread.fetch_sub(submissions, Ordering::Relaxed);
     }
 
     /// Waits until this many routes are connected. Payments submitted earlier wait for a route by themselves.

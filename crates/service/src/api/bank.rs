@@ -1,0 +1,62 @@
+//! A bank's HTTP API.
+//!
+//! | Route | Who | Answer |
+//! |---|---|---|
+//! | `GET /v1/accounts/{account}` | anyone | [`Standing`]; 404 `unknown_account`; 503 `catching_up` |
+//! | `PUT /v1/accounts/{account}` | the operator | opens it → [`Standing`] |
+//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`Standing`]; 409 `deposit_conflict` |
+//!
+//! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature};
+use utoipa::ToSchema;
+
+use super::text;
+
+/// All that an account has ever been given, and the bank's signed word for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Standing {
+    /// The account.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub account: Account,
+    /// The sum of its deposits.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub deposited: u128,
+    /// The sum of the confirmed payments to it from others.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub received: u128,
+    /// The points of its line that were claimed but can never reach anyone else.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub refunded: u128,
+    /// The allowance's limit: the sum of those three, or the end of the line. It is not a balance, because
+    /// spending does not lower it.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub limit: u64,
+    /// The allowance's signature, in hex.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+/// Money that the bank has taken in for an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Deposit {
+    /// How much, in minor units.
+    #[serde(with = "text")]
+    #[schema(value_type = String, pattern = "^[1-9][0-9]{0,18}$")]
+    pub amount: u64,
+}
+
+impl Standing {
+    /// The allowance, if `account`'s bank signed it for `account`.
+    pub fn allowance(&self, network: &Network, account: &Account) -> Result<Allowance, Invalid> {
+        let allowance = Allowance { limit: Offset(self.limit), signature: self.signature };
+        allowance.claim(network, account)?.holds().then_some(allowance).ok_or(Invalid::ForgedAllowance)
+    }
+}

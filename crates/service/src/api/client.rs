@@ -1,0 +1,56 @@
+//! Calling another node's API. It may lie or stall, so an answer is bounded in size and in time.
+
+use std::time::Duration;
+
+use reqwest::{Client, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+
+use crate::Problem;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PROBLEM_BYTES: usize = 1 << 20;
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Why a call brought no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    /// The node said no, and whether to retry.
+    #[error(transparent)]
+    Refused(Problem),
+    /// The node could not be reached, or was too slow.
+    #[error("{0}; retry later")]
+    Unreachable(#[from] reqwest::Error),
+    /// The node does not speak the API.
+    #[error("the answer is malformed: {0}")]
+    Malformed(String),
+}
+
+/// A client that connects directly, whatever proxy the environment names.
+pub fn new() -> Result<Client, CallError> {
+    Ok(Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build()?)
+}
+
+/// Sends a request and reads its JSON answer, all within `patience`.
+pub async fn call<T: DeserializeOwned>(request: RequestBuilder, patience: Duration) -> Result<T, CallError> {
+    read(open(request.timeout(patience)).await?, MAX_ANSWER_BYTES).await
+}
+
+/// Sends a request, and returns a successful answer with its body unread.
+pub async fn open(request: RequestBuilder) -> Result<Response, CallError> {
+    let response = request.send().await?;
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    Err(CallError::Refused(read(response, MAX_PROBLEM_BYTES).await?))
+}
+
+async fn read<T: DeserializeOwned>(mut response: Response, max_bytes: usize) -> Result<T, CallError> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > max_bytes {
+            return Err(CallError::Malformed(format!("it is longer than {max_bytes} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))
+}

@@ -1,0 +1,121 @@
+//! What a purse saves, and what it shows.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Allowance, Amount, Confirmation, DeathProof, Payment, PaymentId, ProofFile, Receipt, Stamped, Timestamp,
+};
+
+/// One change to a purse. A purse is nothing but its entries, replayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// Whether the purse knows of every payment that its key has made, as far as it can tell.
+    Whole(bool),
+    /// The bank has raised the limit.
+    Allowed(Allowance),
+    /// A payment of this account's, signed here or found elsewhere.
+    Added(Box<Payment>),
+    /// An archive says that the payment can be neither confirmed nor proved dead.
+    Contested(PaymentId, Timestamp),
+    /// The payment's receipt was verified.
+    Confirmed(PaymentId, Timestamp),
+    /// The payment's proof of death was verified, with these stamps in it.
+    Dead(PaymentId, Timestamp, Vec<Stamped>),
+}
+
+/// A payment that is final, and the proof.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Paid {
+    /// Convinces anyone who has the network file.
+    pub receipt: Receipt,
+    /// What verifying it gave.
+    pub confirmation: Confirmation,
+}
+
+/// How a payment ended, with a proof that has been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is final.
+    Paid(Paid),
+    /// It never will be.
+    Dead(DeathProof),
+}
+
+impl Fate {
+    /// The proof, as a file.
+    pub fn proof(&self) -> ProofFile {
+        match self {
+            Self::Paid(paid) => ProofFile::Receipt(paid.receipt.clone()),
+            Self::Dead(proof) => ProofFile::Death(proof.clone()),
+        }
+    }
+
+    /// Checks a receipt or a proof of death for the payment `id`.
+    pub fn verify(network: &tallyline_protocol::Network, id: PaymentId, proof: ProofFile) -> Option<Self> {
+        match proof {
+            ProofFile::Receipt(receipt) => {
+                let confirmation = receipt.verify(network).ok().filter(|proved| proved.id() == id)?;
+                Some(Self::Paid(Paid { receipt, confirmation }))
+            }
+            ProofFile::Death(proof) => (proof.verify(network).ok()?.id() == id).then_some(Self::Dead(proof)),
+            ProofFile::Evidence(_) => None,
+        }
+    }
+}
+
+/// Where a payment stands. Its `Display` says so in plain words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It is saved, and has no receipt yet.
+    Pending,
+    /// It is said to have split the vote with a rival.
+    Contested,
+    /// It has a receipt.
+    Confirmed,
+    /// It has a proof of death.
+    Dead,
+}
+
+impl State {
+    /// Whether the state can never change.
+    pub fn is_settled(self) -> bool {
+        matches!(self, Self::Confirmed | Self::Dead)
+    }
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Pending => "on its way; it may still be paid, so do not pay the bill again",
+            Self::Contested => "stuck behind another payment for the same money; do not pay the bill again",
+            Self::Confirmed => "paid, and final",
+            Self::Dead => "not paid, and never will be; the bill can be paid again",
+        })
+    }
+}
+
+/// A payment that a purse remembers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    /// Its id.
+    pub id: PaymentId,
+    /// The payment.
+    pub payment: Payment,
+    /// Where it stands.
+    pub state: State,
+    /// The number of the entry that added it or, once it is settled, of the one that has its proof.
+    pub(crate) entry: u64,
+}
+
+/// Where an account's money is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Balance {
+    /// What can be paid now.
+    pub spendable: Amount,
+    /// What pending and contested payments claim.
+    pub in_flight: Amount,
+    /// What dead or lost payments left behind. Reclaiming it makes it spendable again.
+    pub unclaimed: Amount,
+}

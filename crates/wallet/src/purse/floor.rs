@@ -1,0 +1,42 @@
+//! The floor: how much of the line has been over and done with for an hour.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tallyline_protocol::{Offset, Timestamp};
+
+const AGE: Duration = Duration::from_secs(3600);
+const MINUTE_US: u64 = 60_000_000;
+
+/// One mark for each minute of the last hour, so its size does not depend on how much is paid.
+#[derive(Debug, Default)]
+pub(super) struct Floor {
+    reached: Offset,
+    /// By this time, every point below this offset was done with.
+    marks: VecDeque<(Timestamp, Offset)>,
+}
+
+impl Floor {
+    /// At `now`, the lowest point that is not done with is `offset`.
+    pub fn note(&mut self, now: Timestamp, offset: Offset) {
+        // Rounding up, and never before the last mark, can only delay the floor.
+        let minute = Timestamp(now.0.div_ceil(MINUTE_US).saturating_mul(MINUTE_US));
+        let minute = self.marks.back().map_or(minute, |&(last, _)| last.max(minute));
+        // A contested payment that turns out to be dead can leave money to reclaim below an earlier mark.
+        self.marks.retain(|&(time, marked)| time < minute && marked <= offset);
+        self.reached = self.at(now).min(offset);
+        self.marks.retain(|&(time, _)| now.since(time) <= AGE);
+        self.marks.push_back((minute, offset));
+    }
+
+    /// The account has signed a payment with this floor.
+    pub fn raise(&mut self, floor: Offset) {
+        self.reached = self.reached.max(floor);
+    }
+
+    /// The floor for a payment made at `now`.
+    pub fn at(&self, now: Timestamp) -> Offset {
+        let old = self.marks.iter().take_while(|&&(time, _)| now.since(time) > AGE);
+        old.map(|&(_, offset)| offset).fold(self.reached, Offset::max)
+    }
+}

@@ -1,0 +1,328 @@
+//! A wallet's decisions about money: which range a payment takes, and what has become of each.
+//!
+//! Every change is an [`Entry`]. The shell makes entries durable, in order, before it sends a payment or
+//! reports anything that rests on them. So after a crash the purse knows every payment that can have left it,
+//! never gives one range to two bills, and sends the same bytes again.
+//!
+//! A purse that was lost or rolled back cannot know that. It can do no worse than sign a rival to its own
+//! payment, of which one at most is confirmed; and on meeting a rival that it did not know, it stops paying
+//! until it has been restored.
+
+mod entry;
+mod floor;
+mod spending;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+pub use entry::{Balance, Entry, Fate, Held, Paid, State};
+use floor::Floor;
+pub use spending::Declined;
+use tallyline_protocol::{
+    Account, Allowance, DeathProof, MAX_REFUND_PAYMENTS, Network, Offset, Payment, PaymentId, Range,
+    RangeSet, Receipt, Stamped, Terms, Timestamp, refundable,
+};
+
+use crate::Identity;
+
+/// How many settled payments a purse remembers. Older ones are in its log and in the archives.
+pub const MAX_SETTLED: usize = 100_000;
+
+/// A payee, and a reference that is not empty.
+type Bill = (Account, Vec<u8>);
+
+/// One account's payments and position, with no I/O.
+#[derive(Debug)]
+pub struct Purse {
+    network: Arc<Network>,
+    identity: Identity,
+    whole: bool,
+    allowance: Option<Allowance>,
+    /// Every point from here on is free.
+    next: Offset,
+    /// The points known to be spent or refunded.
+    closed: RangeSet,
+    floor: Floor,
+    held: BTreeMap<PaymentId, Held>,
+    bills: BTreeMap<Bill, PaymentId>,
+    /// The payments that are not settled.
+    open: BTreeMap<PaymentId, Range>,
+    /// Those of them that may overlap another. Normally there are none, and nothing is searched.
+    contending: BTreeSet<PaymentId>,
+    settled: VecDeque<PaymentId>,
+    /// The stamps from the latest proofs of death. A split vote needs both sides' to show a refund.
+    stamped: Vec<Stamped>,
+    entries: u64,
+    unsaved: Vec<(Entry, Option<Fate>)>,
+}
+
+impl Purse {
+    /// A purse that knows nothing, not even that its key has never paid.
+    pub fn new(network: Arc<Network>, identity: Identity) -> Self {
+        Self {
+            network,
+            identity,
+            whole: false,
+            allowance: None,
+            next: Offset(0),
+            closed: RangeSet::default(),
+            floor: Floor::default(),
+            held: BTreeMap::new(),
+            bills: BTreeMap::new(),
+            open: BTreeMap::new(),
+            contending: BTreeSet::new(),
+            settled: VecDeque::new(),
+            stamped: Vec::new(),
+            entries: 0,
+            unsaved: Vec::new(),
+        }
+    }
+
+    /// Takes the next entry that was saved earlier.
+    pub fn replay(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Whole(whole) => self.whole = *whole,
+            Entry::Allowed(allowance) => self.allow(*allowance),
+            Entry::Added(payment) => self.add(**payment),
+            Entry::Contested(id, at) => self.set_state(*id, State::Contested, *at),
+            Entry::Confirmed(id, at) => {
+                self.closed.insert(self.open[id]);
+                self.set_state(*id, State::Confirmed, *at);
+            }
+            Entry::Dead(id, at, rivals) => {
+                self.close_refundable(rivals);
+                self.set_state(*id, State::Dead, *at);
+            }
+        }
+        self.entries += 1;
+    }
+
+    /// The bank's allowance, already verified.
+    pub fn handle_allowance(&mut self, allowance: Allowance) {
+        if self.allowance.is_none_or(|held| held.limit < allowance.limit) {
+            self.record(Entry::Allowed(allowance), None);
+        }
+    }
+
+    /// The valid payments of this account that the archives know. The purse is whole after this.
+    pub fn handle_history(&mut self, mut payments: Vec<Payment>) {
+        payments.sort_by_key(|payment| payment.terms.offset);
+        payments.into_iter().for_each(|payment| _ = self.adopt(payment));
+        self.record(Entry::Whole(true), None);
+    }
+
+    /// A payment's end, already verified.
+    pub fn handle_fate(&mut self, now: Timestamp, fate: Fate) {
+        match fate {
+            Fate::Paid(paid) => self.confirm(now, paid),
+            Fate::Dead(proof) => self.bury(now, proof),
+        }
+    }
+
+    /// An archive's word, which nothing proves, that a payment is contested.
+    pub fn handle_contested(&mut self, now: Timestamp, id: PaymentId) {
+        if self.held(id).is_some_and(|held| held.state == State::Pending) {
+            self.record(Entry::Contested(id, now), None);
+        }
+    }
+
+    /// The entries to save, each with the proof that it rests on. Act on none before it is durable.
+    pub fn poll_unsaved(&mut self) -> Vec<(Entry, Option<Fate>)> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    /// How many entries there are, saved or not.
+    pub fn entries(&self) -> u64 {
+        self.entries
+    }
+
+    /// The account.
+    pub fn account(&self) -> Account {
+        self.identity.account()
+    }
+
+    /// The highest allowance seen.
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.allowance
+    }
+
+    /// One payment, if it is remembered.
+    pub fn held(&self, id: PaymentId) -> Option<&Held> {
+        self.held.get(&id)
+    }
+
+    /// Every payment remembered, in the order of the line.
+    pub fn payments(&self) -> Vec<Held> {
+        let mut payments: Vec<_> = self.held.values().copied().collect();
+        payments.sort_by_key(|held| (held.payment.terms.offset, held.payment.terms.issued_at));
+        payments
+    }
+
+    /// The payments that are not settled, in the order of the line.
+    pub fn open(&self) -> Vec<PaymentId> {
+        let mut open: Vec<_> = self.open.keys().copied().collect();
+        open.sort_by_key(|id| self.open[id]);
+        open
+    }
+
+    /// The other open payments that claim some of the same money as the open payment `id`.
+    pub fn rivals(&self, id: PaymentId) -> impl Iterator<Item = &Held> {
+        let range = self.open.get(&id).filter(|_| self.contending.contains(&id));
+        let others = range
+            .into_iter()
+            .flat_map(|range| self.contending.iter().filter(|other| self.open[other].overlaps(range)));
+        others.filter(move |&&other| other != id).map(|other| &self.held[other])
+    }
+
+    /// The payment `id`, if it is open and the payer has not called it off.
+    pub fn to_send(&self, id: PaymentId) -> Option<Payment> {
+        let payment = self.held(id).filter(|held| !held.state.is_settled())?.payment;
+        let is_cancel = |payment: &Payment| payment.terms.is_self_payment();
+        (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
+    }
+
+    /// The confirmed payments in these holes of a validator's, lowest first.
+    pub fn confirmed_in(&self, holes: &RangeSet) -> Vec<Payment> {
+        let fills =
+            |held: &&Held| held.state == State::Confirmed && holes.overlaps(&held.payment.terms.range());
+        let mut payments: Vec<_> = self.held.values().filter(fills).map(|held| held.payment).collect();
+        payments.sort_by_key(|payment| payment.terms.offset);
+        payments
+    }
+
+    fn record(&mut self, entry: Entry, fate: Option<Fate>) {
+        self.replay(&entry);
+        self.unsaved.push((entry, fate));
+    }
+
+    /// Takes on a payment that this key signed elsewhere. Returns whether it was news.
+    fn adopt(&mut self, payment: Payment) -> bool {
+        let is_news = payment.terms.payer == self.account()
+            && !self.held.contains_key(&payment.id(&self.network))
+            && self.closed.missing(payment.terms.range()).next().is_some();
+        if is_news {
+            self.record(Entry::Added(Box::new(payment)), None);
+        }
+        is_news
+    }
+
+    fn confirm(&mut self, now: Timestamp, paid: Paid) {
+        let id = paid.confirmation.id();
+        if !self.open.contains_key(&id) {
+            return;
+        }
+        // A receipt is a proof of death for every rival, so a cancel needs no archive.
+        let kill = |rival: &Held| DeathProof { payment: rival.payment, rivals: vec![paid.receipt.0.clone()] };
+        let deaths: Vec<_> = self.rivals(id).map(kill).collect();
+        self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
+        deaths.into_iter().for_each(|proof| self.bury(now, proof));
+    }
+
+    fn bury(&mut self, now: Timestamp, proof: DeathProof) {
+        let id = proof.payment.id(&self.network);
+        if !self.open.contains_key(&id) {
+            return;
+        }
+        let (mut stamped, mut receipts) = (Vec::new(), Vec::new());
+        for rival in proof.rivals.iter().take(MAX_REFUND_PAYMENTS) {
+            if self.adopt(rival.payment) {
+                self.record(Entry::Whole(false), None);
+            }
+            let rival_id = rival.payment.id(&self.network);
+            stamped.push(Stamped::new(
+                rival_id,
+                &rival.payment.terms,
+                rival.votes().map(|vote| vote.validator),
+            ));
+            receipts.extend(self.open.contains_key(&rival_id).then(|| Receipt(rival.clone())));
+        }
+        self.record(Entry::Dead(id, now, stamped), Some(Fate::Dead(proof)));
+        for receipt in receipts {
+            if let Ok(confirmation) = receipt.verify(&self.network) {
+                self.confirm(now, Paid { receipt, confirmation });
+            }
+        }
+    }
+
+    fn allow(&mut self, allowance: Allowance) {
+        self.allowance = self.allowance.filter(|held| held.limit >= allowance.limit).or(Some(allowance));
+    }
+
+    fn add(&mut self, payment: Payment) {
+        let (id, terms, range) = (payment.id(&self.network), payment.terms, payment.terms.range());
+        if range.start < self.next {
+            let overlapping = self.open.iter().filter(|(_, open)| open.overlaps(&range)).map(|(id, _)| *id);
+            self.contending.extend(overlapping.chain([id]));
+        }
+        self.next = self.next.max(range.end);
+        self.allow(terms.allowance);
+        self.closed.insert(Range::below(terms.floor));
+        self.floor.raise(terms.floor);
+        self.open.insert(id, range);
+        self.held.insert(id, Held { id, payment, state: State::Pending, entry: self.entries });
+        if let Some(bill) = bill(&terms) {
+            self.bills.entry(bill).or_insert(id);
+        }
+    }
+
+    fn close_refundable(&mut self, rivals: &[Stamped]) {
+        self.stamped.extend_from_slice(rivals);
+        self.stamped.drain(..self.stamped.len().saturating_sub(MAX_REFUND_PAYMENTS));
+        let points = refundable(self.network.quorum(), &self.account(), &self.stamped);
+        points.ranges().iter().for_each(|&range| self.closed.insert(range));
+    }
+
+    fn set_state(&mut self, id: PaymentId, state: State, at: Timestamp) {
+        let held = self.held.get_mut(&id).expect("only open payments change state");
+        held.state = state;
+        if state.is_settled() {
+            held.entry = self.entries;
+            self.open.remove(&id);
+            self.contending.remove(&id);
+            self.settled.push_back(id);
+        } else {
+            self.contending.insert(id);
+        }
+        if state == State::Dead {
+            self.release_bill(id);
+        }
+        if self.settled.len() > MAX_SETTLED
+            && let Some(oldest) = self.settled.pop_front()
+        {
+            self.release_bill(oldest);
+            self.held.remove(&oldest);
+        }
+        self.floor.note(at, self.lowest_unfinished());
+    }
+
+    /// Lets the bill be paid again, unless another payment for it is still alive.
+    fn release_bill(&mut self, id: PaymentId) {
+        let Some(paid) = bill(&self.held[&id].payment.terms).filter(|bill| self.bills.get(bill) == Some(&id))
+        else {
+            return;
+        };
+        self.bills.remove(&paid);
+        if self.held[&id].state == State::Dead {
+            let alive = |other: &&Held| {
+                other.state != State::Dead && bill(&other.payment.terms).as_ref() == Some(&paid)
+            };
+            if let Some(other) = self.held.values().find(alive) {
+                self.bills.insert(paid, other.id);
+            }
+        }
+    }
+
+    /// The lowest point that is neither spent, refunded nor contested.
+    fn lowest_unfinished(&self) -> Offset {
+        let mut finished = std::borrow::Cow::Borrowed(&self.closed);
+        for id in self.contending.iter().filter(|id| self.held[id].state == State::Contested) {
+            finished.to_mut().insert(self.open[id]);
+        }
+        finished.missing(Range::below(self.next)).next().map_or(self.next, |hole| hole.start)
+    }
+}
+
+fn bill(terms: &Terms) -> Option<Bill> {
+    let reference = terms.reference.as_bytes();
+    (!reference.is_empty()).then(|| (terms.payee, reference.to_vec()))
+}

@@ -1,0 +1,159 @@
+//! Signing: the only places where a purse claims a range.
+
+use tallyline_protocol::{
+    Account, Amount, Invalid, Offset, PaymentId, Range, RangeSet, Reference, Retry, Terms, Timestamp,
+};
+
+use super::{Balance, Entry, Purse, State};
+
+/// How many payments may be unsettled at once.
+const MAX_OPEN: usize = 65_536;
+
+/// Why a purse signed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Declined {
+    #[error("only {spendable} can be spent; retry once the account has more")]
+    Insufficient { spendable: Amount },
+    #[error("{0}; retrying cannot help")]
+    Invalid(Invalid),
+    #[error("a payment to oneself is a cancel, and moves no money")]
+    ToSelf,
+    #[error("payment {0} is for the same payee and reference, but another amount")]
+    ReferenceTaken(PaymentId),
+    #[error("too many payments are unsettled; retry later")]
+    TooManyOpen,
+    #[error("this key may have made payments that the wallet does not know; restore it first")]
+    NotWhole,
+    #[error("the wallet has no payment {0}")]
+    Unknown(PaymentId),
+    #[error("payment {0} is final, so it cannot be cancelled")]
+    AlreadyPaid(PaymentId),
+}
+
+impl Declined {
+    /// Whether the same request may succeed later.
+    pub fn retry(&self) -> Retry {
+        match self {
+            Self::Insufficient { .. } | Self::TooManyOpen | Self::NotWhole => Retry::Later,
+            _ => Retry::No,
+        }
+    }
+}
+
+impl Purse {
+    /// Signs a payment for the next free range.
+    ///
+    /// A payee and a reference that is not empty name a bill. If a remembered payment for that bill is not
+    /// dead, nothing is signed and that payment is the answer.
+    pub fn pay(
+        &mut self,
+        now: Timestamp,
+        payee: Account,
+        amount: Amount,
+        reference: Reference,
+    ) -> Result<PaymentId, Declined> {
+        if !self.whole {
+            return Err(Declined::NotWhole);
+        }
+        if let Some(&id) = self.bills.get(&(payee, reference.as_bytes().to_vec())) {
+            let same = self.held[&id].payment.terms.amount == amount;
+            return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
+        }
+        if payee == self.account() {
+            return Err(Declined::ToSelf);
+        }
+        if self.open.len() >= MAX_OPEN {
+            return Err(Declined::TooManyOpen);
+        }
+        if amount > self.spendable() {
+            return Err(Declined::Insufficient { spendable: self.spendable() });
+        }
+        self.sign(now, payee, Range { start: self.next, end: Offset(self.next.0 + amount.0) }, reference)
+    }
+
+    /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either
+    /// side may win, or the vote may split, so only the payer can choose this.
+    pub fn cancel(&mut self, now: Timestamp, id: PaymentId) -> Result<Vec<PaymentId>, Declined> {
+        let held = self.held(id).ok_or(Declined::Unknown(id))?;
+        if held.state == State::Confirmed {
+            return Err(Declined::AlreadyPaid(id));
+        }
+        let range = held.payment.terms.range();
+        let is_cancel = |id: &PaymentId| self.held[id].payment.terms.is_self_payment();
+        // A dead payment's rivals are not the ones being called off.
+        let spared = |id: &PaymentId| is_cancel(id) || held.state == State::Dead;
+        let mut cancels = self.open();
+        cancels.retain(|id| is_cancel(id) && self.open[id].overlaps(&range));
+        let pieces = self.closed_or(spared).missing(range).collect();
+        cancels.extend(self.cancel_each(now, pieces)?);
+        Ok(cancels)
+    }
+
+    /// Cancels every range that [`Balance::unclaimed`] counts, so that the bank refunds it.
+    pub fn reclaim(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
+        if !self.whole {
+            return Err(Declined::NotWhole);
+        }
+        self.cancel_each(now, self.unclaimed())
+    }
+
+    /// Where the money is, by the highest allowance seen.
+    pub fn balance(&self) -> Balance {
+        Balance {
+            spendable: self.spendable(),
+            in_flight: RangeSet::from(self.open.values().copied().collect::<Vec<_>>()).amount(),
+            unclaimed: RangeSet::from(self.unclaimed()).amount(),
+        }
+    }
+
+    /// Whether the purse knows of every payment that its key has made, as far as it can tell.
+    pub fn is_whole(&self) -> bool {
+        self.whole
+    }
+
+    fn spendable(&self) -> Amount {
+        Amount(self.allowance.map_or(0, |allowance| allowance.limit.0 - self.next.0))
+    }
+
+    fn unclaimed(&self) -> Vec<Range> {
+        self.closed_or(|_| true).missing(Range::below(self.next)).collect()
+    }
+
+    /// The closed points, and those of the open payments that `counts`.
+    fn closed_or(&self, counts: impl Fn(&PaymentId) -> bool) -> RangeSet {
+        let open = self.open.iter().filter(|(id, _)| counts(id)).map(|(_, range)| range);
+        open.chain(self.closed.ranges()).copied().collect::<Vec<_>>().into()
+    }
+
+    fn cancel_each(&mut self, now: Timestamp, ranges: Vec<Range>) -> Result<Vec<PaymentId>, Declined> {
+        ranges.into_iter().map(|range| self.sign(now, self.account(), range, Reference::EMPTY)).collect()
+    }
+
+    fn sign(
+        &mut self,
+        now: Timestamp,
+        payee: Account,
+        range: Range,
+        reference: Reference,
+    ) -> Result<PaymentId, Declined> {
+        let terms = Terms {
+            network: self.network.tag(),
+            payer: self.account(),
+            payee,
+            offset: range.start,
+            amount: range.amount(),
+            floor: self.floor.at(now).min(range.start),
+            issued_at: now,
+            reference,
+            // Only a payment of nothing gets this far without an allowance.
+            allowance: self.allowance.ok_or(Declined::Invalid(Invalid::ZeroAmount))?,
+        };
+        terms.check(&self.network).map_err(Declined::Invalid)?;
+        let id = terms.id(&self.network);
+        if !self.held.contains_key(&id) {
+            self.record(Entry::Added(Box::new(terms.sign(&self.network, &self.identity.key))), None);
+        }
+        Ok(id)
+    }
+}

@@ -1,0 +1,148 @@
+//! A payee's verified record of the payments made to it. It needs no secret key.
+//!
+//! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
+//! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
+//! taking, its id and the cursor that moves past it are one atomic write, durable before it is reported.
+
+mod stream;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use stream::{Arrival, Stream};
+use tallyline_protocol::{Account, Network, PaymentId, ProofFile, wire};
+use tallyline_service::api::client;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+
+use crate::{Error, Fate, Paid};
+
+const MAX_UNSAVED: usize = 256;
+
+/// A payment received.
+#[derive(Clone, Debug)]
+pub struct Taking {
+    /// Its place in this till, from zero. Save it with whatever the payment bought, and open the till at the
+    /// next: then each payment is acted on exactly once, across crashes too.
+    pub number: u64,
+    /// The payment and its verified receipt.
+    pub paid: Paid,
+}
+
+/// Watches for payments to one account.
+pub struct Till {
+    drawer: Drawer,
+    next: u64,
+    arrivals: mpsc::Receiver<Arrival>,
+    saving: Option<JoinHandle<fjall::Result<()>>>,
+    _streams: JoinSet<()>,
+}
+
+/// A till's disk.
+#[derive(Clone)]
+struct Drawer {
+    network: Arc<Network>,
+    database: Database,
+    takings: Keyspace,
+    ids: Keyspace,
+    cursors: Keyspace,
+}
+
+impl Till {
+    /// Opens or makes the till of `account` under `folder`. It reports takings from number `from` on, first
+    /// those that it has and then those that it missed while closed. Needs a Tokio runtime.
+    pub fn open(
+        folder: impl AsRef<Path>,
+        network: Arc<Network>,
+        account: Account,
+        from: u64,
+    ) -> Result<Self, Error> {
+        if network.file().archives.is_empty() {
+            return Err(Error::NoArchive);
+        }
+        let name = format!("{:.8}-{}-{}", network.id(), account.bank, account.key);
+        let drawer =
+            Drawer::open(&folder.as_ref().join(name), network.clone()).map_err(|error| match error {
+                fjall::Error::Locked => Error::InUse(folder.as_ref().to_owned()),
+                error => Error::Till(error),
+            })?;
+        let http = client::new().map_err(Error::Archive)?;
+        let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
+        let mut streams = JoinSet::new();
+        for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
+            let cursor =
+                drawer.cursors.get(&archive)?.map(|cursor| String::from_utf8_lossy(&cursor).into_owned());
+            let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
+            streams.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
+        }
+        Ok(Self { drawer, next: from, arrivals, saving: None, _streams: streams })
+    }
+
+    /// The next payment from someone else. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Taking, Error> {
+        loop {
+            if let Some(saving) = &mut self.saving {
+                let saved = saving.await;
+                self.saving = None;
+                saved.map_err(|_| Error::Stopped)??;
+            }
+            if let Some(paid) = self.drawer.taking(self.next)? {
+                self.next += 1;
+                return Ok(Taking { number: self.next - 1, paid });
+            }
+            let mut arrivals = Vec::new();
+            self.arrivals.recv_many(&mut arrivals, MAX_UNSAVED).await;
+            let drawer = self.drawer.clone();
+            self.saving = Some(spawn_blocking(move || drawer.save(arrivals)));
+        }
+    }
+}
+
+impl Drawer {
+    fn open(folder: &Path, network: Arc<Network>) -> fjall::Result<Self> {
+        let database = Database::builder(folder).worker_threads(1).open()?;
+        // What a killed predecessor wrote may not have reached the disk.
+        database.persist(PersistMode::SyncAll)?;
+        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        Ok(Self {
+            network,
+            takings: keyspace("takings")?,
+            ids: keyspace("ids")?,
+            cursors: keyspace("cursors")?,
+            database,
+        })
+    }
+
+    fn taking(&self, number: u64) -> fjall::Result<Option<Paid>> {
+        let Some(saved) = self.takings.get(number.to_be_bytes())? else { return Ok(None) };
+        let saved = wire::decode::<(PaymentId, ProofFile)>(&saved).ok();
+        match saved.and_then(|(id, proof)| Fate::verify(&self.network, id, proof)) {
+            Some(Fate::Paid(paid)) => Ok(Some(paid)),
+            _ => Err(std::io::Error::other(format!("taking {number} is damaged")).into()),
+        }
+    }
+
+    fn save(&self, arrivals: Vec<Arrival>) -> fjall::Result<()> {
+        let last = self.takings.last_key_value().map(|last| last.key()).transpose()?;
+        let first = last.map_or(0, |key| u64::from_be_bytes((*key).try_into().expect("our own key")) + 1);
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
+        let (mut taken, mut cursors) = (Vec::new(), std::collections::BTreeMap::new());
+        for Arrival { archive, cursor, paid } in arrivals {
+            cursors.insert(archive, cursor);
+            let id = paid.confirmation.id();
+            if paid.receipt.payment().terms.is_self_payment()
+                || taken.contains(&id)
+                || self.ids.contains_key(id.0)?
+            {
+                continue;
+            }
+            let number = (first + taken.len() as u64).to_be_bytes();
+            batch.insert(&self.takings, number, &*wire::encode(&(id, ProofFile::Receipt(paid.receipt))));
+            batch.insert(&self.ids, id.0, number);
+            taken.push(id);
+        }
+        cursors.into_iter().for_each(|(archive, cursor)| batch.insert(&self.cursors, archive, cursor));
+        batch.commit()
+    }
+}

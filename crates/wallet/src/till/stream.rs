@@ -1,0 +1,89 @@
+//! Following one archive's stream of an account's incoming payments.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_link::Backoff;
+use tallyline_protocol::{Account, Network, ProofFile};
+use tallyline_service::api::archive::{CursorQuery, Incoming};
+use tallyline_service::api::client::{self, CallError};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::{Fate, Paid};
+
+/// An archive sends a comment more often than this, so a longer silence is a dead connection.
+const PATIENCE: Duration = Duration::from_secs(40);
+const MAX_LINE_BYTES: usize = 4 << 20;
+
+/// A verified payment to the account, and where its archive's stream resumes after it.
+#[derive(Debug)]
+pub(super) struct Arrival {
+    pub archive: String,
+    pub cursor: String,
+    pub paid: Paid,
+}
+
+pub(super) struct Stream {
+    pub network: Arc<Network>,
+    pub account: Account,
+    pub http: reqwest::Client,
+    /// The archive's base URL.
+    pub archive: String,
+    pub cursor: Option<String>,
+    pub arrivals: mpsc::Sender<Arrival>,
+}
+
+impl Stream {
+    pub async fn run(mut self) {
+        let mut backoff = Backoff::new();
+        loop {
+            match self.follow(&mut backoff).await {
+                Err(error @ CallError::Malformed(_)) => {
+                    tracing::warn!(self.archive, %error, "an archive lies")
+                }
+                Err(error) => tracing::debug!(self.archive, %error, "cannot follow an archive"),
+                Ok(()) => {}
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn follow(&mut self, backoff: &mut Backoff) -> Result<(), CallError> {
+        let request = self.http.get(format!("{}/v1/accounts/{}/incoming", self.archive, self.account));
+        let request = request.query(&CursorQuery { cursor: self.cursor.clone() });
+        let Ok(opened) = timeout(PATIENCE, client::open(request)).await else { return Ok(()) };
+        let (mut response, mut unread) = (opened?, Vec::new());
+        while let Some(chunk) = timeout(PATIENCE, response.chunk()).await.unwrap_or(Ok(None))? {
+            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                unread.extend_from_slice(piece);
+                if unread.len() > MAX_LINE_BYTES {
+                    return Err(CallError::Malformed("an event is too long".to_owned()));
+                }
+                if piece.ends_with(b"\n") {
+                    // Each event's data is one line of JSON, which repeats the event's id.
+                    if let Some(data) = std::mem::take(&mut unread).strip_prefix(b"data:") {
+                        self.take(data).await?;
+                        backoff.reset();
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn take(&mut self, data: &[u8]) -> Result<(), CallError> {
+        let Incoming { id, cursor, proof } =
+            serde_json::from_slice(data).map_err(|error| CallError::Malformed(error.to_string()))?;
+        let proof = ProofFile::decode(&self.network, &proof.0).ok();
+        match proof.and_then(|proof| Fate::verify(&self.network, id, proof)) {
+            Some(Fate::Paid(paid)) if paid.receipt.payment().terms.payee == self.account => {
+                self.cursor = Some(cursor.clone());
+                let _the_till_has_closed =
+                    self.arrivals.send(Arrival { archive: self.archive.clone(), cursor, paid }).await;
+                Ok(())
+            }
+            _ => Err(CallError::Malformed(format!("it has no receipt that shows {id} paid to this account"))),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The task behind a wallet: it saves what the purse has decided, and only then acts on it.
+//!
+//! Whatever is decided during one write goes into the next, so many payments share one fsync.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, PaymentId, RangeSet, Timestamp};
+use tallyline_service::{Clock, SystemClock};
+use tallyline_store::Log;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::storage;
+use crate::inquiry::{Finding, Inquirer};
+use crate::pursuit::{Pursuit, Step};
+use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Purse, Submission};
+
+/// Holes are looked for no more often than this, however many payments are refused for them.
+const REFILL_PAUSE: Duration = Duration::from_millis(250);
+
+/// What a wallet's handles and its keeper share.
+#[derive(Debug)]
+pub(super) struct Shared {
+    pub network: Arc<Network>,
+    pub inquirer: Inquirer,
+    pub purse: Mutex<Purse>,
+    /// Who waits for each payment's end; `None` once the keeper has stopped. Locked after the purse.
+    pub waiting: Mutex<Option<HashMap<PaymentId, Vec<oneshot::Sender<Fate>>>>>,
+    /// Open payments to take up, though the keeper has not just saved them. Locked after the purse.
+    pub resumed: Mutex<Vec<PaymentId>>,
+    pub changed: Notify,
+}
+
+pub(super) struct Keeper {
+    shared: Arc<Shared>,
+    courier: Courier,
+    deliveries: Deliveries,
+    /// How many entries are durable.
+    saved: watch::Sender<u64>,
+    pursuit: Pursuit,
+    inquiries: JoinSet<(PaymentId, Finding)>,
+    started: Instant,
+    refilled: Option<Instant>,
+}
+
+impl Keeper {
+    pub fn new(
+        shared: Arc<Shared>,
+        (courier, deliveries): (Courier, Deliveries),
+        saved: watch::Sender<u64>,
+    ) -> Self {
+        let (pursuit, inquiries) = (Pursuit::default(), JoinSet::new());
+        Self {
+            shared,
+            courier,
+            deliveries,
+            saved,
+            pursuit,
+            inquiries,
+            started: Instant::now(),
+            refilled: None,
+        }
+    }
+
+    pub async fn run(mut self, log: Log) {
+        let Err(error) = self.keep(log).await;
+        tracing::error!(%error, "the wallet has stopped");
+        self.shared.waiting.lock().take();
+    }
+
+    async fn keep(&mut self, mut log: Log) -> Result<std::convert::Infallible, tallyline_store::Error> {
+        loop {
+            // Taken together, so that every payment resumed is durable after this write.
+            let (unsaved, resumed) = {
+                let mut purse = self.shared.purse.lock();
+                (purse.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()))
+            };
+            if !unsaved.is_empty() {
+                let network = self.shared.network.clone();
+                // A crash here loses only payments that nobody has seen, and proofs that can be had again.
+                let write = move || storage::save(&mut log, &network, &unsaved).map(|()| (log, unsaved));
+                let saved;
+                (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
+                self.saved.send_replace(log.next());
+                saved.into_iter().for_each(|(entry, fate)| self.act_on(entry, fate));
+            }
+            for id in resumed {
+                self.pursuit.handle_saved(self.uptime(), &self.shared.purse.lock(), id);
+            }
+            self.take_steps();
+            self.wait().await;
+        }
+    }
+
+    fn act_on(&mut self, entry: Entry, fate: Option<Fate>) {
+        match (entry, fate) {
+            (Entry::Added(payment), _) => {
+                let id = payment.id(&self.shared.network);
+                self.pursuit.handle_saved(self.uptime(), &self.shared.purse.lock(), id);
+            }
+            (Entry::Confirmed(id, _) | Entry::Dead(id, ..), Some(fate)) => {
+                self.pursuit.handle_settled(id);
+                let waiting = self.shared.waiting.lock().as_mut().and_then(|waiting| waiting.remove(&id));
+                waiting.into_iter().flatten().for_each(|waiter| _ = waiter.send(fate.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_steps(&mut self) {
+        let steps = self.pursuit.poll_steps(self.uptime(), &self.shared.purse.lock());
+        let mut sends = Vec::new();
+        for step in steps {
+            match step {
+                Step::Send(payment) => sends.push(Submission::from(payment)),
+                Step::Withdraw(id) => self.courier.withdraw(id),
+                Step::Inquire(payment) => {
+                    let shared = self.shared.clone();
+                    let id = payment.id(&shared.network);
+                    self.inquiries.spawn(async move { (id, shared.inquirer.look_up(&payment).await) });
+                }
+            }
+        }
+        if self.courier.submit(sends.iter().copied()).is_err() {
+            let ids = sends.iter().map(|send| send.payment.id(&self.shared.network));
+            let now = self.uptime();
+            ids.for_each(|id| self.pursuit.handle_returned(now, id));
+        }
+    }
+
+    async fn wait(&mut self) {
+        let timeout = self.pursuit.poll_timeout().map_or(Duration::MAX, |due| due.since(self.uptime()));
+        tokio::select! {
+            () = self.shared.changed.notified() => {}
+            () = tokio::time::sleep(timeout) => {}
+            Some(news) = self.deliveries.next() => self.take_news(news),
+            Some(Ok((id, finding))) = self.inquiries.join_next() => self.take_finding(id, finding),
+        }
+        while let Some(Some(news)) = self.deliveries.next().now_or_never() {
+            self.take_news(news);
+        }
+    }
+
+    fn take_news(&mut self, news: Vec<Delivery>) {
+        for Delivery { id, outcome, .. } in news {
+            match outcome {
+                Outcome::Confirmed(confirmed) => {
+                    let receipt = confirmed.receipt(&self.shared.network);
+                    let paid = Paid { receipt, confirmation: confirmed.confirmation() };
+                    self.shared.purse.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
+                }
+                Outcome::Holes(holes) => self.refill(&holes.into()),
+                Outcome::Invalid(_) | Outcome::Overlaps => self.pursuit.handle_returned(self.uptime(), id),
+            }
+        }
+    }
+
+    fn take_finding(&mut self, id: PaymentId, finding: Finding) {
+        let mut purse = self.shared.purse.lock();
+        match finding {
+            Finding::Settled(fate) => purse.handle_fate(SystemClock.now(), *fate),
+            Finding::Contested => purse.handle_contested(SystemClock.now(), id),
+            Finding::Nothing => {}
+        }
+        self.pursuit.handle_inquired(self.uptime(), &purse, id);
+    }
+
+    /// Sends confirmed payments again, for validators that missed them. Open ones are being sent anyway.
+    fn refill(&mut self, holes: &RangeSet) {
+        if self.refilled.is_none_or(|last| last.elapsed() >= REFILL_PAUSE) {
+            self.refilled = Some(Instant::now());
+            let payments = self.shared.purse.lock().confirmed_in(holes);
+            let _asked_again_if_full =
+                self.courier.submit(payments.into_iter().take(MAX_BUNDLE_PAYMENTS).map(Submission::from));
+        }
+    }
+
+    fn uptime(&self) -> Timestamp {
+        Timestamp::ZERO + self.started.elapsed()
+    }
+}

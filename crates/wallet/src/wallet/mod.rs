@@ -1,0 +1,261 @@
+//! A key, a durable purse and a courier, behind one handle.
+
+mod keeper;
+mod storage;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keeper::{Keeper, Shared};
+use parking_lot::Mutex;
+use tallyline_protocol::{Account, Amount, BankIndex, Network, PaymentId, Reference, Retry, SecretKey, wire};
+use tallyline_service::{Clock, SystemClock};
+use tallyline_store::LogReader;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::inquiry::Inquirer;
+use crate::{
+    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, Paid, Purse, Route,
+};
+
+const POLL: Duration = Duration::from_millis(25);
+
+/// An account's wallet. Its clones share one purse, and may have many payments in flight.
+///
+/// Dropping a future, or the wallet, or killing the process never loses a payment: what was saved is sent
+/// again, as the same bytes, when the wallet is next opened.
+#[derive(Clone)]
+pub struct Wallet {
+    shared: Arc<Shared>,
+    log: LogReader,
+    saved: watch::Receiver<u64>,
+    funds_patience: Duration,
+    /// Held while asking the bank or the archives, so that many payments wait for one answer.
+    asking: Arc<tokio::sync::Mutex<()>>,
+    _keeper: Arc<AbortOnDropHandle<()>>,
+}
+
+/// How a wallet reaches the network.
+#[derive(Clone)]
+pub struct WalletOptions {
+    /// The ways to the validators. Without any, the network file's gateways.
+    pub routes: Vec<Route>,
+    /// How payments are delivered.
+    pub courier: CourierOptions,
+    /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
+    pub resume: bool,
+    /// How long to wait for another process to close the wallet.
+    pub lock_patience: Duration,
+    /// How long a payment waits for money that the bank may be about to credit.
+    pub funds_patience: Duration,
+}
+
+impl Default for WalletOptions {
+    fn default() -> Self {
+        Self {
+            routes: Vec::new(),
+            courier: CourierOptions { seed: rand::random(), ..CourierOptions::default() },
+            resume: true,
+            lock_patience: Duration::from_secs(10),
+            funds_patience: Duration::from_secs(2),
+        }
+    }
+}
+
+impl Wallet {
+    /// Makes a wallet in `folder` for a key that has never paid. For any other key, put its key file in an
+    /// empty folder and open that: the wallet restores itself.
+    pub fn create(folder: impl AsRef<Path>, bank: BankIndex, key: &SecretKey) -> Result<Account, Error> {
+        let identity = Identity { bank, key: key.clone() };
+        identity.save(folder.as_ref())?;
+        let mut log = storage::open(folder.as_ref())?;
+        log.append(&wire::encode(&Entry::Whole(true)), &[])?;
+        log.sync()?;
+        Ok(identity.account())
+    }
+
+    /// The account of the wallet in `folder`, which may be in use.
+    pub fn account_in(folder: impl AsRef<Path>) -> Result<Account, Error> {
+        Ok(Identity::load(folder.as_ref())?.account())
+    }
+
+    /// Opens the wallet in `folder`, and keeps every other process out of it.
+    pub async fn open(
+        folder: impl AsRef<Path>,
+        network: Arc<Network>,
+        options: WalletOptions,
+    ) -> Result<Self, Error> {
+        let mut purse = Purse::new(network.clone(), Identity::load(folder.as_ref())?);
+        let deadline = Instant::now() + options.lock_patience;
+        let log = loop {
+            match storage::open(folder.as_ref()) {
+                Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL).await,
+                opened => break opened?,
+            }
+        };
+        storage::replay(&log.reader(), &network, &mut purse)?;
+        let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
+        let courier = Courier::start(network.clone(), routes, options.courier);
+        let shared = Arc::new(Shared {
+            inquirer: Inquirer::new(network.clone()),
+            network,
+            resumed: Mutex::new(if options.resume { purse.open() } else { Vec::new() }),
+            purse: Mutex::new(purse),
+            waiting: Mutex::new(Some(Default::default())),
+            changed: Notify::new(),
+        });
+        let (progress, saved) = watch::channel(log.next());
+        Ok(Self {
+            log: log.reader(),
+            saved,
+            funds_patience: options.funds_patience,
+            asking: Arc::default(),
+            _keeper: AbortOnDropHandle::new(tokio::spawn(
+                Keeper::new(shared.clone(), courier, progress).run(log),
+            ))
+            .into(),
+            shared,
+        })
+    }
+
+    /// Pays, and waits for the receipt for as long as it takes. See [`Self::begin`].
+    pub async fn pay(&self, payee: Account, amount: Amount, reference: Reference) -> Result<Paid, Error> {
+        self.receipt(self.begin(payee, amount, reference).await?).await
+    }
+
+    /// Signs and saves a payment, and starts sending it. An error other than [`Error::Stopped`] means that
+    /// nothing was signed.
+    ///
+    /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
+    /// makes no second, unless the first is dead or over [`crate::MAX_SETTLED`] payments old.
+    pub async fn begin(
+        &self,
+        payee: Account,
+        amount: Amount,
+        reference: Reference,
+    ) -> Result<PaymentId, Error> {
+        let attempt = || self.shared.purse.lock().pay(SystemClock.now(), payee, amount, reference);
+        let id = match attempt() {
+            Err(Declined::Insufficient { .. } | Declined::NotWhole) => self.ask_and_retry(attempt).await?,
+            signed => signed?,
+        };
+        self.save().await?;
+        Ok(id)
+    }
+
+    /// Waits until the payment `id` is confirmed, or fails with [`Error::Dead`]. It may stay contested for ever.
+    pub async fn receipt(&self, id: PaymentId) -> Result<Paid, Error> {
+        match self.fate(id).await? {
+            Fate::Paid(paid) => Ok(paid),
+            Fate::Dead(proof) => Err(Error::Dead(Box::new(proof))),
+        }
+    }
+
+    /// Waits until the payment `id` is confirmed or dead, and its proof is saved.
+    pub async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
+        let (waiter, fate) = oneshot::channel();
+        let held = {
+            let purse = self.shared.purse.lock();
+            let held = *purse.held(id).ok_or(Declined::Unknown(id))?;
+            if !held.state.is_settled() {
+                let mut waiting = self.shared.waiting.lock();
+                let waiters = waiting.as_mut().ok_or(Error::Stopped)?.entry(id).or_default();
+                waiters.retain(|waiter| !waiter.is_closed());
+                waiters.push(waiter);
+                self.shared.resumed.lock().push(id);
+            }
+            held
+        };
+        self.save().await?;
+        if held.state.is_settled() {
+            return Ok(storage::fate(&self.log, &self.shared.network, id, held.entry)?);
+        }
+        fate.await.map_err(|_| Error::Stopped)
+    }
+
+    /// Tries to call off the payment `id`, and returns the cancels that race it. [`Self::fate`] tells who won.
+    /// A cancel can split the vote where waiting would have brought a receipt.
+    pub async fn cancel(&self, id: PaymentId) -> Result<Vec<PaymentId>, Error> {
+        let cancels = self.shared.purse.lock().cancel(SystemClock.now(), id)?;
+        self.shared.resumed.lock().extend(&cancels);
+        self.save().await.map(|()| cancels)
+    }
+
+    /// Cancels what dead or lost payments left behind, so that the bank refunds it, and returns the cancels.
+    pub async fn reclaim(&self) -> Result<Vec<PaymentId>, Error> {
+        let cancels = self.shared.purse.lock().reclaim(SystemClock.now())?;
+        self.save().await.map(|()| cancels)
+    }
+
+    /// Takes on every payment of this key that the archives know, and sees each to its end.
+    pub async fn restore(&self) -> Result<(), Error> {
+        let history = self.shared.inquirer.history(&self.account()).await?;
+        self.shared.purse.lock().handle_history(history);
+        self.save().await
+    }
+
+    /// Asks the bank for the allowance, restores the purse if it has to, and returns the balance.
+    pub async fn refresh(&self) -> Result<Balance, Error> {
+        if !self.shared.purse.lock().is_whole() {
+            self.restore().await?;
+        }
+        let allowance = self.shared.inquirer.allowance(&self.account()).await?;
+        self.shared.purse.lock().handle_allowance(allowance);
+        self.save().await.map(|()| self.balance())
+    }
+
+    /// The balance as of the last word from the bank.
+    pub fn balance(&self) -> Balance {
+        self.shared.purse.lock().balance()
+    }
+
+    /// The unsettled payments and the latest settled ones, in the order of the line.
+    pub fn payments(&self) -> Vec<Held> {
+        self.shared.purse.lock().payments()
+    }
+
+    /// One of [`Self::payments`].
+    pub fn payment(&self, id: PaymentId) -> Option<Held> {
+        self.shared.purse.lock().held(id).copied()
+    }
+
+    /// The wallet's account.
+    pub fn account(&self) -> Account {
+        self.shared.purse.lock().account()
+    }
+
+    /// Refreshes until `attempt` has what it lacked, or patience runs out.
+    async fn ask_and_retry(
+        &self,
+        attempt: impl Fn() -> Result<PaymentId, Declined>,
+    ) -> Result<PaymentId, Error> {
+        let deadline = Instant::now() + self.funds_patience;
+        let _asking = self.asking.lock().await;
+        let mut refreshed = None;
+        loop {
+            let lack = match attempt() {
+                Err(lack @ (Declined::Insufficient { .. } | Declined::NotWhole)) => lack,
+                signed => return Ok(signed?),
+            };
+            match refreshed {
+                Some(Err(error)) if Instant::now() >= deadline || Error::retry(&error) == Retry::No => {
+                    return Err(error);
+                }
+                Some(Ok(_)) if Instant::now() >= deadline => return Err(lack.into()),
+                Some(_) => sleep(POLL).await,
+                None => {}
+            }
+            refreshed = Some(self.refresh().await);
+        }
+    }
+
+    /// Waits until all that the purse has decided so far is durable.
+    async fn save(&self) -> Result<(), Error> {
+        let entries = self.shared.purse.lock().entries();
+        self.shared.changed.notify_one();
+        self.saved.clone().wait_for(|&saved| saved >= entries).await.map(drop).map_err(|_| Error::Stopped)
+    }
+}

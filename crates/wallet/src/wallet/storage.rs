@@ -1,0 +1,66 @@
+//! A purse on disk: a log with one record for each entry, and the entry's proof as its payload.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
+use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
+
+use crate::{Entry, Error, Fate, Purse};
+
+const FOLDER: &str = "purse";
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// Opens the log of the wallet in `folder`, and locks it against every other process.
+pub(super) fn open(folder: &Path) -> Result<Log, Error> {
+    let disk = RealDisk::open(folder.join(FOLDER)).map_err(|error| match error.kind() {
+        ErrorKind::ResourceBusy => Error::InUse(folder.to_owned()),
+        _ => Error::Purse(error.into()),
+    })?;
+    Ok(Log::open(Arc::new(disk), Options { segment_bytes: SEGMENT_BYTES })?)
+}
+
+/// Gives `purse` every entry of the log.
+pub(super) fn replay(log: &LogReader, network: &Network, purse: &mut Purse) -> Result<(), Error> {
+    for number in 0..log.next() {
+        let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
+        let allowance = match &entry {
+            Entry::Allowed(allowance) => Some(*allowance),
+            Entry::Added(payment) => Some(payment.terms.allowance),
+            _ => None,
+        };
+        // Ids depend on the network, so this must be settled before the first payment is taken.
+        if let Some(first) = allowance.filter(|_| purse.allowance().is_none())
+            && !first.claim(network, &purse.account()).is_ok_and(|claim| claim.holds())
+        {
+            return Err(Error::WrongNetwork);
+        }
+        purse.replay(&entry);
+    }
+    Ok(())
+}
+
+/// Makes these entries durable. A crash part-way keeps a prefix of them.
+pub(super) fn save(
+    log: &mut Log,
+    network: &Network,
+    entries: &[(Entry, Option<Fate>)],
+) -> Result<(), StoreError> {
+    for (entry, fate) in entries {
+        let proof = fate.as_ref().map(|fate| fate.proof().encode(network)).unwrap_or_default();
+        log.append(&wire::encode(entry), &[&proof])?;
+    }
+    log.sync()
+}
+
+/// The proof of payment `id` that was saved with entry `number`, verified again.
+pub(super) fn fate(
+    log: &LogReader,
+    network: &Network,
+    id: PaymentId,
+    number: u64,
+) -> Result<Fate, StoreError> {
+    let proof = ProofFile::decode(network, &log.read(number)?.payload).ok();
+    proof.and_then(|proof| Fate::verify(network, id, proof)).ok_or(StoreError::Corrupt { number })
+}
