@@ -15,8 +15,12 @@ pub struct Config {
     pub network: PathBuf,
     /// The bank's key file. Its signing key says which bank this is.
     pub keys: PathBuf,
-    /// The folder of the ledger. Deposits are recorded nowhere else.
+    /// The folder of the ledger.
     pub data: PathBuf,
+    /// A folder on another disk for a second copy of the operator's orders. With it, `data` can be lost or
+    /// rolled back and the ledger comes back whole. Without it, the operator must then repeat the deposits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<PathBuf>,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
     pub operator_token: PathBuf,
     /// Where the API is served.
@@ -50,6 +54,7 @@ impl Config {
             network,
             keys,
             data,
+            mirror: None,
             operator_token: operator_token.into(),
             http,
             opening_deposits: Vec::new(),
@@ -58,7 +63,8 @@ impl Config {
 
     /// Makes relative paths start from the folder of `config_file`.
     pub fn resolve_paths(&mut self, config_file: &Path) {
-        for path in [&mut self.network, &mut self.keys, &mut self.data, &mut self.operator_token] {
+        let paths = [&mut self.network, &mut self.keys, &mut self.data, &mut self.operator_token];
+        for path in paths.into_iter().chain(&mut self.mirror) {
             *path = resolve(config_file, &path);
         }
         self.http.resolve_paths(config_file);

@@ -1,14 +1,65 @@
-//! A bank's service: keeps its customers' ledger and issues their allowances.
+//! A bank's service: keeps its customers' ledger and issues their allowances, off the payment's path.
+//!
+//! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
+//! feeds bring proofs, which credit payments and refund points. The [`ledger`] counts each exactly once, and
+//! the API signs an allowance for whatever is durable.
 
+mod api;
+mod bank;
 mod config;
+mod database;
+mod error;
+mod feed;
+pub mod ledger;
+mod orders;
+
+use std::sync::Arc;
 
 pub use config::{Config, OpeningDeposit};
-use tallyline_service::{ConfigError, Shutdown};
+pub use error::Error;
+use tallyline_service::api::client;
+use tallyline_service::http::Server;
+use tallyline_service::{ConfigError, Monitor, Shutdown, read_private};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, spawn_blocking};
 
-/// Why the bank stopped.
-pub type Error = ConfigError;
+use crate::bank::Bank;
+use crate::feed::Follower;
 
-/// Runs the bank until `shutdown`.
-pub async fn run(_: Config, _: Shutdown) -> Result<(), Error> {
-    unimplemented!()
+/// How many threads its runtime needs. Proofs and the disk have threads of their own.
+pub const THREADS: usize = 2;
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// Runs the bank until `shutdown`, or until its disk fails.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let token = read_private(&config.operator_token)?.trim().to_owned();
+    if token.len() < MIN_TOKEN_BYTES {
+        let reason = format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters");
+        return Err(ConfigError::new(&config.operator_token, reason).into());
+    }
+    let server = Server::bind(config.http.clone()).await?;
+    let bank = Arc::new(spawn_blocking(move || Bank::open(&config)).await.map_err(std::io::Error::other)??);
+
+    let monitor = Monitor::new();
+    let archives = &bank.network.file().archives;
+    if archives.is_empty() {
+        tracing::warn!("the network file lists no archive, so no payment will be credited");
+        monitor.set_ready();
+    } else {
+        monitor.set_not_ready("it has not reached the end of any archive's feed yet");
+    }
+    let follower = Follower::new(bank.clone(), client::new()?, monitor.clone());
+    let mut feeds: JoinSet<_> =
+        archives.iter().map(|archive| follower.clone().run(archive.clone())).collect();
+
+    let (failures, mut failed) = mpsc::channel(1);
+    let routes = api::router(bank.clone(), &token, monitor.clone(), failures).merge(monitor.router());
+    let outcome = tokio::select! {
+        served = server.serve(routes, shutdown) => served.map_err(Error::from),
+        Some(error) = failed.recv() => Err(error),
+        Some(Ok(Err(error))) = feeds.join_next() => Err(error),
+    };
+    feeds.shutdown().await;
+    outcome
 }

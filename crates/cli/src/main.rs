@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod origin;
 mod runtime;
+mod wallets;
 
 use std::process::ExitCode;
 

@@ -47,8 +47,10 @@ fn bank(devnet: &Devnet, index: usize) -> Result<Table> {
     let deposits: Vec<_> = customers
         .map(|customer| toml! { account = { bank = (index as i64), key = (customer.account.key.to_string()) } amount = (OPENING_DEPOSIT.0 as i64) })
         .collect();
+    let mirror = devnet.dir().join("mirrors").join(Role::Bank.node(index).to_string());
     Ok(toml! {
         operator_token = (devnet.operator_token_file(index).to_string_lossy().into_owned())
+        mirror = (mirror.to_string_lossy().into_owned())
         opening_deposits = deposits
     })
 }

@@ -4,9 +4,11 @@ mod audit;
 mod devnet;
 mod keygen;
 mod network;
+mod pay;
 mod settle;
 mod status;
 mod verify;
+mod wallet;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -17,6 +19,11 @@ use crate::runtime::block_on;
 pub enum Command {
     /// Run a funded local network until Ctrl-C
     Devnet(devnet::Args),
+    /// Pay from a wallet, and verify the receipt
+    Pay(pay::Args),
+    /// Make a wallet, show its balance and payments, cancel, restore, or watch for payments
+    #[command(subcommand, after_help = wallet::EXAMPLES)]
+    Wallet(wallet::Args),
     /// Check a receipt, a proof of death or evidence, offline
     Verify(verify::Args),
     /// Rebuild the log from signed validator output, and check every signature
@@ -36,6 +43,8 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Devnet(args) => block_on(1, devnet::run(args)),
+            Self::Pay(args) => block_on(1, pay::run(args)),
+            Self::Wallet(args) => block_on(1, wallet::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Settle(args) => settle::run(args),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tallyline_link::{Backoff, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ServiceInfo};
+use tallyline_relay::Relay;
 use tokio::sync::mpsc;
 
 use super::Shared;
@@ -16,6 +17,8 @@ type Queue = mpsc::Receiver<Vec<Payment>>;
 pub enum Route {
     /// Through a gateway's link.
     Gateway(ServiceInfo),
+    /// Straight to the validators, as one's own gateway.
+    Direct(Relay),
 }
 
 /// Why a route's link was given up.
@@ -33,9 +36,15 @@ impl Route {
         network.file().gateways.iter().cloned().map(Self::Gateway).collect()
     }
 
+    /// A relay of one's own, which connects to every validator. Needs a Tokio runtime.
+    pub fn direct(network: Arc<Network>) -> Self {
+        Self::Direct(Relay::start(network, None, tallyline_relay::Options::default()))
+    }
+
     pub(super) async fn run(self, index: usize, queue: Queue, shared: Arc<Shared>) {
         match self {
             Self::Gateway(gateway) => through_gateway(gateway, index, queue, &shared).await,
+            Self::Direct(relay) => through_relay(relay, index, queue, &shared).await,
         }
     }
 }
@@ -59,6 +68,25 @@ async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, s
             }
             Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
         }
+        backoff.wait().await;
+    }
+}
+
+async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Shared) {
+    let mut backoff = Backoff::new();
+    loop {
+        let (submitter, mut replies) = relay.session();
+        shared.set_connected(index, true);
+        let send = async {
+            while let Some(payments) = queue.recv().await {
+                submitter.submit(payments).await;
+            }
+        };
+        let receive = async {
+            while replies.next().await.is_some_and(|reply| take_reply(reply, index, shared).is_ok()) {}
+        };
+        tokio::select! { () = send => {}, () = receive => {} }
+        shared.set_connected(index, false);
         backoff.wait().await;
     }
 }

@@ -1,0 +1,189 @@
+//! The bank's HTTP API. An allowance is no secret, since every payment carries one; orders need the token.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Json, Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, put};
+use sha2::{Digest, Sha256};
+use tallyline_protocol::{Account, Amount, PublicKey, Retry};
+use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::{Monitor, Problem, http};
+use tokio::sync::{Semaphore, mpsc};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{Modify, OpenApi};
+
+use crate::Error;
+use crate::bank::Bank;
+use crate::ledger::{Order, Refused};
+
+const MAX_NAME_BYTES: usize = 64;
+/// How many requests may be at the disk at once, each on a thread.
+const MAX_AT_DISK: usize = 8;
+
+struct Api {
+    bank: Arc<Bank>,
+    /// Hashes are compared, so that the time taken says nothing about the token.
+    token_hash: [u8; 32],
+    monitor: Monitor,
+    at_disk: Arc<Semaphore>,
+    failures: mpsc::Sender<Error>,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
+    paths(standing, open, deposit),
+    modifiers(&OperatorToken)
+)]
+struct Document;
+
+struct OperatorToken;
+
+impl Modify for OperatorToken {
+    fn modify(&self, document: &mut utoipa::openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("operator", bearer);
+    }
+}
+
+/// The routes. A failure of the disk is sent to `failures`, whose owner stops the bank.
+pub fn router(bank: Arc<Bank>, token: &str, monitor: Monitor, failures: mpsc::Sender<Error>) -> Router {
+    let (token_hash, at_disk) = (Sha256::digest(token).into(), Arc::new(Semaphore::new(MAX_AT_DISK)));
+    let api = Arc::new(Api { bank, token_hash, monitor, at_disk, failures });
+    let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
+    Router::new()
+        .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(standing)))
+        .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize))
+        .with_state(api)
+        .merge(http::openapi(Document::openapi()))
+}
+
+/// An account's totals and its current allowance.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}",
+    params(("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$")),
+    responses(
+        (status = 200, description = "The account", body = Standing),
+        (status = "default", description = "`malformed`, `unknown_account` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn standing(
+    State(api): State<Arc<Api>>,
+    Path(account): Path<String>,
+) -> Result<Json<Standing>, Problem> {
+    let key = api.key_of(&account)?;
+    api.check_caught_up()?;
+    api.standing(key).await
+}
+
+/// Opens an account, with whatever has been paid to it so far. Opening it again changes nothing.
+#[utoipa::path(
+    put,
+    path = "/v1/accounts/{account}",
+    params(("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$")),
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The account is open", body = Standing),
+        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Result<Json<Standing>, Problem> {
+    let key = api.key_of(&account)?;
+    api.order(key, Order::Open(key)).await
+}
+
+/// Takes a deposit, once for each name. It is durable before the answer.
+#[utoipa::path(
+    put,
+    path = "/v1/accounts/{account}/deposits/{name}",
+    params(
+        ("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$"),
+        ("name" = String, Path, description = "The operator's own name for it", min_length = 1, max_length = 64),
+    ),
+    request_body = Deposit,
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The deposit has been made, now or earlier", body = Standing),
+        (status = "default",
+            description = "`malformed`, `unauthorized`, `unknown_account`, `deposit_conflict` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn deposit(
+    State(api): State<Arc<Api>>,
+    Path((account, name)): Path<(String, String)>,
+    Json(Deposit { amount }): Json<Deposit>,
+) -> Result<Json<Standing>, Problem> {
+    let key = api.key_of(&account)?;
+    if amount == 0 || name.len() > MAX_NAME_BYTES {
+        let detail =
+            format!("a deposit has an amount above zero, and a name of at most {MAX_NAME_BYTES} bytes");
+        return Err(Problem::bad_request("malformed", detail));
+    }
+    api.order(key, Order::Deposit(key, name, Amount(amount))).await
+}
+
+async fn authorize(State(api): State<Arc<Api>>, request: Request) -> Result<Request, Response> {
+    let token =
+        request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    if token.is_some_and(|token| Sha256::digest(token)[..] == api.token_hash) {
+        return Ok(request);
+    }
+    let problem =
+        Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", Retry::No, "this needs the operator's token");
+    Err(([(WWW_AUTHENTICATE, "Bearer")], problem).into_response())
+}
+
+impl Api {
+    fn key_of(&self, account: &str) -> Result<PublicKey, Problem> {
+        let account: Account = account.parse().map_err(|error| Problem::bad_request("malformed", error))?;
+        if account.key.has_small_order() {
+            return Err(Problem::bad_request("malformed", "anyone can sign for that key"));
+        }
+        let elsewhere = || Problem::not_found("unknown_account", format!("this is bank {}", self.bank.index));
+        (account.bank == self.bank.index).then_some(account.key).ok_or_else(elsewhere)
+    }
+
+    /// Books that are behind would be safe to sign, but would tell a customer that money is missing.
+    fn check_caught_up(&self) -> Result<(), Problem> {
+        self.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
+    }
+
+    async fn order(&self, key: PublicKey, order: Order) -> Result<Json<Standing>, Problem> {
+        self.check_caught_up()?;
+        match self.at_disk(move |bank| bank.order(&order)).await? {
+            Ok(()) => self.standing(key).await,
+            Err(refused @ Refused::NotOpen) => Err(Problem::not_found("unknown_account", refused)),
+            Err(refused @ Refused::Conflict(_)) => {
+                Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
+            }
+        }
+    }
+
+    async fn standing(&self, key: PublicKey) -> Result<Json<Standing>, Problem> {
+        let standing = self.at_disk(move |bank| bank.standing(key)).await?;
+        standing.map(Json).ok_or_else(|| Problem::not_found("unknown_account", Refused::NotOpen))
+    }
+
+    async fn at_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Bank) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (bank, failures, turn) =
+            (self.bank.clone(), self.failures.clone(), self.at_disk.clone().acquire_owned().await);
+        // The failure is reported from the thread, since the client may hang up and drop this future.
+        let work = move || {
+            let _turn = turn;
+            work(&bank).map_err(|error| _ = failures.try_send(error)).ok()
+        };
+        let done = tokio::task::spawn_blocking(work).await.ok().flatten();
+        done.ok_or_else(|| Problem::unavailable("stopping", "the bank is stopping; repeat the request later"))
+    }
+}

@@ -1,0 +1,24 @@
+//! Why a bank stops.
+
+use tallyline_service::ConfigError;
+use tallyline_service::api::client::CallError;
+
+/// Why a bank stops. Each needs its operator; starting it again unchanged is unlikely to help.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the opening deposit for {0} cannot be made: {1}")]
+    OpeningDeposit(tallyline_protocol::Account, String),
+    #[error("the books cannot be read or written: {0}")]
+    Books(#[from] fjall::Error),
+    #[error("the log of orders cannot be read or written: {0}")]
+    Orders(#[from] tallyline_store::Error),
+    #[error("the bank's disk cannot be trusted: {0}")]
+    Inconsistent(&'static str),
+    #[error("cannot make an HTTP client: {0}")]
+    Client(#[from] CallError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

@@ -1,0 +1,115 @@
+//! Following this bank's feed at one archive.
+//!
+//! The bank follows every archive, each from its own cursor, and verifies every page. So a liar can add
+//! nothing, and what it leaves out comes from another.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tallyline_link::Backoff;
+use tallyline_protocol::ServiceInfo;
+use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::client::{CallError, call};
+use tallyline_service::{Clock, Monitor, SystemClock};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::bank::Bank;
+
+/// How long the archive may hold a request while it has nothing new.
+const WAIT: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
+const PAUSE: Duration = Duration::from_millis(50);
+const MAX_CURSOR_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub struct Follower {
+    bank: Arc<Bank>,
+    http: reqwest::Client,
+    monitor: Monitor,
+    credited: Counter,
+    bad_pages: Counter,
+    caught_up_to: Gauge,
+}
+
+impl Follower {
+    pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
+        Self {
+            credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
+            bad_pages: monitor.counter("bank_bad_pages", "Pages of an archive's feed that did not verify"),
+            caught_up_to: monitor
+                .gauge("bank_caught_up_to_seconds", "The time up to which a feed has been taken"),
+            bank,
+            http,
+            monitor,
+        }
+    }
+
+    /// Follows `archive` until the bank's own disk fails.
+    pub async fn run(self, archive: ServiceInfo) -> Result<Infallible, Error> {
+        let mut cursor = self.bank.cursor(&archive.link_key)?;
+        let mut backoff = Backoff::new();
+        let mut wait = Duration::ZERO;
+        loop {
+            let page = match self.fetch(&archive, cursor.clone(), wait).await {
+                Ok(page) => self.take(&archive, page).await?,
+                Err(error) => {
+                    tracing::debug!(archive = archive.name, %error, "cannot follow an archive");
+                    // A cursor that the archive cannot read would stop its feed for ever.
+                    cursor.take_if(|_| matches!(error, CallError::Refused(problem) if problem.status == 400));
+                    None
+                }
+            };
+            let Some(page) = page else {
+                backoff.wait().await;
+                continue;
+            };
+            backoff.reset();
+            let moved = cursor.replace(page.cursor.clone()) != Some(page.cursor);
+            if !page.more {
+                let seconds = (page.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
+                self.caught_up_to.set(self.caught_up_to.get().max(seconds));
+                self.monitor.set_ready();
+                wait = WAIT;
+            }
+            if !page.more || !moved {
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    async fn fetch(
+        &self,
+        archive: &ServiceInfo,
+        cursor: Option<String>,
+        wait: Duration,
+    ) -> Result<FeedPage, CallError> {
+        let request = self.http.get(format!("{}/v1/banks/{}/feed", archive.http, self.bank.index));
+        let query = FeedQuery { cursor, wait_ms: Some(wait.as_millis() as u32) };
+        let page: FeedPage = call(request.query(&query), PATIENCE).await?;
+        let too_long = || CallError::Malformed("its cursor is too long".to_owned());
+        (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)
+    }
+
+    /// Verifies and saves a page, and gives it back unless it proves nothing.
+    async fn take(&self, archive: &ServiceInfo, page: FeedPage) -> Result<Option<FeedPage>, Error> {
+        let (this, archive) = (self.clone(), archive.clone());
+        let take = move || match page.verify(&this.bank.network) {
+            Ok(feed) => {
+                this.credited.inc_by(this.bank.take_feed(&archive.link_key, &feed, &page.cursor)? as u64);
+                Ok(Some(page))
+            }
+            Err(error) => {
+                tracing::warn!(archive = archive.name, %error, "an archive's feed does not verify");
+                this.bad_pages.inc();
+                Ok(None)
+            }
+        };
+        spawn_blocking(take).await.map_err(std::io::Error::other)?
+    }
+}

@@ -1,0 +1,134 @@
+//! A bank's decisions about money, with no I/O.
+//!
+//! An allowance is the sum of three things, and each is counted once by a name that is kept for ever: a
+//! deposit by the name that the operator gave it, a payment by its id, and a refund by its points. The name is
+//! written together with the sum that it raised. So anything may be offered again, in any order, by anyone,
+//! after any crash, and the sums come out the same.
+
+mod books;
+mod dispute;
+
+pub use books::{Books, Changes, Credit, Totals};
+pub use dispute::Dispute;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Amount, BankIndex, Confirmation, Endorsement, Network, Payment, PublicKey, Range, Stamped,
+};
+use tallyline_service::api::archive::Feed;
+
+/// Something that the bank's operator asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Opens an account.
+    Open(PublicKey),
+    /// Adds to an open account, once for each name.
+    Deposit(PublicKey, String, Amount),
+}
+
+/// Why an order is not carried out. Repeating it cannot help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refused {
+    #[error("the account has not been opened")]
+    NotOpen,
+    #[error("a deposit of that name was made with another amount, {0}")]
+    Conflict(Amount),
+}
+
+/// The books as they will be once [`Ledger::into_changes`] has been written.
+#[derive(Debug)]
+pub struct Ledger<'a, B> {
+    network: &'a Network,
+    bank: BankIndex,
+    books: &'a B,
+    changes: Changes,
+}
+
+impl<'a, B: Books> Ledger<'a, B> {
+    /// Starts from `books`, which nobody else may change meanwhile.
+    pub fn new(network: &'a Network, bank: BankIndex, books: &'a B) -> Self {
+        Self { network, bank, books, changes: Changes::default() }
+    }
+
+    /// Carries out an order, unless that was done before.
+    pub fn handle_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
+        match order {
+            Order::Open(account) if !self.totals(account)?.open => self.totals_mut(account)?.open = true,
+            Order::Open(_) => {}
+            Order::Deposit(account, ..) if !self.totals(account)?.open => return Ok(Err(Refused::NotOpen)),
+            Order::Deposit(account, name, amount) => {
+                let Ok(unwritten) = self.changes.deposit(account, name);
+                match unwritten.or(self.books.deposit(account, name)?) {
+                    Some(made) if made != *amount => return Ok(Err(Refused::Conflict(made))),
+                    Some(_) => {}
+                    None => {
+                        self.changes.deposits.insert((*account, name.clone()), *amount);
+                        self.totals_mut(account)?.deposited += u128::from(amount.0);
+                    }
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Credits and refunds all that a verified feed shows, and ignores what concerns other banks.
+    pub fn handle_feed(&mut self, feed: &Feed) -> Result<(), B::Error> {
+        feed.confirmed.iter().try_for_each(|(confirmation, payment)| self.credit(confirmation, payment))?;
+        let cancels = feed.cancels.iter().map(|receipt| &receipt.0);
+        let rivals = feed.dead.iter().flat_map(|proof| &proof.rivals);
+        cancels.chain(rivals).try_for_each(|endorsement| self.refund(endorsement))
+    }
+
+    /// What to write.
+    pub fn into_changes(self) -> Changes {
+        self.changes
+    }
+
+    fn credit(&mut self, confirmation: &Confirmation, payment: &Payment) -> Result<(), B::Error> {
+        let terms = &payment.terms;
+        let credit = (terms.issued_at, confirmation.id());
+        // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
+        let earns = terms.payee.bank == self.bank && !terms.is_self_payment();
+        if earns && !self.books.is_credited(&credit)? && self.changes.credits.insert(credit) {
+            self.totals_mut(&terms.payee.key)?.received += u128::from(terms.amount.0);
+        }
+        Ok(())
+    }
+
+    fn refund(&mut self, endorsement: &Endorsement) -> Result<(), B::Error> {
+        let terms = &endorsement.payment.terms;
+        if terms.payer.bank != self.bank {
+            return Ok(());
+        }
+        let voters = endorsement.votes().map(|vote| vote.validator);
+        let stamped = Stamped::new(terms.id(self.network), terms, voters);
+        let account = terms.payer.key;
+        let overlapped = self.disputes(&account, stamped.range)?;
+        let mut dispute = Dispute::join(stamped, overlapped.clone());
+        if overlapped == std::slice::from_ref(&dispute) {
+            return Ok(());
+        }
+        let refund = dispute.refund(self.network.quorum(), &terms.payer);
+        self.totals_mut(&account)?.refunded += u128::from(refund.0);
+        self.changes.disputes.extend(overlapped.iter().map(|joined| ((account, joined.span().end), None)));
+        self.changes.disputes.insert((account, dispute.span().end), Some(dispute));
+        Ok(())
+    }
+
+    fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, B::Error> {
+        let mut disputes = self.books.disputes(account, range)?;
+        disputes.retain(|dispute| !self.changes.disputes.contains_key(&(*account, dispute.span().end)));
+        let Ok(unwritten) = self.changes.disputes(account, range);
+        disputes.extend(unwritten);
+        Ok(disputes)
+    }
+
+    fn totals(&self, account: &PublicKey) -> Result<Totals, B::Error> {
+        self.changes.totals.get(account).map_or_else(|| self.books.totals(account), |totals| Ok(*totals))
+    }
+
+    fn totals_mut(&mut self, account: &PublicKey) -> Result<&mut Totals, B::Error> {
+        let totals = self.totals(account)?;
+        Ok(self.changes.totals.entry(*account).or_insert(totals))
+    }
+}

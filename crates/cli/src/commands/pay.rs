@@ -1,0 +1,89 @@
+//! `tallyline pay`: pays from a wallet, and verifies the receipt.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use tallyline_protocol::{Amount, PaymentId, Reference};
+use tallyline_service::write_atomic;
+use tallyline_wallet::{Error, Fate, Wallet};
+
+use crate::wallets::{Place, Sending};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
+  tallyline pay --network network.toml --wallet mine --to 1:9f86…0a08 --amount 250 --reference invoice-17
+
+With --reference, running the same command again shows the same payment and never makes a second.")]
+pub struct Args {
+    #[command(flatten)]
+    place: Place,
+    /// The payee: an account such as 1:9f86…, or the name of a devnet wallet
+    #[arg(long)]
+    to: String,
+    /// How much, in minor units
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    amount: u64,
+    /// What it is for, in at most 35 bytes. Everyone can read it
+    #[arg(long, value_parser = reference)]
+    reference: Option<Reference>,
+    /// Write the receipt to this file
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    sending: Sending,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (network, payee) = (args.place.network()?, args.place.account(&args.to)?);
+    let wallet = args.place.open(&network, args.sending.options(&network)).await?;
+    let started = Instant::now();
+    let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
+    let paid = match wait(&wallet, id, args.sending.patience()).await? {
+        Fate::Paid(paid) => paid,
+        Fate::Dead(proof) => bail!("payment {id} is dead: {}", Error::Dead(Box::new(proof))),
+    };
+    let (elapsed_ms, sway) = (started.elapsed().as_secs_f64() * 1e3, paid.confirmation.sway());
+    let (votes, validators) = (paid.receipt.0.votes().count(), network.quorum().validators());
+    if args.json {
+        let (payer, payee, timestamp) =
+            (wallet.account().to_string(), payee.to_string(), paid.confirmation.timestamp());
+        let result = json!({
+            "id": id, "state": "confirmed", "payer": payer, "payee": payee, "amount": args.amount, "votes": votes,
+            "timestamp": timestamp, "min": sway.min, "max": sway.max, "elapsed_ms": elapsed_ms,
+        });
+        println!("{result}");
+    } else {
+        println!("Paid {} to {} in {elapsed_ms:.0} ms. It is final.", args.amount, args.to);
+        println!("  id     {id}\n  votes  {votes} of {validators}, verified");
+    }
+    if let Some(path) = &args.receipt {
+        write_atomic(path, Fate::Paid(paid).proof().encode(&network)).with_context(|| {
+            format!(
+                "the payment is final, but {} was not written; use `tallyline wallet proof`",
+                path.display()
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// Waits for a payment's end, and otherwise says how to go on without paying twice.
+pub async fn wait(wallet: &Wallet, id: PaymentId, patience: Duration) -> Result<Fate> {
+    match tokio::time::timeout(patience, wallet.fate(id)).await {
+        Ok(fate) => Ok(fate?),
+        Err(_) => {
+            let state = wallet.payment(id).context("the wallet has forgotten the payment")?.state;
+            bail!("payment {id} is {state}. It is saved, and `tallyline wallet resume` sends it again")
+        }
+    }
+}
+
+fn reference(text: &str) -> Result<Reference, String> {
+    Reference::new(text.as_bytes()).ok_or_else(|| format!("it is longer than {} bytes", Reference::MAX_BYTES))
+}

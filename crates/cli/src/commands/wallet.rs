@@ -1,0 +1,242 @@
+//! `tallyline wallet`: all that a wallet does besides paying.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use serde_json::{Value, json};
+use tallyline_protocol::{BankIndex, PaymentId, SecretKey, Terms};
+use tallyline_service::write_atomic;
+use tallyline_wallet::{Declined, Fate, Held, Till, Wallet, WalletOptions};
+
+use super::pay::wait;
+use crate::exit::Usage;
+use crate::wallets::{Place, Sending};
+
+pub const EXAMPLES: &str = "Examples:
+  tallyline wallet balance --dir net --name bob
+  tallyline wallet watch --dir net --name bob
+  tallyline wallet create --network network.toml --wallet mine --bank 0
+  tallyline wallet cancel --network network.toml --wallet mine 5f1c…
+
+A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.";
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Make a wallet with a new key, and print the account for its bank to open
+    Create {
+        #[command(flatten)]
+        common: Common,
+        /// The bank's index in the network file
+        #[arg(long)]
+        bank: u16,
+    },
+    /// Show the account and what it can spend
+    Balance(Common),
+    /// List the payments made, and where each stands
+    List(Common),
+    /// Write a payment's receipt, or its proof of death, to a file
+    Proof {
+        #[command(flatten)]
+        common: Common,
+        /// The payment's id
+        id: PaymentId,
+        /// The file to write
+        file: PathBuf,
+    },
+    /// Send every unsettled payment again, and wait for the outcomes
+    Resume(Errand),
+    /// Try to call off an unsettled payment. It may be paid all the same, or get stuck
+    Cancel {
+        #[command(flatten)]
+        errand: Errand,
+        /// The payment's id
+        id: PaymentId,
+    },
+    /// Get back the money that dead or lost payments left behind
+    Reclaim(Errand),
+    /// Take on every payment of this key that the archives know
+    Restore(Errand),
+    /// Print each payment received, verified, until Ctrl-C
+    Watch {
+        #[command(flatten)]
+        common: Common,
+        /// The number of the first payment to print
+        #[arg(long, default_value_t = 0)]
+        start: u64,
+        /// Exit after printing this many
+        #[arg(long)]
+        count: Option<u64>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    place: Place,
+    /// Print the result as JSON, one line for each payment
+    #[arg(long)]
+    json: bool,
+}
+
+/// The options of a command that sends payments.
+#[derive(clap::Args)]
+pub struct Errand {
+    #[command(flatten)]
+    common: Common,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    match args {
+        Args::Create { common, bank } => create(&common, BankIndex(bank)),
+        Args::Balance(common) => balance(&common, &common.look().await?).await,
+        Args::List(common) => {
+            common.look().await?.payments().iter().for_each(|held| common.show(held));
+            Ok(())
+        }
+        Args::Proof { common, id, file } => proof(&common, id, &file).await,
+        Args::Resume(errand) => {
+            let wallet = errand.open(true).await?;
+            errand.see_out(&wallet, unsettled(&wallet)).await
+        }
+        Args::Cancel { errand, id } => cancel(&errand, id).await,
+        Args::Reclaim(errand) => {
+            let wallet = errand.open(false).await?;
+            errand.see_out(&wallet, wallet.reclaim().await?).await
+        }
+        Args::Restore(errand) => {
+            let wallet = errand.open(true).await?;
+            wallet.restore().await?;
+            errand.see_out(&wallet, unsettled(&wallet)).await?;
+            balance(&errand.common, &wallet).await
+        }
+        Args::Watch { common, start, count } => watch(&common, start, count).await,
+    }
+}
+
+fn create(common: &Common, bank: BankIndex) -> Result<()> {
+    let network = common.place.network()?;
+    let name = &network.bank(bank).ok_or_else(|| Usage(format!("the network has no bank {bank}")))?.name;
+    let account = Wallet::create(common.place.folder(), bank, &SecretKey::generate())?.to_string();
+    common.print(json!({"account": account}), format!("{account}\nAsk {name} to open this account."));
+    Ok(())
+}
+
+async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
+    let (account, balance) = (wallet.account().to_string(), wallet.refresh().await?);
+    let (spendable, in_flight, unclaimed) = (balance.spendable, balance.in_flight, balance.unclaimed);
+    let mut text = format!("account    {account}\nspendable  {spendable}");
+    if in_flight.0 > 0 {
+        text += &format!("\nin flight  {in_flight} (see `tallyline wallet list` and `resume`)");
+    }
+    if unclaimed.0 > 0 {
+        text += &format!("\nunclaimed  {unclaimed} (get it back with `tallyline wallet reclaim`)");
+    }
+    let json =
+        json!({"account": account, "spendable": spendable, "in_flight": in_flight, "unclaimed": unclaimed});
+    common.print(json, text);
+    Ok(())
+}
+
+async fn proof(common: &Common, id: PaymentId, file: &std::path::Path) -> Result<()> {
+    let wallet = common.look().await?;
+    let held = wallet.payment(id).ok_or(Declined::Unknown(id))?;
+    if !held.state.is_settled() {
+        bail!("payment {id} has no proof yet: it is {}", held.state);
+    }
+    let proof = wallet.fate(id).await?.proof().encode(&*common.place.network()?);
+    write_atomic(file, proof).with_context(|| format!("cannot write {}", file.display()))?;
+    common.show(&held);
+    Ok(())
+}
+
+async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {
+    let wallet = errand.open(false).await?;
+    let mut race = wallet.cancel(id).await?;
+    race.push(id);
+    errand.see_out(&wallet, race).await?;
+    match wallet.fate(id).await? {
+        Fate::Dead(_) => Ok(()),
+        Fate::Paid(_) => bail!("it was too late to cancel: the payment is final"),
+    }
+}
+
+async fn watch(common: &Common, start: u64, count: Option<u64>) -> Result<()> {
+    let folder = common.place.folder();
+    let mut till =
+        Till::open(folder.join("till"), common.place.network()?, Wallet::account_in(&folder)?, start)?;
+    for _ in 0..count.unwrap_or(u64::MAX) {
+        let taking = till.next().await?;
+        let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
+        let mut json = describe(id, terms);
+        json["number"] = taking.number.into();
+        json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
+        let (number, amount, payer, purpose) = (taking.number, terms.amount, terms.payer, purpose(terms));
+        common.print(
+            json,
+            format!("{id}\n  #{number}: received {amount} from {payer}{purpose}, and it is final"),
+        );
+    }
+    Ok(())
+}
+
+fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
+    wallet.payments().iter().filter(|held| !held.state.is_settled()).map(|held| held.id).collect()
+}
+
+fn describe(id: PaymentId, terms: &Terms) -> Value {
+    json!({
+        "id": id, "payer": terms.payer.to_string(), "payee": terms.payee.to_string(), "offset": terms.offset,
+        "amount": terms.amount, "reference": terms.reference, "issued_at": terms.issued_at,
+    })
+}
+
+fn purpose(terms: &Terms) -> String {
+    if terms.reference.as_bytes().is_empty() { String::new() } else { format!(" for {:?}", terms.reference) }
+}
+
+impl Common {
+    /// Opens the wallet without sending anything.
+    async fn look(&self) -> Result<Wallet> {
+        self.place
+            .open(&self.place.network()?, WalletOptions { resume: false, ..WalletOptions::default() })
+            .await
+    }
+
+    fn show(&self, held: &Held) {
+        let (id, terms, state) = (held.id, &held.payment.terms, held.state);
+        let mut json = describe(id, terms);
+        json["state"] = json!(state);
+        let what = match terms.is_self_payment() {
+            true => format!("a cancel of {}: {}", terms.amount, json["state"].as_str().unwrap_or_default()),
+            false => format!("{} to {}{}: {state}", terms.amount, terms.payee, purpose(terms)),
+        };
+        self.print(json, format!("{id}\n  {what}"));
+    }
+
+    fn print(&self, json: Value, text: String) {
+        println!("{}", if self.json { json.to_string() } else { text });
+    }
+}
+
+impl Errand {
+    async fn open(&self, resume: bool) -> Result<Wallet> {
+        let network = self.common.place.network()?;
+        self.common.place.open(&network, WalletOptions { resume, ..self.sending.options(&network) }).await
+    }
+
+    /// Waits for these payments and shows each. It fails if any is still unsettled at the timeout.
+    async fn see_out(&self, wallet: &Wallet, ids: Vec<PaymentId>) -> Result<()> {
+        let (started, mut outcome) = (Instant::now(), Ok(()));
+        for id in ids {
+            let patience = self.sending.patience().saturating_sub(started.elapsed());
+            if wallet.payment(id).is_some_and(|held| !held.state.is_settled()) {
+                outcome = outcome.and(wait(wallet, id, patience).await.map(drop));
+            }
+            wallet.payment(id).inspect(|held| self.common.show(held));
+        }
+        outcome
+    }
+}

@@ -1,0 +1,81 @@
+//! The options that every command with a wallet shares.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tallyline_protocol::{Account, Network};
+use tallyline_service::load_network;
+use tallyline_wallet::{Route, Wallet, WalletOptions};
+
+use crate::exit::Usage;
+
+/// Which wallet, on which network.
+#[derive(clap::Args)]
+pub struct Place {
+    /// A devnet's folder
+    #[arg(long, requires = "from", required_unless_present = "network", conflicts_with_all = ["network", "wallet"])]
+    dir: Option<PathBuf>,
+    /// The name of one of its wallets, such as alice
+    #[arg(long, visible_alias = "name", requires = "dir", value_name = "NAME")]
+    from: Option<String>,
+    /// Outside a devnet: the network file
+    #[arg(long, requires = "wallet")]
+    network: Option<PathBuf>,
+    /// Outside a devnet: the wallet's folder
+    #[arg(long, requires = "network")]
+    wallet: Option<PathBuf>,
+}
+
+/// How payments are sent.
+#[derive(clap::Args)]
+pub struct Sending {
+    /// Talk to the validators directly, with no gateway
+    #[arg(long)]
+    direct: bool,
+    /// How long to wait for a receipt. The payment stays saved after that
+    #[arg(long, default_value_t = 30)]
+    timeout_s: u64,
+}
+
+impl Place {
+    pub fn network(&self) -> Result<Arc<Network>> {
+        let path = self.dir.as_ref().map(|dir| dir.join("network.toml")).or(self.network.clone());
+        Ok(Arc::new(load_network(path.expect("clap requires one or the other"))?))
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        let named = self.from.as_ref().and_then(|name| self.devnet_wallet(name));
+        named.or(self.wallet.clone()).expect("clap requires one or the other")
+    }
+
+    /// The account that `text` spells out, or that of the devnet wallet so named.
+    pub fn account(&self, text: &str) -> Result<Account> {
+        let named = || Wallet::account_in(self.devnet_wallet(text)?).ok();
+        text.parse().or_else(|expected| {
+            named().ok_or_else(|| Usage(format!("`{text}` is not a devnet wallet, and {expected}")).into())
+        })
+    }
+
+    pub async fn open(&self, network: &Arc<Network>, options: WalletOptions) -> Result<Wallet> {
+        // A key file that cannot be used is bad usage, and only its own error type says so.
+        tallyline_wallet::Identity::load(&self.folder())?;
+        Ok(Wallet::open(self.folder(), network.clone(), options).await?)
+    }
+
+    fn devnet_wallet(&self, name: &str) -> Option<PathBuf> {
+        self.dir.as_ref().map(|dir| dir.join("wallets").join(name))
+    }
+}
+
+impl Sending {
+    pub fn options(&self, network: &Arc<Network>) -> WalletOptions {
+        let routes = self.direct.then(|| Route::direct(network.clone())).into_iter().collect();
+        WalletOptions { routes, ..WalletOptions::default() }
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs(self.timeout_s)
+    }
+}
