@@ -21,10 +21,12 @@ pub(super) struct Bodies {
 }
 
 impl Bodies {
-    /// Indexes the whole frames. A body beyond a damaged length is missing to whoever asks for it.
-    pub fn open(path: PathBuf) -> io::Result<Self> {
+    /// Indexes the whole frames in the first `bytes`. A body beyond a damaged length is missing to whoever asks for it.
+    pub fn open(path: PathBuf, bytes: u64) -> io::Result<Self> {
         let (mut frames, mut index, mut end) = (Frames::open(&path)?, HashMap::default(), 0);
-        while let Some(root) = frames.next(ROOT_BYTES)?.and_then(|root| root.try_into().ok()) {
+        while end < bytes
+            && let Some(root) = frames.next(ROOT_BYTES)?.and_then(|root| root.try_into().ok())
+        {
             index.insert(BundleRoot(root), (end + PREFIX_BYTES + ROOT_BYTES as u64, frames.offset()));
             end = frames.offset();
         }
@@ -50,12 +52,10 @@ impl Bodies {
         self.end
     }
 
-    /// Makes ready to add bodies after the first `kept` bytes, which are whole frames.
-    pub fn open_for_writing(&mut self, kept: u64) -> io::Result<()> {
-        frames::append_at(&self.path, kept)?;
+    /// Makes ready to add bodies after those indexed.
+    pub fn open_for_writing(&mut self) -> io::Result<()> {
+        frames::append_at(&self.path, self.end)?;
         self.file = Some(File::options().read(true).append(true).open(&self.path)?);
-        self.index.retain(|_, &mut (_, end)| end <= kept);
-        self.end = kept;
         Ok(())
     }
 

@@ -39,7 +39,7 @@ pub struct Export {
     bodies: RwLock<Bodies>,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Manifest {
     bodies_bytes: u64,
@@ -62,7 +62,7 @@ impl Export {
         let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
         manifest.cut.verify(network)?;
         let path = folder.join("bodies.bin");
-        let bodies = Bodies::open(path.clone()).map_err(Error::file(&path))?;
+        let bodies = Bodies::open(path.clone(), manifest.bodies_bytes).map_err(Error::file(&path))?;
         Ok(Self { folder: folder.to_owned(), manifest, bodies: RwLock::new(bodies) })
     }
 
@@ -98,10 +98,10 @@ impl Export {
 
         let bodies = self.bodies.get_mut();
         let path = bodies.path.clone();
-        if bodies.end() < self.manifest.bodies_bytes {
+        if bodies.end() != self.manifest.bodies_bytes {
             return Err(Error::file(&path)(std::io::Error::other("it is damaged; export to a new folder")));
         }
-        bodies.open_for_writing(self.manifest.bodies_bytes).map_err(Error::file(&path))?;
+        bodies.open_for_writing().map_err(Error::file(&path))?;
 
         let (cut, flaws) = Extension::run(self, network, sources, goal, progress)?;
         let (bodies, logs) = (self.bodies.get_mut(), self.folder.join("logs"));

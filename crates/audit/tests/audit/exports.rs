@@ -1,0 +1,186 @@
+//! Exported folders: made from sources that fail or lie, and then damaged.
+
+use std::path::Path;
+
+use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, State, Wanted};
+use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tempfile::tempdir;
+
+use crate::transcript::{Transcript, named};
+
+/// A source for which some validators are down.
+struct Without<'a>(&'a Transcript, &'a [u16]);
+
+impl Without<'_> {
+    fn reach(&self, validator: ValidatorIndex) -> Result<&Transcript, Fault> {
+        if self.1.contains(&validator.0) { Err(Fault::Unavailable("down".into())) } else { Ok(self.0) }
+    }
+}
+
+impl Source for Without<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.reach(validator)?.records(validator, from)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.reach(wanted[0].validator)?.bodies(wanted)
+    }
+}
+
+/// A source for which only one validator gives bodies.
+struct Withholding<'a>(&'a Transcript, u16);
+
+impl Source for Withholding<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.0.records(validator, from)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        let rubbish = vec![Some(Body("rubbish".into())); wanted.len()];
+        if wanted[0].validator.0 == self.1 { self.0.bodies(wanted) } else { Ok(rubbish) }
+    }
+}
+
+fn extend(network: &Network, folder: &Path, sources: &[&dyn Source], goal: Goal) -> Result<Vec<Flaw>, Error> {
+    Export::open_or_create(network, folder)?.extend(network, sources, goal, &Progress::default())
+}
+
+fn audit(network: &Network, folder: &Path) -> Result<Log, Error> {
+    let export = Export::open(network, folder)?;
+    Log::at(network, export.cut(), &export, &Progress::default())
+}
+
+#[test]
+fn an_export_grows_and_gives_the_same_log_as_its_source() {
+    let (mut transcript, folder, copy) = (Transcript::busy(300), tempdir().unwrap(), tempdir().unwrap());
+    let (network, early, early_log) = (transcript.network().clone(), transcript.cut(), transcript.audit());
+    assert_eq!(extend(&network, folder.path(), &[&transcript], Goal::Newest).unwrap(), []);
+    assert_eq!(audit(&network, folder.path()).unwrap(), early_log);
+
+    transcript.confirm_more();
+    let mut pruned = transcript.clone();
+    pruned.bodies.retain(|root, _| *root == transcript.logs[0][300].stamps[0].bundle);
+    assert_eq!(extend(&network, folder.path(), &[&pruned], Goal::Newest).unwrap(), []);
+    assert_eq!(audit(&network, folder.path()).unwrap(), transcript.audit());
+
+    let export = Export::open(&network, folder.path()).unwrap();
+    extend(&network, copy.path(), &[&export], Goal::Cut(&early)).unwrap();
+    assert_eq!(audit(&network, copy.path()).unwrap(), early_log);
+}
+
+#[test]
+fn a_validator_that_is_down_stays_put_or_is_read_elsewhere() {
+    let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let (network, folder) = (&transcript.network().clone(), folder.path());
+    extend(network, folder, &[&transcript], Goal::Newest).unwrap();
+    transcript.confirm_more();
+
+    let too_few = extend(network, folder, &[&Without(&transcript, &[1, 4])], Goal::Newest);
+    assert!(matches!(too_few, Err(Error::TooFewLogs { read: 4, needed: 5, .. })));
+    assert_eq!(audit(network, folder).unwrap().count(State::Confirmed), 4);
+
+    let (down, cut) = (Without(&transcript, &[4]), transcript.cut());
+    assert!(matches!(
+        named(extend(network, folder, &[&down], Goal::Cut(&cut))),
+        (4, 2, Fault::Unavailable(_))
+    ));
+    assert_eq!(extend(network, folder, &[&down], Goal::Newest).unwrap().len(), 1);
+    assert_eq!(Export::open(network, folder).unwrap().cut().end(ValidatorIndex(4)), Sequence(2));
+    assert_eq!(audit(network, folder).unwrap().count(State::Confirmed), 6);
+
+    assert_eq!(extend(network, folder, &[&down, &transcript], Goal::Newest).unwrap(), []);
+    assert_eq!(audit(network, folder).unwrap(), transcript.audit());
+}
+
+#[test]
+fn one_validator_that_gives_true_bodies_is_enough() {
+    let (transcript, folder) = (Transcript::busy(200), tempdir().unwrap());
+    let flaws = extend(transcript.network(), folder.path(), &[&Withholding(&transcript, 5)], Goal::Newest);
+    assert_eq!(flaws.unwrap(), []);
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn a_head_stops_before_a_body_that_nobody_has() {
+    let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let secret = transcript.submit(&[transcript.sample.payment(8, 1, 0, 1)], [3]).root();
+    transcript.confirm_more();
+    transcript.bodies.remove(&secret);
+
+    let flaws = extend(transcript.network(), folder.path(), &[&transcript], Goal::Newest).unwrap();
+    let flaw =
+        Flaw { validator: ValidatorIndex(3), sequence: Sequence(2), fault: Fault::MissingBody(secret) };
+    assert_eq!(flaws, [flaw]);
+    transcript.logs[3].truncate(2);
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn a_fork_after_an_export_is_evidence_and_the_head_stays_put() {
+    let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let network = &transcript.network().clone();
+    extend(network, folder.path(), &[&transcript], Goal::Newest).unwrap();
+    let (before, head) = (transcript.clone(), transcript.cut().heads[2]);
+    transcript.logs[2].pop();
+    transcript.seal(2, Vec::new());
+    transcript.confirm_more();
+
+    let flaws = extend(network, folder.path(), &[&transcript, &before], Goal::Newest).unwrap();
+    assert_eq!(flaws[0].evidence().unwrap().verify(network).unwrap().validator(), ValidatorIndex(2));
+    assert_eq!(Export::open(network, folder.path()).unwrap().cut().heads[2], head);
+    assert_eq!(audit(network, folder.path()).unwrap().count(State::Confirmed), 6);
+}
+
+#[test]
+fn a_cut_is_fetched_from_whoever_has_its_side_of_a_fork() {
+    let (transcript, folder) = (Transcript::busy(3), tempdir().unwrap());
+    let mut forked = transcript.clone();
+    forked.logs[2].truncate(1);
+    (0..4).for_each(|_| forked.seal(2, Vec::new()));
+    extend(transcript.network(), folder.path(), &[&forked, &transcript], Goal::Cut(&transcript.cut()))
+        .unwrap();
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn what_an_interrupted_extension_leaves_is_ignored() {
+    let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let (network, folder) = (&transcript.network().clone(), folder.path());
+    extend(network, folder, &[&transcript], Goal::Newest).unwrap();
+    // A torn frame that claims a root which the export already holds.
+    let torn = [&[0, 0, 0, 34][..], &transcript.logs[0][0].stamps[0].bundle.0, &[0; 9]].concat();
+    for path in ["bodies.bin", "logs/1.bin"].map(|name| folder.join(name)) {
+        std::fs::write(&path, [std::fs::read(&path).unwrap(), torn.clone()].concat()).unwrap();
+    }
+    assert_eq!(audit(network, folder).unwrap(), transcript.audit());
+    transcript.confirm_more();
+    extend(network, folder, &[&transcript], Goal::Newest).unwrap();
+    assert_eq!(audit(network, folder).unwrap(), transcript.audit());
+}
+
+#[test]
+fn any_changed_byte_or_shortened_file_is_named() {
+    let (transcript, folder) = (Transcript::busy(3), tempdir().unwrap());
+    let (network, folder) = (transcript.network(), folder.path());
+    extend(network, folder, &[&transcript], Goal::Newest).unwrap();
+    let record_bytes = |record| 4 + tallyline_protocol::wire::encode(record).len();
+
+    for name in ["logs/4.bin", "bodies.bin"] {
+        let (path, whole) = (folder.join(name), std::fs::read(folder.join(name)).unwrap());
+        for position in 0..whole.len() {
+            let mut changed = whole.clone();
+            changed[position] ^= 1 << (position % 8);
+            for damaged in [&changed[..], &whole[..position]] {
+                std::fs::write(&path, damaged).unwrap();
+                let (validator, sequence, fault) = named(audit(network, folder));
+                if name == "bodies.bin" {
+                    assert!(matches!(fault, Fault::MissingBody(_) | Fault::ChangedBody(_)), "{fault}");
+                } else {
+                    let expected = position / record_bytes(&transcript.logs[4][0]);
+                    assert_eq!((validator, sequence), (4, expected as u64));
+                }
+            }
+        }
+        std::fs::write(&path, whole).unwrap();
+    }
+}

@@ -1,0 +1,185 @@
+//! The log at a cut, case by case.
+
+use tallyline_audit::{Error, Fault, State, listing};
+use tallyline_protocol::{
+    Evidence, Gap, Offset, Order, Payment, PaymentId, ProofError, Sequence, Terms, Timestamp, ValidatorIndex,
+};
+
+use crate::transcript::{Transcript, named, stamp};
+
+fn state(transcript: &Transcript, payment: &Payment) -> Option<State> {
+    transcript.audit().entry(&payment.id(transcript.network())).map(|entry| entry.state)
+}
+
+fn convictions(transcript: &Transcript) -> Vec<(u16, &'static str)> {
+    let convict =
+        |evidence: &Evidence| (evidence.verify(transcript.network()).unwrap().validator().0, evidence.kind());
+    transcript.audit().evidence().iter().map(convict).collect()
+}
+
+#[test]
+fn votes_merge_across_bundles_and_exclusions_count() {
+    let mut transcript = Transcript::new(6);
+    let [payment, other] = [0, 1].map(|payer| transcript.sample.payment(payer, 2, 0, 10));
+    transcript.submit(&[payment], 0..4);
+    let hedge = transcript.bundle(&[other, payment]);
+    transcript.seal(4, vec![stamp(&hedge, [1])]);
+    assert_eq!(state(&transcript, &payment), Some(State::Pending));
+    transcript.seal(5, vec![stamp(&hedge, [])]);
+    assert_eq!(state(&transcript, &payment), Some(State::Confirmed));
+    assert_eq!(convictions(&transcript), []);
+}
+
+#[test]
+fn a_payment_is_contested_before_it_is_dead() {
+    let mut transcript = Transcript::new(6);
+    let (payment, rival) = (transcript.sample.payment(0, 1, 0, 10), transcript.sample.payment(0, 2, 9, 5));
+    transcript.submit(&[payment], 0..2);
+    for (voter, expected) in [(2, State::Pending), (3, State::Contested), (4, State::Dead)] {
+        transcript.submit(&[rival], [voter]);
+        assert_eq!(state(&transcript, &payment), Some(expected));
+    }
+}
+
+#[test]
+fn a_floor_contests_but_never_kills() {
+    let mut transcript = Transcript::new(6);
+    let sample = transcript.sample.clone();
+    let stuck = sample.payment(0, 1, 0, 10);
+    let later =
+        Terms { floor: Offset(10), ..sample.terms(0, 1, 10, 1) }.sign(&sample.network, &sample.wallet(0));
+    transcript.submit(&[stuck], [0]);
+    transcript.submit(&[later], 0..6);
+    assert_eq!(state(&transcript, &stuck), Some(State::Contested));
+}
+
+#[test]
+fn order_holds_only_between_ranges_that_do_not_meet() {
+    let mut transcript = Transcript::new(6);
+    let payments = [0, 1, 2, 3].map(|payer| transcript.sample.payment(payer, 4, 0, 10));
+    let [a, b, c, pending] = payments.map(|payment| payment.id(transcript.network()));
+    transcript.submit(&payments[..1], 0..6);
+    transcript.submit(&payments[1..3], 0..6);
+    transcript.submit(&payments[3..], 0..4);
+    let log = transcript.audit();
+    assert_eq!(log.order(&a, &b).unwrap(), Order::Before);
+    assert_eq!(log.order(&c, &a).unwrap(), Order::After);
+    assert_eq!(log.order(&b, &c).unwrap(), Order::Concurrent);
+    assert!(matches!(log.order(&a, &pending), Err(Error::NotConfirmed(_))));
+    assert!(matches!(log.order(&a, &PaymentId([0; 32])), Err(Error::UnknownPayment(_))));
+}
+
+#[test]
+fn the_log_depends_on_the_cut_and_on_nothing_else() {
+    let mut transcript = Transcript::busy(40);
+    let (cut, log) = (transcript.cut(), transcript.audit());
+    transcript.confirm_more();
+    assert_ne!(transcript.audit().digest(), log.digest());
+    for threads in [1, 3] {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        assert_eq!(pool.install(|| transcript.audit_at(&cut)).unwrap(), log);
+    }
+}
+
+#[test]
+fn a_changed_missing_or_reordered_record_is_named() {
+    let honest = Transcript::busy(5);
+    let damaged = |damage: fn(&mut Transcript)| {
+        let mut transcript = honest.clone();
+        damage(&mut transcript);
+        named(transcript.audit_at(&honest.cut()))
+    };
+    let validator = ValidatorIndex(2);
+    let in_its_place = Fault::OutOfPlace(validator, Sequence(2));
+    assert_eq!(damaged(|t| drop(t.logs[2].remove(1))), (2, 1, in_its_place.clone()));
+    assert_eq!(damaged(|t| t.logs[2].swap(1, 2)), (2, 1, in_its_place));
+    assert_eq!(damaged(|t| t.logs[2].truncate(3)), (2, 3, Fault::Missing));
+    assert_eq!(damaged(|t| t.logs[1] = t.logs[2].clone()), (1, 0, Fault::OutOfPlace(validator, Sequence(0))));
+    let changed = |error| (2, 3, Fault::Changed(error));
+    assert_eq!(damaged(|t| t.logs[2][3].stamps.clear()), changed(ProofError::WrongStamps(validator)));
+    assert_eq!(
+        damaged(|t| t.logs[2][3].seal.header.timestamp.0 += 1),
+        changed(ProofError::BadSignature(validator))
+    );
+    let root = honest.logs[0][4].stamps[0].bundle;
+    assert_eq!(
+        damaged(|t| drop(t.bodies.remove(&t.logs[0][4].stamps[0].bundle))),
+        (0, 4, Fault::MissingBody(root))
+    );
+}
+
+#[test]
+fn the_other_side_of_a_fork_is_not_the_cut() {
+    let mut transcript = Transcript::busy(2);
+    let cut = transcript.cut();
+    transcript.logs[3].pop();
+    transcript.seal(3, Vec::new());
+    assert_eq!(named(transcript.audit_at(&cut)), (3, 1, Fault::OffTheCut));
+}
+
+#[test]
+fn a_cut_must_be_signed_and_fit_the_network() {
+    let transcript = Transcript::busy(1);
+    let mut cut = transcript.cut();
+    cut.heads[4].as_mut().unwrap().signature.0[40] ^= 1;
+    assert!(matches!(named(transcript.audit_at(&cut)), (4, 0, Fault::Changed(_))));
+    cut.heads.swap(0, 1);
+    assert!(matches!(transcript.audit_at(&cut), Err(Error::MisshapenCut)));
+    assert!(matches!(transcript.audit_at(&Transcript::new(7).cut()), Err(Error::WrongNetwork(_))));
+}
+
+#[test]
+fn each_offence_gives_evidence_that_verifies() {
+    let mut transcript = Transcript::busy(1);
+    let sample = transcript.sample.clone();
+    transcript.submit(&[sample.payment(0, 1, 0, 10)], [1]);
+    transcript.submit(&[sample.payment(0, 2, 9, 10)], [2]);
+    let forged = sample.terms(5, 1, 0, 10).sign(&sample.network, &sample.wallet(6));
+    transcript.submit(&[forged], [3]);
+    transcript.clock = Timestamp(5);
+    transcript.seal(4, Vec::new());
+    let expected = [(1, "double_vote"), (2, "overlapping_votes"), (3, "invalid_vote"), (4, "time_reversed")];
+    assert_eq!(convictions(&transcript), expected);
+    assert_eq!(state(&transcript, &forged), None);
+}
+
+#[test]
+fn no_number_of_votes_confirms_a_forgery() {
+    let mut transcript = Transcript::new(6);
+    let mut forged = transcript.sample.payment(0, 1, 0, 10);
+    forged.signature.0[3] ^= 1;
+    transcript.submit(&[forged], 0..6);
+    assert_eq!(transcript.audit().entries(), []);
+    assert_eq!(convictions(&transcript).len(), 6);
+}
+
+#[test]
+fn declared_gaps_are_listed() {
+    let mut transcript = Transcript::busy(2);
+    let (sample, seal) = (&transcript.sample, &mut transcript.logs[5][1].seal);
+    let gap = Gap { from: Timestamp(1), to: seal.header.timestamp };
+    seal.header.gap = Some(gap);
+    *seal = seal.header.sign(&sample.network, &sample.validators[5]);
+    assert_eq!(transcript.audit().gaps(), [(ValidatorIndex(5), gap)]);
+}
+
+#[test]
+fn both_listings_give_the_same_rows_in_time_order() {
+    let mut transcript = Transcript::busy(3);
+    transcript.submit(&[transcript.sample.payment(7, 1, 0, 1)], [0]);
+    let (log, mut lines, mut table) = (transcript.audit(), Vec::new(), Vec::new());
+    listing::json_lines(&log, &mut lines).unwrap();
+    listing::csv(&log, &mut table).unwrap();
+
+    let (lines, table) = (String::from_utf8(lines).unwrap(), String::from_utf8(table).unwrap());
+    let rows: Vec<serde_json::Value> =
+        lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!((rows.len(), table.lines().count()), (7, 8));
+    assert!(rows[..6].is_sorted_by_key(|row| row["timestamp"].as_u64().unwrap()));
+    let columns = table.lines().next().unwrap().split(',');
+    for (row, cells) in rows.iter().zip(table.lines().skip(1)) {
+        let expected =
+            columns.clone().map(|column| row[column].to_string().replace('"', "").replace("null", ""));
+        assert_eq!(cells, expected.collect::<Vec<_>>().join(","));
+    }
+}

@@ -1,0 +1,8 @@
+//! The audit, over logs that the tests sign themselves.
+
+mod exports;
+mod log;
+mod model;
+mod money;
+mod statements;
+mod transcript;
