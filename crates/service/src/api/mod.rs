@@ -3,4 +3,5 @@
 pub mod archive;
 pub mod bank;
 pub mod client;
+pub mod gateway;
 pub mod text;

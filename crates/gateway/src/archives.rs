@@ -1,0 +1,73 @@
+//! Asking the archives about a payment whose range is taken.
+//!
+//! Validators forget old payments, and then refuse a retry just as they refuse a double spend. An archive can
+//! tell which it was. Archives may lie, so only a proof that holds, for this very payment, is passed on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
+use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
+use tallyline_service::api::archive::{Lookup, PaymentStatus};
+use tallyline_service::api::text::Base64;
+use tokio::sync::Semaphore;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Anyone can replay old payments, and each costs the archives a lookup and us a quorum of signatures.
+const MAX_INQUIRIES: usize = 32;
+const MAX_ANSWER_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
+pub(crate) struct Archives {
+    network: Arc<Network>,
+    client: reqwest::Client,
+    inquiries: Semaphore,
+}
+
+/// Too many inquiries are under way.
+pub(crate) struct Busy;
+
+impl Archives {
+    pub fn new(network: Arc<Network>) -> reqwest::Result<Self> {
+        let client = reqwest::Client::builder().timeout(PATIENCE).redirect(reqwest::redirect::Policy::none());
+        Ok(Self { network, client: client.build()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    }
+
+    /// The first receipt or proof of death that any archive gives for `payment`.
+    pub async fn proof(&self, payment: &Payment) -> Result<Option<ProofFile>, Busy> {
+        let _permit = self.inquiries.try_acquire().map_err(|_| Busy)?;
+        let mut answers: FuturesUnordered<_> =
+            self.network.file().archives.iter().map(|archive| self.ask(&archive.http, payment)).collect();
+        while let Some(answer) = answers.next().await {
+            if answer.is_some() {
+                return Ok(answer);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn ask(&self, archive: &str, payment: &Payment) -> Option<ProofFile> {
+        let request = self.client.post(format!("{archive}/v1/payments/lookup"));
+        let mut response =
+            request.json(&Lookup { payment: Base64(wire::encode(payment)) }).send().await.ok()?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.ok()? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_ANSWER_BYTES {
+                return None;
+            }
+        }
+        let (network, id) = (self.network.clone(), payment.id(&self.network));
+        let check = move || {
+            let status: PaymentStatus = serde_json::from_slice(&body).ok()?;
+            let proof = ProofFile::decode(&network, &status.proof?.0).ok()?;
+            match proof.verify(&network).ok()? {
+                Verdict::Confirmed(confirmation) if confirmation.id() == id => Some(proof),
+                Verdict::Dead(death) if death.id() == id => Some(proof),
+                _ => None,
+            }
+        };
+        tokio::task::spawn_blocking(check).await.ok()?
+    }
+}

@@ -1,0 +1,38 @@
+//! A gateway's config file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tallyline_relay::Options;
+use tallyline_service::HttpConfig;
+use tallyline_service::config::resolve;
+
+/// Who a gateway is and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The gateway's key file. Only the link key is used.
+    pub keys: PathBuf,
+    /// Accepted so that every node's config has one shape. A gateway stores nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data: Option<PathBuf>,
+    /// Where it takes links from wallets.
+    pub listen: SocketAddr,
+    /// Its public API.
+    pub http: HttpConfig,
+    /// How it bundles and when it sheds.
+    #[serde(default)]
+    pub relay: Options,
+}
+
+impl Config {
+    /// Makes relative paths start from the folder of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        self.network = resolve(config_file, &self.network);
+        self.keys = resolve(config_file, &self.keys);
+        self.http.resolve_paths(config_file);
+    }
+}

@@ -1,0 +1,141 @@
+//! The public API, as [`tallyline_service::api::gateway`] describes it.
+
+use std::hash::BuildHasher;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::extract::{ConnectInfo, State};
+use axum::http::header::ACCEPT;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use foldhash::quality::RandomState;
+use tallyline_protocol::wire::{self, Failure};
+use tallyline_protocol::{Network, Payment, ProofFile, Retry};
+use tallyline_relay::{Origin, Relay};
+use tallyline_service::Problem;
+use tallyline_service::api::gateway::{Confirmed, Hole, NetworkDescription, Submission};
+use tallyline_service::api::text::Base64;
+use utoipa::OpenApi;
+
+use crate::archives::{Archives, Busy};
+
+const BINARY: &str = "application/octet-stream";
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Tallyline gateway"), paths(submit, describe_network), components(schemas(Hole)))]
+struct Document;
+
+struct Api {
+    network: Arc<Network>,
+    relay: Relay,
+    archives: Archives,
+    origins: RandomState,
+}
+
+pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) -> Router {
+    Router::new()
+        .route("/v1/payments", post(submit))
+        .route("/v1/network", get(describe_network))
+        .with_state(Arc::new(Api { network, relay, archives, origins: RandomState::default() }))
+        .merge(tallyline_service::http::openapi(Document::openapi()))
+}
+
+/// Submits a payment and waits for its receipt.
+///
+/// Sending the same payment again, here or to any other gateway, never pays twice. After any problem but
+/// `malformed_payment`, `invalid_payment` and `dead`, the payment may still be confirmed.
+#[utoipa::path(
+    post,
+    path = "/v1/payments",
+    request_body = Submission,
+    responses(
+        (status = 200, description = "The payment is final. With `Accept: application/octet-stream`, the bare proof file.",
+            content((Confirmed = "application/json"), ("application/octet-stream"))),
+        (status = 409, description = "`dead`, with a `proof`; `overlaps`; or `too_many_holes`, with `holes`.",
+            body = Problem, content_type = "application/problem+json"),
+        (status = 422, description = "`invalid_payment`, with a `reason`; or `malformed`.",
+            body = Problem, content_type = "application/problem+json"),
+        (status = 503, description = "`busy`, `no_quorum` or `early`: send the same payment again.",
+            body = Problem, content_type = "application/problem+json"),
+        (status = "4XX", description = "`malformed_payment`, `malformed`, `too_large` or `rate_limited`.",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn submit(
+    State(api): State<Arc<Api>>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
+    Json(submission): Json<Submission>,
+) -> Result<Response, Problem> {
+    let payment: Payment = wire::decode(&submission.payment.0).map_err(|error| {
+        Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"))
+    })?;
+    let receipt = match api.relay.confirm_from(api.origin(client.ip()), payment).await {
+        Ok(receipt) => ProofFile::Receipt(receipt),
+        Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?,
+        Err(failure) => return Err(problem(&failure)),
+    }
+    .encode(&api.network);
+    let accepted = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+    Ok(if accepted.is_some_and(|accepted| accepted.starts_with(BINARY)) {
+        receipt.into_response()
+    } else {
+        Json(Confirmed { id: payment.id(&api.network), receipt: Base64(receipt) }).into_response()
+    })
+}
+
+/// The network that this gateway serves.
+#[utoipa::path(
+    get,
+    path = "/v1/network",
+    responses(
+        (status = 200, description = "The network file and its id.", body = NetworkDescription),
+        (status = "4XX", description = "`rate_limited`.", body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn describe_network(State(api): State<Arc<Api>>) -> Json<NetworkDescription> {
+    Json(NetworkDescription::from(&*api.network))
+}
+
+impl Api {
+    /// Requests come and go, so forgeries are blamed on the address: for IPv6, on the half that is not free to change.
+    fn origin(&self, address: IpAddr) -> Origin {
+        let address = match address.to_canonical() {
+            IpAddr::V4(address) => u64::from(address.to_bits()),
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+        };
+        Origin(self.origins.hash_one(address) | 1 << 63)
+    }
+
+    async fn receipt_from_archives(&self, payment: &Payment) -> Result<ProofFile, Problem> {
+        match self.archives.proof(payment).await.map_err(|Busy| problem(&Failure::Busy))? {
+            Some(receipt @ ProofFile::Receipt(_)) => Ok(receipt),
+            Some(death) => {
+                let detail = "a rival took its range, so the payment can never be confirmed";
+                let problem = Problem::new(StatusCode::CONFLICT, "dead", Retry::No, detail);
+                Err(problem.with("proof", Base64(death.encode(&self.network))))
+            }
+            None => Err(problem(&Failure::Overlaps)),
+        }
+    }
+}
+
+fn problem(failure: &Failure) -> Problem {
+    let problem = |status, code| Problem::new(status, code, failure.retry(), failure);
+    match failure {
+        Failure::Invalid(reason) => {
+            problem(StatusCode::UNPROCESSABLE_ENTITY, "invalid_payment").with("reason", reason)
+        }
+        Failure::Busy => problem(StatusCode::SERVICE_UNAVAILABLE, "busy"),
+        Failure::NoQuorum => problem(StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
+        Failure::Early => problem(StatusCode::SERVICE_UNAVAILABLE, "early"),
+        Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
+        Failure::TooManyHoles(holes) => {
+            let holes: Vec<_> =
+                holes.iter().map(|hole| Hole { start: hole.start.0, end: hole.end.0 }).collect();
+            problem(StatusCode::CONFLICT, "too_many_holes").with("holes", holes)
+        }
+    }
+}

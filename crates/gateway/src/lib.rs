@@ -1,0 +1,63 @@
+//! The gateway: a [`Relay`] that anyone may use, over a link or over HTTP.
+//!
+//! It is trusted with nothing and keeps nothing. If it dies, its wallets send the same bytes to another, and
+//! the validators answer that one with the votes that they have already cast.
+
+mod archives;
+mod config;
+mod http;
+mod links;
+mod metrics;
+
+use std::sync::Arc;
+
+pub use config::Config;
+use tallyline_link::Listener;
+use tallyline_relay::Relay;
+use tallyline_service::http::Server;
+use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, load_network};
+
+use crate::archives::Archives;
+use crate::metrics::Metrics;
+
+/// The runtime threads that a gateway should have. They mostly encrypt; signatures have threads of their own.
+pub const THREADS: usize = 4;
+
+/// Why a gateway cannot run.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Link(#[from] tallyline_link::Error),
+    #[error(transparent)]
+    Http(#[from] std::io::Error),
+    #[error("cannot make an HTTP client for asking archives: {0}")]
+    Client(#[from] reqwest::Error),
+}
+
+/// Runs a gateway until `shutdown`.
+pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let network = Arc::new(load_network(&config.network)?);
+    let identity = NodeKeys::load(&config.keys)?.link;
+    if !network.file().gateways.iter().any(|gateway| gateway.link_key == identity.public()) {
+        tracing::warn!(
+            "the network file does not list this gateway, so validators will serve it as a stranger"
+        );
+    }
+    let listener = Listener::bind(config.listen, &identity, links::MAX_FRAME_BYTES).await?;
+    let server = Server::bind(config.http).await?;
+    tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
+
+    let monitor = Monitor::new();
+    let metrics = Metrics::new(&monitor);
+    let relay =
+        Relay::start_measured(network.clone(), Some(identity), config.relay, move |it| metrics.take(it));
+    let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
+    tokio::select! {
+        served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),
+        () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
+        () = links::serve(listener, &relay, &monitor) => Ok(()),
+    }
+}

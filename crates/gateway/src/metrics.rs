@@ -1,0 +1,98 @@
+//! What a gateway tells its operator.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use tallyline_protocol::Quorum;
+use tallyline_relay::{Measure, Relay, Stage};
+use tallyline_service::Monitor;
+
+pub(crate) struct Metrics {
+    wait: Histogram,
+    pack: Histogram,
+    answers: Histogram,
+    check: Histogram,
+    whole: Histogram,
+    bundle_payments: Histogram,
+    joined: Counter,
+    confirmed: Counter,
+    invalid: Counter,
+    shed: Counter,
+    unconfirmed: Counter,
+    checked_votes: Counter,
+    resent: Counter,
+    fetched: Counter,
+    distrusted: Counter,
+}
+
+impl Metrics {
+    pub fn new(monitor: &Monitor) -> Self {
+        let stage = |name, help| monitor.histogram(&format!("gateway_{name}_seconds"), help);
+        let counter = |name, help| monitor.counter(&format!("gateway_{name}"), help);
+        let sizes = Histogram::new(exponential_buckets(1.0, 2.0, 11));
+        Self {
+            wait: stage("wait", "From the arrival of a bundle's oldest payment to its cut"),
+            pack: stage("pack", "Checking and packing a bundle's payments"),
+            answers: stage("answers", "From sending a bundle to a quorum's answers"),
+            check: stage("check", "From a quorum's answers to a bundle's first receipts"),
+            whole: stage("bundle", "From the arrival of a bundle's oldest payment to its last reply"),
+            bundle_payments: monitor.register("gateway_bundle_payments", "Payments in a bundle", sizes),
+            joined: counter("joined_payments", "Submissions of a payment that was already in hand"),
+            confirmed: counter("confirmed_payments", "Payments that got a receipt"),
+            invalid: counter("invalid_payments", "Payments that were invalid"),
+            shed: counter("shed_payments", "Payments that were told to retry because the gateway was busy"),
+            unconfirmed: counter("unconfirmed_payments", "Valid payments that were refused or timed out"),
+            checked_votes: counter("checked_votes", "Votes whose signatures were checked"),
+            resent: counter(
+                "resent_bundles",
+                "Bundles sent late, to a validator that was away, lagging or busy",
+            ),
+            fetched: counter("body_requests", "Requests for an earlier bundle that holds a retried payment"),
+            distrusted: counter("false_answers", "False votes and bodies from validators"),
+        }
+    }
+
+    pub fn take(&self, measure: Measure) {
+        let (counter, count) = match measure {
+            Measure::Took(stage, duration) => return self.stage(stage).observe(duration.as_secs_f64()),
+            Measure::Bundled(payments) => return self.bundle_payments.observe(payments as f64),
+            Measure::Joined(count) => (&self.joined, count),
+            Measure::Confirmed(count) => (&self.confirmed, count),
+            Measure::Invalid(count) => (&self.invalid, count),
+            Measure::Shed(count) => (&self.shed, count),
+            Measure::Unconfirmed(count) => (&self.unconfirmed, count),
+            Measure::CheckedVotes(count) => (&self.checked_votes, count),
+            Measure::Resent => (&self.resent, 1),
+            Measure::Fetched => (&self.fetched, 1),
+            Measure::Distrusted(_) => (&self.distrusted, 1),
+        };
+        counter.inc_by(count as u64);
+    }
+
+    fn stage(&self, stage: Stage) -> &Histogram {
+        match stage {
+            Stage::Wait => &self.wait,
+            Stage::Pack => &self.pack,
+            Stage::Answers => &self.answers,
+            Stage::Check => &self.check,
+            Stage::Whole => &self.whole,
+        }
+    }
+}
+
+/// Keeps the gateway ready while it has links to a quorum.
+pub(crate) async fn report_readiness(monitor: &Monitor, quorum: Quorum, relay: &Relay) {
+    let gauge = monitor.gauge("gateway_connected_validators", "Validators that have a link");
+    let mut changes = relay.watch_connected();
+    loop {
+        let (connected, needed) = (*changes.borrow_and_update(), quorum.size());
+        gauge.set(connected as i64);
+        if connected >= needed {
+            monitor.set_ready();
+        } else {
+            monitor.set_not_ready(format!("{connected} validators are connected, and a quorum is {needed}"));
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A gateway's HTTP API.
+//!
+//! | Route | Answer |
+//! |---|---|
+//! | `POST /v1/payments` | [`Submission`] → [`Confirmed`], or the bare proof file under `Accept: application/octet-stream` |
+//! | `GET /v1/network` | [`NetworkDescription`] |
+//!
+//! | Status | Code | Retry | Meaning |
+//! |---|---|---|---|
+//! | 400 | `malformed_payment` | no | The bytes are not a payment. |
+//! | 422 | `invalid_payment` | no | The member `reason` names the rule that it breaks. |
+//! | 409 | `dead` | no | The member `proof` is its proof of death. |
+//! | 409 | `overlaps` | no | Its range is taken, but nothing proves by what. It may yet be confirmed: ask an archive. |
+//! | 409 | `too_many_holes` | yes | First re-send the payments in the member `holes`, each a [`Hole`]. |
+//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. |
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Network, NetworkFile, NetworkId, Payment, PaymentId, wire};
+use utoipa::ToSchema;
+
+use super::text::{self, Base64};
+
+/// A payment to confirm. Submitting it again is harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    /// The signed payment, in its wire encoding.
+    pub payment: Base64,
+}
+
+/// A payment that the gateway says is final.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Confirmed {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    /// Its receipt, as a proof file. Verify it: a gateway may lie.
+    pub receipt: Base64,
+}
+
+/// A part of an account's line whose payments some validators have missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hole {
+    /// The first point.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub start: u64,
+    /// The point after the last.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub end: u64,
+}
+
+/// The network that a server says it serves. Compare its id with one that you have from someone you trust.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NetworkDescription {
+    /// The network id.
+    #[schema(value_type = String)]
+    pub id: NetworkId,
+    /// How many votes confirm a payment.
+    pub quorum: usize,
+    /// The network file, with the same keys as in TOML.
+    #[schema(value_type = Object)]
+    pub file: NetworkFile,
+}
+
+impl From<&Payment> for Submission {
+    fn from(payment: &Payment) -> Self {
+        Self { payment: Base64(wire::encode(payment)) }
+    }
+}
+
+impl From<&Network> for NetworkDescription {
+    fn from(network: &Network) -> Self {
+        Self { id: network.id(), quorum: network.quorum().size(), file: network.file().clone() }
+    }
+}
