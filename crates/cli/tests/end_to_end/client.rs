@@ -1,0 +1,114 @@
+//! A client with no wallet's caution: it signs whatever a test wants, and sends it wherever the test says.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::json;
+use tallyline_devnet::Role;
+use tallyline_link::{Receiver, Sender, connect};
+use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
+use tallyline_protocol::{
+    Account, Allowance, Amount, BankIndex, Bundle, Confirmation, Offset, Payment, ProofFile, Reference,
+    SecretKey, Terms, Verdict, sample,
+};
+use tallyline_service::{Clock, Problem, SystemClock};
+use tokio::time::timeout;
+
+use crate::program::{PATIENCE, eventually};
+use crate::rig::Rig;
+
+/// What the one payer of these tests may spend.
+pub const LIMIT: u64 = 1_000;
+
+pub fn payer() -> SecretKey {
+    sample::key(0, "payer", 0)
+}
+
+impl Rig {
+    /// A payment to a new payee, so that two calls give rivals and never the same payment.
+    pub fn terms(&self, offset: u64, amount: u64) -> Terms {
+        let (network, bank) = (self.devnet.network(), self.devnet.keys(Role::Bank.node(0)).unwrap().signing);
+        let payer = Account { bank: BankIndex(0), key: payer().public() };
+        Terms {
+            network: network.tag(),
+            payer,
+            payee: Account { bank: BankIndex(1), key: SecretKey::generate().public() },
+            offset: Offset(offset),
+            amount: Amount(amount),
+            floor: Offset(0),
+            issued_at: SystemClock.now(),
+            reference: Reference::EMPTY,
+            allowance: Allowance::issue(network, &bank, &payer, Offset(LIMIT)),
+        }
+    }
+
+    pub fn payment(&self, offset: u64, amount: u64) -> Payment {
+        self.terms(offset, amount).sign(self.devnet.network(), &payer())
+    }
+
+    /// Posts a payment to a gateway once, and verifies any receipt.
+    pub async fn post(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
+        let url = format!("{}/v1/payments", self.node(Role::Gateway.node(gateway)).http);
+        let request = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap().post(url);
+        let body = json!({"payment": BASE64_STANDARD.encode(wire::encode(payment))});
+        let response = request.header("accept", "application/octet-stream").json(&body).send().await.unwrap();
+        if !response.status().is_success() {
+            return Err(response.json().await.unwrap());
+        }
+        let network = self.devnet.network();
+        match ProofFile::decode(network, &response.bytes().await.unwrap()).unwrap().verify(network).unwrap() {
+            Verdict::Confirmed(confirmation) if confirmation.id() == payment.id(network) => Ok(confirmation),
+            other => panic!("the gateway sent a proof of something else: {other:?}"),
+        }
+    }
+
+    /// Posts a payment again for as long as the gateway says that a retry may help.
+    pub fn submit(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
+        eventually("the gateway has a final answer", || {
+            Some(self.runtime.block_on(self.post(gateway, payment))).filter(|it| !matches!(it, Err(why) if why.retry))
+        })
+    }
+
+    /// A link to a validator that has been welcomed.
+    pub async fn greet(&self, validator: usize) -> (Receiver, Sender) {
+        let (network, info) = (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
+        let link = connect(&info.address, &info.link_key, None, wire::MAX_FRAME_BYTES).await.unwrap();
+        let (mut receiver, mut sender) = link.split();
+        let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
+        sender.send(&ToValidator::Greeting(Box::new(greeting))).await.unwrap();
+        let welcome = timeout(PATIENCE, receiver.next()).await.unwrap().unwrap();
+        assert!(matches!(welcome, FromValidator::Welcome { .. }), "{welcome:?}");
+        (receiver, sender)
+    }
+
+    /// What one validator says to a bundle.
+    pub fn offer(&self, validator: usize, payments: &[Payment]) -> Result<Answer, wire::Rejection> {
+        let bundle = Bundle::new(self.devnet.network(), payments.to_vec());
+        let offer = async || {
+            let (mut receiver, mut sender) = self.greet(validator).await;
+            sender.send(&ToValidator::Submit(bundle.root(), bundle.body().clone())).await.unwrap();
+            match timeout(PATIENCE, receiver.next()).await.unwrap().unwrap() {
+                FromValidator::Answer(answer) => Some(Ok(*answer)),
+                FromValidator::Rejected(_, wire::Rejection::Busy) => None,
+                FromValidator::Rejected(_, rejection) => Some(Err(rejection)),
+                other => panic!("unexpected {other:?}"),
+            }
+        };
+        eventually("the validator is not busy", || self.runtime.block_on(offer()))
+    }
+
+    /// Has each of `validators` vote for `payment`, as a gateway that dies in mid-broadcast would.
+    pub fn stamp_at(&self, validators: std::ops::Range<usize>, payment: Payment) {
+        for validator in validators {
+            let answer = self.offer(validator, &[payment]).unwrap();
+            assert!(answer.refusals.is_empty(), "validator {validator}: {answer:?}");
+        }
+    }
+
+    /// Checks that every validator remembers that this range is taken.
+    #[track_caller]
+    pub fn assert_taken(&self, offset: u64, amount: u64) {
+        for validator in 0..self.devnet.plan().validators {
+            let answer = self.offer(validator, &[self.payment(offset, amount)]).unwrap();
+            assert_eq!((answer.vote, answer.refusals), (None, vec![(0, wire::Refusal::Overlaps)]), "{validator}");
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Nodes that die, and come back with or without their disks.
+
+use std::time::Duration;
+
+use tallyline_devnet::Role::{Gateway, Validator, Witness};
+
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+#[test]
+fn payments_confirm_without_f_validators_and_wait_without_more() {
+    let mut rig = Rig::whole();
+    rig.kill(Validator, 0..1);
+    rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+
+    rig.kill(Validator, 1..2);
+    let mut waiting = Background::start(rig.devnet.dir(), "pay --dir . --from alice --to bob --amount 2");
+    assert_eq!(rig.run("status --network network.toml").expect(1).stdout.matches(" validator-").count(), 6);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(waiting.is_running(), "four validators cannot confirm, and the wallet does not give up");
+
+    rig.restart(Validator, 0..2);
+    assert_eq!(waiting.wait(), Some(0));
+    rig.wait_ready();
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_wallet_fails_over_between_gateways() {
+    let mut rig = Rig::whole();
+    rig.kill(Gateway, 0..1);
+    rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+    rig.restart(Gateway, 0..1);
+    rig.processes.pause(Gateway.node(1)).unwrap();
+    rig.run("pay --dir . --from alice --to bob --amount 2").expect(0);
+    rig.assert_audit(2);
+}
+
+#[test]
+fn everything_killed_at_once_forgets_nothing() {
+    let mut rig = Rig::bare();
+    let payment = rig.payment(0, 10);
+    rig.stamp_at(0..6, payment);
+    let first = rig.submit(0, &payment).unwrap();
+    let everything = [(Validator, 0..6), (Witness, 0..6), (Gateway, 0..2)];
+    everything.iter().for_each(|(role, indexes)| rig.kill(*role, indexes.clone()));
+    everything.iter().for_each(|(role, indexes)| rig.restart(*role, indexes.clone()));
+    rig.wait_ready();
+
+    rig.assert_taken(9, 5);
+    let again = rig.submit(1, &payment).unwrap();
+    assert!(first.sway().contains(again.timestamp()), "{first:?} became {again:?}");
+    rig.submit(0, &rig.payment(10, 10)).unwrap();
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
+    let mut rig = Rig::bare();
+    rig.stamp_at(0..6, rig.payment(0, 10));
+    for (role, offset) in [(Validator, 10), (Witness, 20), (Validator, 30)] {
+        rig.kill(role, 0..6);
+        rig.wipe(role, 0..6);
+        rig.restart(role, 0..6);
+        rig.wait_ready();
+        rig.stamp_at(0..6, rig.payment(offset, 10));
+        rig.assert_taken(0, 1);
+    }
+    rig.assert_audit(4);
+}
+
+#[test]
+fn a_validator_without_its_witness_waits_and_says_why() {
+    let mut rig = Rig::bare();
+    rig.kill(Witness, 0..1);
+    rig.kill(Validator, 0..1);
+    rig.restart(Validator, 0..1);
+    eventually("the validator gives its reason", || {
+        let status = rig.run("status --network network.toml --json");
+        let status: serde_json::Value = serde_json::from_str(&status.stdout).unwrap();
+        status["nodes"][0]["reason"].as_str().expect("it is not sealing").contains("witness").then_some(())
+    });
+    rig.restart(Witness, 0..1);
+    rig.wait_ready();
+    rig.stamp_at(0..1, rig.payment(0, 1));
+}

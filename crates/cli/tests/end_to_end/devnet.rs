@@ -1,0 +1,56 @@
+//! `tallyline devnet` and `tallyline demo`, as scripts use them.
+
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+use tallyline_devnet::{Manifest, Role, RunningNode};
+
+use crate::program::{Background, eventually, run, signal};
+
+fn start(dir: &Path) -> (Background, Vec<RunningNode>) {
+    let mut devnet = Background::start(dir, "devnet --dir net --gateways 1");
+    let manifest = eventually("devnet.json appears", || {
+        assert!(devnet.is_running());
+        Manifest::load(&dir.join("net")).ok()
+    });
+    (devnet, manifest.nodes)
+}
+
+fn listens(node: &RunningNode) -> bool {
+    TcpStream::connect(node.http.trim_start_matches("http://")).is_ok()
+}
+
+#[test]
+fn a_devnet_leaves_a_dead_node_to_its_argv_and_resumes_after_a_stop() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let (mut devnet, nodes) = start(dir);
+    let count = |role| nodes.iter().filter(|node| node.id.role == role).count();
+    assert_eq!(Role::ALL.map(count), [6, 6, 1, 2, 2]);
+    assert!(run(dir, "devnet --dir net").expect(1).stderr.contains("already running"));
+
+    let gateway = nodes.iter().find(|node| node.id.role == Role::Gateway).unwrap();
+    signal(gateway.pid, Signal::KILL);
+    eventually("the gateway is gone", || (!listens(gateway)).then_some(()));
+    let mut by_hand = Background(Command::new(&gateway.argv[0]).args(&gateway.argv[1..]).spawn().unwrap());
+    run(dir, "pay --dir net --from alice --to bob --amount 1000000").expect(0);
+    eventually("the gateway is back", || listens(gateway).then_some(()));
+    assert_eq!((by_hand.terminate(), devnet.terminate()), (Some(0), Some(0)));
+    assert!(!nodes.iter().any(listens));
+
+    assert!(run(dir, "devnet --dir net --validators 7").expect(2).stderr.contains("--validators 6"));
+    let (devnet, nodes) = start(dir);
+    run(dir, "pay --dir net --from alice --to bob --amount 1").expect(1);
+    run(dir, "pay --dir net --from bob --to alice --amount 1").expect(0);
+
+    signal(devnet.0.id(), Signal::KILL);
+    eventually("the nodes have gone with their parent", || (!nodes.iter().any(listens)).then_some(()));
+}
+
+#[test]
+fn the_demo_succeeds() {
+    let demo = run(Path::new("."), "demo --json").json();
+    assert_eq!(demo["audit"]["confirmed"], demo["payments"], "{demo}");
+}

@@ -1,0 +1,15 @@
+//! The whole system from outside: real processes, sockets and disks.
+//!
+//! These tests check answers and never speeds, so they pass on a slow machine. `tallyline-lab` measures speed.
+
+mod bad_input;
+mod client;
+mod crashes;
+mod devnet;
+mod forming;
+mod monitoring;
+mod paying;
+mod program;
+mod readme;
+mod rig;
+mod usage;

@@ -1,0 +1,97 @@
+//! Payments on a healthy network, and races between them.
+
+use std::fs;
+
+use tallyline_devnet::Role;
+
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+#[test]
+fn payer_and_payee_each_verify_a_payment_alone() {
+    let mut rig = Rig::whole();
+    let mut payee = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
+    rig.run("pay --dir . --from alice --to bob --amount 100 --receipt paid").expect(0);
+    let receipt = rig.run("verify --network network.toml paid --json").json();
+    let bob = rig.devnet.customers().unwrap()[1].account.to_string();
+    assert_eq!((&receipt["amount"], &receipt["payee"]), (&100.into(), &bob.into()));
+
+    let mut events = payee.events();
+    let seen = events.find(|event| event["event"] == "confirmed").unwrap();
+    let time = |event: &serde_json::Value, field| event[field].as_u64().unwrap_or(u64::MAX);
+    assert_eq!(seen["id"], receipt["id"]);
+    assert!((time(&receipt, "min")..=time(&receipt, "max")).contains(&time(&seen, "timestamp")));
+    events.find(|event| event["event"] == "past_perfect" && time(event, "timestamp") > time(&seen, "timestamp"));
+
+    assert_eq!(rig.runtime.block_on(rig.processes.stop()), [], "every node stops cleanly on SIGTERM");
+    rig.run("verify --network network.toml paid").expect(0);
+    let mut receipt = fs::read(rig.devnet.dir().join("paid")).unwrap();
+    *receipt.last_mut().unwrap() ^= 1;
+    fs::write(rig.devnet.dir().join("paid"), receipt).unwrap();
+    assert!(rig.run("verify --network network.toml paid").expect(1).stderr.contains("cannot help"));
+}
+
+#[test]
+fn money_received_can_be_spent_and_no_more() {
+    let rig = Rig::whole();
+    rig.run("pay --dir . --from bob --to alice --amount 1000001").expect(1);
+    rig.run("pay --dir . --from alice --to bob --amount 100").expect(0);
+    eventually("bob's bank has credited him", || {
+        (rig.run("pay --dir . --from bob --to alice --amount 1000100").code == Some(0)).then_some(())
+    });
+    rig.run("pay --dir . --from bob --to alice --amount 1").expect(1);
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_payment_through_two_gateways_is_logged_once() {
+    let rig = Rig::bare();
+    for offset in 0..10 {
+        let payment = rig.payment(offset, 1);
+        let raced = rig.runtime.block_on(async { tokio::join!(rig.post(0, &payment), rig.post(1, &payment)) });
+        for (gateway, outcome) in [raced.0, raced.1].into_iter().enumerate() {
+            assert!(outcome.as_ref().err().is_none_or(|why| why.retry), "{outcome:?}");
+            rig.submit(gateway, &payment).unwrap();
+        }
+    }
+    rig.assert_audit(10);
+}
+
+#[test]
+fn a_payment_whose_gateway_died_in_mid_broadcast_gets_a_receipt_across_bundles() {
+    let mut rig = Rig::bare();
+    let payment = rig.payment(0, 10);
+    for validator in 0..3 {
+        assert!(rig.offer(validator, &[rig.payment(10 + validator as u64, 1), payment]).unwrap().vote.is_some());
+    }
+    rig.kill(Role::Gateway, 0..1);
+    rig.submit(1, &payment).unwrap();
+    rig.assert_audit(1);
+}
+
+#[test]
+fn of_two_payments_for_the_same_money_at_most_one_confirms() {
+    let rig = Rig::bare();
+    for offset in (0..100).step_by(20) {
+        let (one, other) = (rig.payment(offset, 10), rig.payment(offset + 5, 10));
+        let raced = rig.runtime.block_on(async { tokio::join!(rig.post(0, &one), rig.post(1, &other)) });
+        assert!(raced.0.is_err() || raced.1.is_err(), "{raced:?}");
+    }
+    rig.submit(0, &rig.payment(100, 10)).unwrap();
+    assert!(!rig.submit(1, &rig.payment(109, 1)).unwrap_err().retry);
+}
+
+#[test]
+fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
+    let rig = Rig::whole();
+    let (one, other) = (rig.payment(0, 10), rig.payment(0, 10));
+    rig.stamp_at(0..3, one);
+    rig.stamp_at(3..6, other);
+    let dead = eventually("an archive has the proof", || Some(rig.submit(0, &one).unwrap_err()).filter(|it| it.code == "dead"));
+    let proof = base64::Engine::decode(&base64::prelude::BASE64_STANDARD, dead.extensions["proof"].as_str().unwrap());
+    fs::write(rig.devnet.dir().join("dead"), proof.unwrap()).unwrap();
+    let verdict = rig.run("verify --network network.toml dead --json").json();
+    assert_eq!((&verdict["kind"], &verdict["id"]), (&"dead".into(), &one.id(rig.devnet.network()).to_string().into()));
+    rig.submit(0, &rig.payment(10, 10)).unwrap();
+    rig.assert_audit(1);
+}

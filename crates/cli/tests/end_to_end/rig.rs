@@ -1,0 +1,94 @@
+//! A running network that a test can break.
+
+use std::fs;
+use std::ops::Range;
+
+use tallyline_devnet::{Devnet, Node, NodeId, Plan, Processes, Role};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::program::{PATIENCE, Ran, TALLYLINE, run};
+
+/// Six validators, of which five confirm. The fields drop in order: processes first, their folder last.
+pub struct Rig {
+    pub processes: Processes,
+    pub devnet: Devnet,
+    pub runtime: Runtime,
+    _folder: TempDir,
+}
+
+impl Rig {
+    /// With archives and banks.
+    pub fn whole() -> Self {
+        Self::start(&Plan::default())
+    }
+
+    /// With validators and gateways alone, so that no archive can cover for them.
+    pub fn bare() -> Self {
+        Self::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, ..Plan::default() })
+    }
+
+    fn start(plan: &Plan) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let devnet = Devnet::create(&folder, plan).unwrap();
+        let mut processes = Processes::new(TALLYLINE).unwrap();
+        processes.create_logs(devnet.nodes()).unwrap();
+        devnet.nodes().iter().for_each(|node| processes.start(node).unwrap());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let mut rig = Self { processes, devnet, runtime, _folder: folder };
+        rig.wait_ready();
+        rig
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        self.devnet.node(id).unwrap()
+    }
+
+    pub fn kill(&mut self, role: Role, indexes: Range<usize>) {
+        indexes.for_each(|index| self.processes.kill(role.node(index)).unwrap());
+    }
+
+    /// Empties the data folders of nodes that are not running.
+    pub fn wipe(&self, role: Role, indexes: Range<usize>) {
+        for data in indexes.map(|index| &self.node(role.node(index)).data) {
+            fs::remove_dir_all(data).and_then(|()| fs::create_dir(data)).unwrap();
+        }
+    }
+
+    pub fn restart(&mut self, role: Role, indexes: Range<usize>) {
+        indexes.for_each(|index| self.processes.restart(role.node(index)).unwrap());
+    }
+
+    /// Also fails if any node has ended by itself.
+    pub fn wait_ready(&mut self) {
+        self.runtime.block_on(self.processes.wait_ready(PATIENCE)).unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    /// Runs `tallyline LINE` in the network's folder.
+    pub fn run(&self, line: &str) -> Ran {
+        run(self.devnet.dir(), line)
+    }
+
+    /// Checks that the log comes to hold just so many confirmed payments, and nothing against any validator.
+    #[track_caller]
+    pub fn assert_audit(&self, confirmed: u64) {
+        let audit = crate::program::eventually("the audit has every payment", || {
+            let audit = self.run("audit --network network.toml --json").json();
+            (audit["confirmed"].as_u64().unwrap() >= confirmed).then_some(audit)
+        });
+        assert_eq!(audit["confirmed"], confirmed, "{audit}");
+        assert!(audit["evidence"] == 0 || audit["evidence"] == serde_json::json!([]), "{audit}");
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.devnet.nodes() {
+                let log = fs::read_to_string(&node.log).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- {}\n{}", node.id, lines[lines.len().saturating_sub(6)..].join("\n"));
+            }
+        }
+    }
+}
