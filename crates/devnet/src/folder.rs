@@ -10,6 +10,7 @@ use tallyline_protocol::{
     Account, BankInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo, ValidatorInfo,
 };
 use tallyline_service::{NodeKeys, load_network, read_private, write_atomic, write_private};
+use tallyline_wallet::Wallet;
 
 use crate::error::at;
 use crate::{Customer, Error, Node, NodeId, Plan, Result, Role, configs, ports};
@@ -112,6 +113,11 @@ impl Devnet {
         Ok(read_private(self.operator_token_file(bank))?)
     }
 
+    /// The folder of a customer's wallet.
+    pub fn wallet(&self, name: &str) -> PathBuf {
+        self.dir.join("wallets").join(name)
+    }
+
     /// The owners of the funded wallets.
     pub fn customers(&self) -> Result<Vec<Customer>> {
         let customer = |(name, bank)| {
@@ -129,8 +135,10 @@ impl Devnet {
         for (id, keys) in keys {
             keys.save(key_file(&self.dir, id))?;
         }
-        for (name, _) in self.plan.customers() {
-            make_keys(&self.plan, name).save(key_file(&self.dir, name))?;
+        for (name, bank) in self.plan.customers() {
+            let (keys, wallet) = (make_keys(&self.plan, name), self.wallet(name));
+            keys.save(key_file(&self.dir, name))?;
+            Wallet::create(&wallet, bank, &keys.signing).map_err(at(&wallet))?;
         }
         for bank in 0..self.plan.banks {
             let (path, token) =

@@ -6,6 +6,7 @@ mod keygen;
 mod network;
 mod pay;
 mod settle;
+mod node;
 mod status;
 mod verify;
 mod wallet;
@@ -37,6 +38,16 @@ pub enum Command {
     /// Assemble or inspect a network file
     #[command(subcommand)]
     Network(network::Args),
+    /// Run a validator, which stamps payments and seals its log
+    Validator(node::LogArgs),
+    /// Run a witness, which guards one validator's log from another machine
+    Witness(node::LogArgs),
+    /// Run a gateway, which relays payments and assembles receipts
+    Gateway(node::Args),
+    /// Run an archive, which stores the logs and serves history
+    Archive(node::Args),
+    /// Run a bank's service, which keeps its ledger and issues allowances
+    Bank(node::Args),
 }
 
 impl Command {
@@ -51,11 +62,19 @@ impl Command {
             Self::Status(args) => block_on(1, status::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Network(args) => network::run(args),
+            Self::Validator(args) => node::validator(args),
+            Self::Witness(args) => node::witness(args),
+            Self::Gateway(args) => node::gateway(args),
+            Self::Archive(args) => node::archive(args),
+            Self::Bank(args) => node::bank(args),
         }
     }
 
     /// Nodes log what they do. Other commands print results, and log only trouble.
     pub fn log_level(&self) -> &'static str {
-        "warn"
+        match self {
+            Self::Validator(_) | Self::Witness(_) | Self::Gateway(_) | Self::Archive(_) | Self::Bank(_) => "info",
+            _ => "warn",
+        }
     }
 }

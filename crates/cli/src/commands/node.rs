@@ -1,0 +1,78 @@
+//! `tallyline validator`, `witness`, `gateway`, `archive` and `bank`: one node, until SIGTERM or Ctrl-C.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use tallyline_service::{Shutdown, config};
+
+use crate::runtime::block_on;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples of every role's config file are in deploy/config.")]
+pub struct Args {
+    /// The node's config file; relative paths in it start from its folder
+    #[arg(long)]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline witness --config witness.toml --create-log
+  tallyline validator --config validator.toml --create-log
+  tallyline witness --config witness.toml
+  tallyline validator --config validator.toml")]
+pub struct LogArgs {
+    #[command(flatten)]
+    node: Args,
+    /// Create an empty log and exit. Only once in a key's life: a lost disk is refilled by a normal start
+    #[arg(long)]
+    create_log: bool,
+}
+
+pub fn validator(args: LogArgs) -> Result<()> {
+    use tallyline_validator::{Config, create_log, run};
+    let config = args.node.load(Config::resolve_paths)?;
+    if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
+}
+
+pub fn witness(args: LogArgs) -> Result<()> {
+    use tallyline_witness::{Config, create_log, run};
+    let config = args.node.load(Config::resolve_paths)?;
+    if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
+}
+
+pub fn gateway(args: Args) -> Result<()> {
+    use tallyline_gateway::{Config, THREADS, run};
+    serve(THREADS, args.load(Config::resolve_paths)?, run)
+}
+
+pub fn archive(args: Args) -> Result<()> {
+    use tallyline_archive::{Config, THREADS, run};
+    serve(THREADS, args.load(Config::resolve_paths)?, run)
+}
+
+pub fn bank(args: Args) -> Result<()> {
+    use tallyline_bank::{Config, run};
+    serve(2, args.load(Config::resolve_paths)?, run)
+}
+
+impl Args {
+    fn load<C: DeserializeOwned>(&self, resolve_paths: fn(&mut C, &Path)) -> Result<C> {
+        let mut config = config::load(&self.config)?;
+        resolve_paths(&mut config, &self.config);
+        Ok(config)
+    }
+}
+
+fn serve<C, E>(threads: usize, config: C, run: impl AsyncFnOnce(C, Shutdown) -> Result<(), E>) -> Result<()>
+where
+    E: std::error::Error + Send + Sync + 'static,
+{
+    block_on(threads, async {
+        tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting");
+        run(config, Shutdown::on_signals()?).await?;
+        tracing::info!("stopped");
+        Ok(())
+    })
+}

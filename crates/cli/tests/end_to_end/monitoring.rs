@@ -1,0 +1,25 @@
+//! The alert rules and the dashboard ask only for metrics that nodes really have.
+
+use tallyline_devnet::Probe;
+
+use crate::rig::Rig;
+
+const QUERIES: [&str; 2] =
+    [include_str!("../../../../deploy/prometheus/alerts.yml"), include_str!("../../../../deploy/grafana/dashboard.json")];
+
+#[test]
+fn every_metric_that_is_queried_is_served() {
+    let rig = Rig::whole();
+    rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+    rig.submit(0, &rig.payment(0, 0)).unwrap_err();
+    let scrape = |node: &tallyline_devnet::Node| rig.runtime.block_on(Probe::new().metrics(&node.http)).unwrap();
+    let served: String = rig.devnet.nodes().iter().map(scrape).collect();
+
+    let names = |text: &str| -> Vec<String> {
+        let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+        words.filter(|word| word.starts_with("tallyline_")).map(str::to_owned).collect()
+    };
+    let (served, queried) = (names(&served), names(&QUERIES.concat()));
+    let missing: Vec<_> = queried.iter().filter(|name| !served.contains(name)).collect();
+    assert!(!queried.is_empty() && missing.is_empty(), "no node serves {missing:?}");
+}
