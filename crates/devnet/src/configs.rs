@@ -4,6 +4,9 @@ use toml::{Table, Value, toml};
 
 use crate::{Devnet, Node, OPENING_DEPOSIT, Result, Role};
 
+/// Short, because a whole network shares one disk here. The archives keep what validators prune.
+const RETENTION_S: i64 = 60;
+
 pub(crate) fn config(devnet: &Devnet, node: &Node) -> Result<Table> {
     let path = |path: &std::path::Path| path.to_string_lossy().into_owned();
     let mut config = toml! {
@@ -35,6 +38,7 @@ fn validator(devnet: &Devnet, index: usize) -> Result<Table> {
     let archives: Vec<_> =
         devnet.network().file().archives.iter().map(|it| it.link_key.to_string()).collect();
     Ok(toml! {
+        retention_s = RETENTION_S
         prune_after_archives = archives
         [witness]
         address = (witness.address.clone())
