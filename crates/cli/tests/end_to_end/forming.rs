@@ -57,7 +57,7 @@ impl Member<'_> {
             ("validator", (self.index as i64).into()),
         ];
         for (key, value) in local {
-            config.entry(key).and_modify(|example| *example = value);
+            if let Some(example) = config.get_mut(key) { *example = value; }
         }
         fs::write(self.folder.join(file), config.to_string()).unwrap();
     }
