@@ -4,9 +4,9 @@ mod audit;
 mod devnet;
 mod keygen;
 mod network;
+mod node;
 mod pay;
 mod settle;
-mod node;
 mod status;
 mod verify;
 mod wallet;
@@ -73,7 +73,9 @@ impl Command {
     /// Nodes log what they do. Other commands print results, and log only trouble.
     pub fn log_level(&self) -> &'static str {
         match self {
-            Self::Validator(_) | Self::Witness(_) | Self::Gateway(_) | Self::Archive(_) | Self::Bank(_) => "info",
+            Self::Validator(_) | Self::Witness(_) | Self::Gateway(_) | Self::Archive(_) | Self::Bank(_) => {
+                "info"
+            }
             _ => "warn",
         }
     }

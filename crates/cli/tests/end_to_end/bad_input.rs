@@ -47,14 +47,18 @@ fn garbage_on_any_link_ends_only_that_link() {
     let mut rig = Rig::whole();
     let garbage = [vec![], vec![0xff; 64], vec![0; MAX_FRAME_BYTES + 1]];
     for role in [Role::Validator, Role::Witness, Role::Gateway, Role::Archive] {
-        let (address, key) = (&rig.node(role.node(0)).address, rig.devnet.keys(role.node(0)).unwrap().link.public());
+        let (address, key) =
+            (&rig.node(role.node(0)).address, rig.devnet.keys(role.node(0)).unwrap().link.public());
         rig.runtime.block_on(async {
             TcpStream::connect(address).await.unwrap().write_all(b"not TLS at all").await.unwrap();
             for frame in &garbage {
-                let (mut receiver, mut sender) = connect(address, &key, None, MAX_FRAME_BYTES).await.unwrap().split();
+                let (mut receiver, mut sender) =
+                    connect(address, &key, None, MAX_FRAME_BYTES).await.unwrap().split();
                 let _may_hang_up_first = sender.feed(frame).await.and(sender.flush().await);
                 let hung_up = async { while receiver.frame().await.is_ok() {} };
-                timeout(PATIENCE, hung_up).await.unwrap_or_else(|_| panic!("the {role:?} keeps a broken link"));
+                timeout(PATIENCE, hung_up)
+                    .await
+                    .unwrap_or_else(|_| panic!("the {role:?} keeps a broken link"));
             }
         });
     }

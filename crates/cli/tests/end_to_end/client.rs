@@ -63,13 +63,15 @@ impl Rig {
     /// Posts a payment again for as long as the gateway says that a retry may help.
     pub fn submit(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
         eventually("the gateway has a final answer", || {
-            Some(self.runtime.block_on(self.post(gateway, payment))).filter(|it| !matches!(it, Err(why) if why.retry))
+            Some(self.runtime.block_on(self.post(gateway, payment)))
+                .filter(|it| !matches!(it, Err(why) if why.retry))
         })
     }
 
     /// A link to a validator that has been welcomed.
     pub async fn greet(&self, validator: usize) -> (Receiver, Sender) {
-        let (network, info) = (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
+        let (network, info) =
+            (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
         let link = connect(&info.address, &info.link_key, None, wire::MAX_FRAME_BYTES).await.unwrap();
         let (mut receiver, mut sender) = link.split();
         let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
@@ -108,7 +110,11 @@ impl Rig {
     pub fn assert_taken(&self, offset: u64, amount: u64) {
         for validator in 0..self.devnet.plan().validators {
             let answer = self.offer(validator, &[self.payment(offset, amount)]).unwrap();
-            assert_eq!((answer.vote, answer.refusals), (None, vec![(0, wire::Refusal::Overlaps)]), "{validator}");
+            assert_eq!(
+                (answer.vote, answer.refusals),
+                (None, vec![(0, wire::Refusal::Overlaps)]),
+                "{validator}"
+            );
         }
     }
 }

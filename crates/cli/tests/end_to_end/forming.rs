@@ -39,7 +39,8 @@ impl Member<'_> {
                 Role::Gateway | Role::Archive => format!("{named} {address} --http {}", node.http),
                 Role::Bank => format!("{named} --http {}", node.http),
             };
-            let printed = run(&self.folder, &format!("keygen {name} --keys {name}.key {options}")).expect(0).stdout;
+            let printed =
+                run(&self.folder, &format!("keygen {name} --keys {name}.key {options}")).expect(0).stdout;
             *(if role == Role::Witness { &mut witness } else { &mut part }) += &printed;
             self.configure(role, if role == Role::Validator { &witness } else { "" });
         }
@@ -57,7 +58,9 @@ impl Member<'_> {
             ("validator", (self.index as i64).into()),
         ];
         for (key, value) in local {
-            if let Some(example) = config.get_mut(key) { *example = value; }
+            if let Some(example) = config.get_mut(key) {
+                *example = value;
+            }
         }
         fs::write(self.folder.join(file), config.to_string()).unwrap();
     }
@@ -78,11 +81,17 @@ fn separate_banks_form_a_network_from_public_parts() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     let ports = &Devnet::create(dir.join("unused"), &Plan::default()).unwrap();
-    let members: Vec<_> = (0..MEMBERS).map(|index| Member { index, folder: dir.join(format!("m{index}")), ports }).collect();
+    let members: Vec<_> =
+        (0..MEMBERS).map(|index| Member { index, folder: dir.join(format!("m{index}")), ports }).collect();
     let mut parts: Vec<_> = (0..MEMBERS).map(|index| format!("m{index}.toml")).collect();
-    members.iter().zip(&parts).for_each(|(member, part)| fs::write(dir.join(part), member.prepare()).unwrap());
+    members
+        .iter()
+        .zip(&parts)
+        .for_each(|(member, part)| fs::write(dir.join(part), member.prepare()).unwrap());
 
-    let assemble = |parts: &[String], options: &str| run(dir, &format!("network assemble --name test {options} {}", parts.join(" ")));
+    let assemble = |parts: &[String], options: &str| {
+        run(dir, &format!("network assemble --name test {options} {}", parts.join(" ")))
+    };
     for member in &members {
         parts.rotate_left(1);
         assemble(&parts, &format!("--out m{}/network.toml", member.index)).expect(0);
@@ -90,7 +99,8 @@ fn separate_banks_form_a_network_from_public_parts() {
     assert!(assemble(&parts, "--out unsafe --byzantine 1 --omission 1").expect(1).stderr.contains("5β"));
     assert!(assemble(&parts, "--out repeated m1.toml").expect(1).stderr.contains("more than once"));
 
-    let _nodes: Vec<_> = members.iter().flat_map(|member| member.roles().iter().map(|role| member.start(*role))).collect();
+    let _nodes: Vec<_> =
+        members.iter().flat_map(|member| member.roles().iter().map(|role| member.start(*role))).collect();
     eventually("every node is ready", || {
         let status = run(dir, "status --network m3/network.toml");
         (status.code == Some(0) && !status.stdout.contains("DOWN")).then_some(())

@@ -21,7 +21,9 @@ fn payer_and_payee_each_verify_a_payment_alone() {
     let time = |event: &serde_json::Value, field| event[field].as_u64().unwrap_or(u64::MAX);
     assert_eq!(seen["id"], receipt["id"]);
     assert!((time(&receipt, "min")..=time(&receipt, "max")).contains(&time(&seen, "timestamp")));
-    events.find(|event| event["event"] == "past_perfect" && time(event, "timestamp") > time(&seen, "timestamp"));
+    events.find(|event| {
+        event["event"] == "past_perfect" && time(event, "timestamp") > time(&seen, "timestamp")
+    });
 
     assert_eq!(rig.runtime.block_on(rig.processes.stop()), [], "every node stops cleanly on SIGTERM");
     rig.run("verify --network network.toml paid").expect(0);
@@ -48,7 +50,8 @@ fn a_payment_through_two_gateways_is_logged_once() {
     let rig = Rig::bare();
     for offset in 0..10 {
         let payment = rig.payment(offset, 1);
-        let raced = rig.runtime.block_on(async { tokio::join!(rig.post(0, &payment), rig.post(1, &payment)) });
+        let raced =
+            rig.runtime.block_on(async { tokio::join!(rig.post(0, &payment), rig.post(1, &payment)) });
         for (gateway, outcome) in [raced.0, raced.1].into_iter().enumerate() {
             assert!(outcome.as_ref().err().is_none_or(|why| why.retry), "{outcome:?}");
             rig.submit(gateway, &payment).unwrap();
@@ -62,7 +65,9 @@ fn a_payment_whose_gateway_died_in_mid_broadcast_gets_a_receipt_across_bundles()
     let mut rig = Rig::bare();
     let payment = rig.payment(0, 10);
     for validator in 0..3 {
-        assert!(rig.offer(validator, &[rig.payment(10 + validator as u64, 1), payment]).unwrap().vote.is_some());
+        assert!(
+            rig.offer(validator, &[rig.payment(10 + validator as u64, 1), payment]).unwrap().vote.is_some()
+        );
     }
     rig.kill(Role::Gateway, 0..1);
     rig.submit(1, &payment).unwrap();
@@ -87,11 +92,17 @@ fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
     let (one, other) = (rig.payment(0, 10), rig.payment(0, 10));
     rig.stamp_at(0..3, one);
     rig.stamp_at(3..6, other);
-    let dead = eventually("an archive has the proof", || Some(rig.submit(0, &one).unwrap_err()).filter(|it| it.code == "dead"));
-    let proof = base64::Engine::decode(&base64::prelude::BASE64_STANDARD, dead.extensions["proof"].as_str().unwrap());
+    let dead = eventually("an archive has the proof", || {
+        Some(rig.submit(0, &one).unwrap_err()).filter(|it| it.code == "dead")
+    });
+    let proof =
+        base64::Engine::decode(&base64::prelude::BASE64_STANDARD, dead.extensions["proof"].as_str().unwrap());
     fs::write(rig.devnet.dir().join("dead"), proof.unwrap()).unwrap();
     let verdict = rig.run("verify --network network.toml dead --json").json();
-    assert_eq!((&verdict["kind"], &verdict["id"]), (&"dead".into(), &one.id(rig.devnet.network()).to_string().into()));
+    assert_eq!(
+        (&verdict["kind"], &verdict["id"]),
+        (&"dead".into(), &one.id(rig.devnet.network()).to_string().into())
+    );
     rig.submit(0, &rig.payment(10, 10)).unwrap();
     rig.assert_audit(1);
 }

@@ -80,7 +80,9 @@ impl Background {
     pub fn events(&mut self) -> impl Iterator<Item = Value> {
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(self.0.stdout.take().unwrap());
-        std::thread::spawn(move || stdout.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
+        std::thread::spawn(move || {
+            stdout.lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
+        });
         let deadline = Instant::now() + PATIENCE;
         std::iter::repeat_with(move || {
             let left = deadline.checked_duration_since(Instant::now()).expect("the event comes in time");

@@ -11,11 +11,16 @@ use crate::program::run;
 #[test]
 fn every_command_has_help_with_an_example() {
     let help = run(Path::new("."), "--help").expect(0).stdout;
-    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
-    let commands: Vec<_> = listed.filter_map(|line| line.split_whitespace().next()).filter(|it| *it != "help").collect();
+    let listed =
+        help.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
+    let commands: Vec<_> =
+        listed.filter_map(|line| line.split_whitespace().next()).filter(|it| *it != "help").collect();
     assert!(commands.contains(&"pay"), "{help}");
     for command in commands {
-        assert!(run(Path::new("."), &format!("{command} --help")).expect(0).stdout.contains("Example"), "{command}");
+        assert!(
+            run(Path::new("."), &format!("{command} --help")).expect(0).stdout.contains("Example"),
+            "{command}"
+        );
         run(Path::new("."), &format!("{command} --nonsense")).expect(2);
     }
 }
@@ -29,7 +34,8 @@ fn every_node_names_a_wrong_config_key_and_refuses_exposed_secrets() {
         let start = || run(devnet.dir(), &format!("{} --config config/{}.toml", role.name(), node.id));
         fs::set_permissions(&node.keys, fs::Permissions::from_mode(0o644)).unwrap();
         assert!(start().expect(2).stderr.contains("chmod 600"));
-        fs::write(&node.config, format!("colour = 1\n{}", fs::read_to_string(&node.config).unwrap())).unwrap();
+        fs::write(&node.config, format!("colour = 1\n{}", fs::read_to_string(&node.config).unwrap()))
+            .unwrap();
         assert!(start().expect(2).stderr.contains("colour"));
     }
 }
