@@ -2,7 +2,7 @@
 //!
 //! Any validator that cites a bundle should have it, and the first to answer is usually the nearest. But it may
 //! be frozen, or a liar that withholds. So each round asks four times as many as the last, which reaches past
-//! any 29 liars in four rounds, and one that has failed us is asked last from then on.
+//! any 29 liars in four rounds, and whoever serves us is asked first from then on.
 //!
 //! A bundle that more than β validators cite is real. One that fewer cite may be a liar's way of making us
 //! decode rubbish, so those are charged to a budget of the validator that is asked.
@@ -32,9 +32,18 @@ struct Fetch {
     asked: BTreeMap<ValidatorIndex, bool>,
 }
 
+/// How a validator dealt with our last request. The best are asked first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Service {
+    Served,
+    #[default]
+    Untried,
+    Failed,
+}
+
 #[derive(Clone, Debug, Default)]
 struct Holder {
-    failed_us: bool,
+    service: Service,
     budget_spent_until: Timestamp,
 }
 
@@ -66,8 +75,8 @@ impl Fetches {
         if known.is_none() && self.fetches.len() >= if doubtful { MAX_FETCHES / 2 } else { MAX_FETCHES } {
             return Vec::new();
         }
-        for (validator, &awaited) in known.iter().flat_map(|fetch| &fetch.asked) {
-            self.holders[validator.as_usize()].failed_us |= awaited;
+        for (validator, _) in known.iter().flat_map(|fetch| &fetch.asked).filter(|&(_, &awaited)| awaited) {
+            self.holders[validator.as_usize()].service = Service::Failed;
         }
         let affordable = |holder: &Holder| !doubtful || holder.budget_spent_until < now + BUDGET_AHEAD;
         let mut chosen: Vec<_> = (votes.iter().map(|vote| (vote.validator, vote.sequence)))
@@ -75,7 +84,7 @@ impl Fetches {
             .filter(|&(validator, _)| reachable(validator) && affordable(&self.holders[validator.as_usize()]))
             .collect();
         chosen.dedup_by_key(|(validator, _)| *validator);
-        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].failed_us);
+        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].service);
         chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
         if !chosen.is_empty() {
             let fresh = Fetch { started: now, next_round: now, doubtful, asked: BTreeMap::new() };
@@ -102,7 +111,9 @@ impl Fetches {
             return false;
         }
         let holder = &mut self.holders[from.as_usize()];
-        holder.failed_us = bytes.is_none();
+        if bytes.is_none() {
+            holder.service = Service::Failed;
+        }
         holder.charge(now, fetch.doubtful, Duration::from_micros(bytes.unwrap_or(0) as u64));
         fetch.next_round = if bytes.is_some() { now + ROUND } else { now };
         true
@@ -113,6 +124,11 @@ impl Fetches {
         for fetch in self.fetches.values_mut() {
             fetch.asked.remove(&validator);
         }
+    }
+
+    /// Notes whether the body that a validator sent was the right one.
+    pub fn judge(&mut self, validator: ValidatorIndex, right: bool) {
+        self.holders[validator.as_usize()].service = if right { Service::Served } else { Service::Failed };
     }
 
     pub fn finish(&mut self, root: &BundleRoot) {

@@ -106,8 +106,8 @@ impl Intake {
     }
 
     /// Takes the payments of the next bundle from a line that has some, with one turn for each lane.
-    pub fn cut(&mut self, now: Timestamp, standing: Standing) -> Vec<Waiting> {
-        let full = self.full(standing);
+    pub fn cut(&mut self, now: Timestamp, standing: Standing, at_most: usize) -> Vec<Waiting> {
+        let full = self.full(standing).min(at_most);
         let line = &mut self.lines[standing as usize];
         let mut batch = Vec::with_capacity(full.min(line.waiting));
         let mut unserved = line.waiting;

@@ -38,7 +38,7 @@ pub struct Options {
     pub target_delay_ms: u64,
     /// The most payments held in bundles that have not finished.
     pub max_in_flight: usize,
-    /// A validator that has left a bundle unanswered for this long gets no more until it catches up.
+    /// A validator that is this far behind the quorum gets no more bundles until it catches up.
     pub straggler_ms: u64,
     /// A payment that has no quorum after this long is answered `NoQuorum`.
     pub timeout_ms: u64,
@@ -58,7 +58,7 @@ impl Default for Options {
             max_waiting: 32_768,
             target_delay_ms: 500,
             max_in_flight: 131_072,
-            straggler_ms: 600,
+            straggler_ms: 400,
             timeout_ms: 5_000,
             workers: 3,
         }

@@ -32,7 +32,7 @@ pub(crate) struct Peer {
     connected: bool,
     unanswered: VecDeque<Sent>,
     unanswered_bytes: usize,
-    busy_until: Timestamp,
+    busy_until: Option<Timestamp>,
     distrusted_until: Timestamp,
     /// Whether some unfinished bundle may not have been sent to it.
     pub owed: bool,
@@ -45,7 +45,7 @@ impl Peer {
             connected: false,
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
-            busy_until: Timestamp::ZERO,
+            busy_until: None,
             distrusted_until: Timestamp::ZERO,
             owed: false,
         }
@@ -65,16 +65,20 @@ impl Peer {
         self.connected
     }
 
-    pub fn takes_new(&self, now: Timestamp) -> bool {
+    /// `pace` is when the newest bundle that a quorum has answered was sent. Lag is judged against that, since
+    /// when all validators are slow, passing some over helps nobody.
+    pub fn takes_new(&self, now: Timestamp, pace: Timestamp) -> bool {
         let (Some(oldest), Some(newest)) = (self.unanswered.front(), self.unanswered.back()) else {
             return self.connected;
         };
-        let keeping_up = now.since(oldest.at) < self.patience && self.unanswered_bytes < MAX_UNANSWERED_BYTES;
+        let keeping_up =
+            pace.since(oldest.at) < self.patience && self.unanswered_bytes < MAX_UNANSWERED_BYTES;
         keeping_up || now.since(newest.at) >= PROBE_INTERVAL
     }
 
-    pub fn takes_owed(&self, now: Timestamp) -> bool {
-        self.owed && now >= self.busy_until && self.takes_new(now)
+    pub fn takes_owed(&mut self, now: Timestamp, pace: Timestamp) -> bool {
+        self.busy_until.take_if(|until| now >= *until);
+        self.owed && self.busy_until.is_none() && self.takes_new(now, pace)
     }
 
     pub fn sent(&mut self, now: Timestamp, root: BundleRoot, bytes: usize) {
@@ -85,8 +89,9 @@ impl Peer {
         self.unanswered_bytes += bytes;
     }
 
-    /// Notes an answer or a rejection, and returns the bundles sent so long before it that they must be lost.
-    pub fn heard(&mut self, root: BundleRoot) -> Vec<BundleRoot> {
+    /// Notes an answer or a rejection. One that has been through the validator's queue, as a fresh vote has, also
+    /// shows that bundles sent long before it were lost, and those are returned.
+    pub fn heard(&mut self, root: BundleRoot, queued: bool) -> Vec<BundleRoot> {
         let position = self.unanswered.iter().position(|sent| sent.root == root);
         let Some(answered) = position.and_then(|position| self.unanswered.remove(position)) else {
             return Vec::new();
@@ -94,7 +99,7 @@ impl Peer {
         self.unanswered_bytes -= answered.bytes;
         let mut lost = Vec::new();
         while let Some(sent) =
-            self.unanswered.pop_front_if(|sent| answered.at.since(sent.at) > self.patience / 2)
+            self.unanswered.pop_front_if(|sent| queued && answered.at.since(sent.at) > self.patience / 2)
         {
             self.unanswered_bytes -= sent.bytes;
             lost.push(sent.root);
@@ -104,9 +109,7 @@ impl Peer {
 
     pub fn was_busy(&mut self, now: Timestamp) {
         // Not extended while it runs, or a validator that is often busy would never be sent anything again.
-        if now >= self.busy_until + BUSY_PAUSE / 2 {
-            self.busy_until = now + BUSY_PAUSE;
-        }
+        self.busy_until.get_or_insert(now + BUSY_PAUSE);
     }
 
     /// Links are authenticated, so whoever sends a false signature is a liar, and a quorum needs no liar.

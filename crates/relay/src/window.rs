@@ -12,6 +12,8 @@ use tallyline_protocol::Timestamp;
 
 /// Always allowed, so that a stalled relay finds out when the stall is over.
 const LEAST_PAYMENTS: usize = 512;
+/// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
+const STEPS: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Window {
@@ -19,11 +21,12 @@ pub(crate) struct Window {
     /// How many payments finished at each time, during the last `target`.
     finished: VecDeque<(Timestamp, usize)>,
     total: usize,
+    limited_until: Timestamp,
 }
 
 impl Window {
     pub fn new(target: Duration) -> Self {
-        Self { target, finished: VecDeque::new(), total: 0 }
+        Self { target, finished: VecDeque::new(), total: 0, limited_until: Timestamp::ZERO }
     }
 
     pub fn record(&mut self, now: Timestamp, payments: usize) {
@@ -32,15 +35,18 @@ impl Window {
         self.total += payments;
     }
 
-    /// Whether a bundle sent at `sent_at` has taken longer than it should.
-    pub fn is_late(&self, now: Timestamp, sent_at: Timestamp) -> bool {
-        now.since(sent_at) > self.target
-    }
-
-    /// How many payments may be in flight while any is late.
-    pub fn limit(&mut self, now: Timestamp) -> usize {
+    /// How many payments the next bundle may have, given when the oldest flight left and how many are in flight.
+    pub fn room(&mut self, now: Timestamp, oldest: Option<Timestamp>, load: impl FnOnce() -> usize) -> usize {
+        if oldest.is_some_and(|sent_at| now.since(sent_at) > self.target) {
+            // Lifting the limit at the first good news would let all that waits rush in, and make it late again.
+            self.limited_until = now + self.target;
+        }
+        if now >= self.limited_until {
+            return usize::MAX;
+        }
         self.forget(now);
-        LEAST_PAYMENTS + self.total
+        let limit = LEAST_PAYMENTS + self.total;
+        if load() < limit { limit / STEPS } else { 0 }
     }
 
     fn forget(&mut self, now: Timestamp) {

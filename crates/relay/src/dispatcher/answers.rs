@@ -15,11 +15,11 @@ impl Dispatcher {
     pub fn handle_message(&mut self, now: Timestamp, from: ValidatorIndex, message: FromValidator) {
         match message {
             FromValidator::Answer(answer) => {
-                self.heard(from, answer.bundle);
+                self.heard(from, answer.bundle, answer.vote.is_some());
                 self.take_answer(now, from, *answer);
             }
             FromValidator::Rejected(root, rejection) => {
-                self.heard(from, root);
+                self.heard(from, root, false);
                 // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
                 if rejection == Rejection::Busy {
                     self.peers[from.as_usize()].was_busy(now);
@@ -38,8 +38,8 @@ impl Dispatcher {
         }
     }
 
-    fn heard(&mut self, from: ValidatorIndex, root: BundleRoot) {
-        for lost in self.peers[from.as_usize()].heard(root) {
+    fn heard(&mut self, from: ValidatorIndex, root: BundleRoot, queued: bool) {
+        for lost in self.peers[from.as_usize()].heard(root, queued) {
             self.owe(from, &lost);
         }
     }
@@ -53,13 +53,14 @@ impl Dispatcher {
         }
         let had_quorum = flight.answered_at.is_some();
         let well_cited = flight.take_answer(now, from, answer, &self.shelf);
-        let took = (!had_quorum && flight.answered_at.is_some()).then(|| now.since(flight.sent_at));
+        let sent_at = (!had_quorum && flight.answered_at.is_some()).then_some(flight.sent_at);
         let hopeless = flight.close_hopeless();
         let hopeless: Vec<_> =
             hopeless.into_iter().map(|(position, why)| (flight.key(position), why)).collect();
 
-        if let Some(took) = took {
-            self.measure(Measure::Took(Stage::Answers, took));
+        if let Some(sent_at) = sent_at {
+            self.pace = self.pace.max(sent_at);
+            self.measure(Measure::Took(Stage::Answers, now.since(sent_at)));
         }
         if !hopeless.is_empty() {
             self.window.record(now, hopeless.len());
@@ -93,8 +94,9 @@ impl Dispatcher {
     pub(super) fn fetch_what_is_missing(&mut self, now: Timestamp) {
         let byzantine = self.network.quorum().byzantine();
         let mut missing = Vec::new();
-        for (&id, flight) in &self.flights {
-            let wanted = |(_, votes): &(_, &Vec<_>)| flight.answered_at.is_some() || votes.len() > byzantine;
+        for (&id, flight) in self.flights.iter().filter(|(_, flight)| !flight.cited().is_empty()) {
+            let short = flight.is_short_of_votes();
+            let wanted = |(_, votes): &(_, &Vec<_>)| short || votes.len() > byzantine;
             missing.extend(flight.cited().iter().filter(wanted).map(|(&root, _)| (id, root)));
         }
         missing.into_iter().for_each(|(id, root)| self.fetch(now, id, root));

@@ -1,8 +1,9 @@
 //! Handing out jobs, no more of each kind than there are workers for it, and taking their results.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use tallyline_protocol::{Body, BundleRoot, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Body, Bundle, BundleRoot, Timestamp, ValidatorIndex};
 
 use super::Dispatcher;
 use crate::flight::{Ballot, OWN};
@@ -15,6 +16,8 @@ use crate::measure::{Measure, Stage};
 pub(super) struct Jobs {
     /// By [`Kind`].
     running: [usize; 4],
+    /// The payments in running jobs.
+    pub packing: usize,
     fresh_checks: VecDeque<SourceId>,
     earlier_checks: VecDeque<SourceId>,
     bodies: BTreeMap<BundleRoot, Vec<(ValidatorIndex, Body)>>,
@@ -68,17 +71,16 @@ impl Dispatcher {
                 self.shelf.note_checked(&root, good.iter().map(|ballot| &ballot.vote));
                 self.take_checked(now, id, good);
             }
-            Outcome::Decoded { bundle: Some(bundle), .. } => {
-                self.jobs.bodies.remove(&bundle.root());
-                self.shelve(now, bundle);
-            }
-            Outcome::Decoded { from, bundle: None } => self.distrust(now, from),
+            Outcome::Decoded { from, bundle } => self.take_decoded(now, from, bundle),
         }
     }
 
     fn next_pack(&mut self, now: Timestamp, standing: Standing) -> Option<Work> {
-        (self.intake.due(standing)? <= now && self.has_room(now))
-            .then(|| Work::Pack { batch: self.intake.cut(now, standing), cut_at: now })
+        self.intake.due(standing).filter(|&due| due <= now)?;
+        let room = Some(self.room(now)).filter(|&room| room > 0)?;
+        let batch = self.intake.cut(now, standing, room);
+        self.jobs.packing += batch.len();
+        Some(Work::Pack { batch, cut_at: now })
     }
 
     fn next_check(&mut self, next: impl Fn(&mut Jobs) -> Option<SourceId>) -> Option<Work> {
@@ -101,6 +103,8 @@ impl Dispatcher {
     }
 
     fn take_packed(&mut self, now: Timestamp, packed: Packed) {
+        self.jobs.packing -=
+            packed.failed.len() + packed.bundle.as_ref().map_or(0, |(bundle, _)| bundle.ids().len());
         for (origin, (valid, forged)) in packed.conduct {
             self.intake.judge(now, origin, valid, forged);
         }
@@ -124,6 +128,13 @@ impl Dispatcher {
             }
         }
         self.advance(now, id.flight);
+    }
+
+    fn take_decoded(&mut self, now: Timestamp, from: ValidatorIndex, bundle: Option<Arc<Bundle>>) {
+        self.fetches.judge(from, bundle.is_some());
+        let Some(bundle) = bundle else { return self.distrust(now, from) };
+        self.jobs.bodies.remove(&bundle.root());
+        self.shelve(now, bundle);
     }
 
     fn distrust(&mut self, now: Timestamp, liar: ValidatorIndex) {

@@ -68,6 +68,8 @@ pub struct Dispatcher {
     /// The payments in all flights' bundles, open or not.
     held: usize,
     peers: Vec<Peer>,
+    /// When the newest bundle that a quorum has answered was sent.
+    pace: Timestamp,
     fetches: Fetches,
     shelf: Shelf,
     jobs: jobs::Jobs,
@@ -89,6 +91,7 @@ impl Dispatcher {
             flight_ids: HashMap::default(),
             next_flight: FlightId::default(),
             held: 0,
+            pace: Timestamp::ZERO,
             peers: (0..quorum.validators()).map(|_| Peer::new(ms(options.straggler_ms))).collect(),
             fetches: Fetches::new(quorum.validators(), quorum.byzantine()),
             shelf: Shelf::new(quorum.validators()),
@@ -148,18 +151,18 @@ impl Dispatcher {
         self.fetch_what_is_missing(now);
     }
 
-    /// Whether another bundle may leave.
-    fn has_room(&mut self, now: Timestamp) -> bool {
-        let Some((&id, oldest)) = self.flights.first_key_value() else { return true };
-        if self.held >= self.options.max_in_flight {
+    /// How many payments may go into a bundle now.
+    fn room(&mut self, now: Timestamp) -> usize {
+        while self.held >= self.options.max_in_flight {
             // Or one contested payment in each bundle would fill the relay with bundles that are all but done.
-            if oldest.load() == 0 {
-                self.end_flight(now, id);
+            match self.flights.first_key_value() {
+                Some((&id, oldest)) if oldest.load() == 0 => self.end_flight(now, id),
+                _ => return 0,
             }
-            return self.held < self.options.max_in_flight;
         }
-        !self.window.is_late(now, oldest.sent_at)
-            || self.flights.values().map(Flight::load).sum::<usize>() < self.window.limit(now)
+        let oldest = self.flights.values().next().map(|flight| flight.sent_at);
+        self.window
+            .room(now, oldest, || self.jobs.packing + self.flights.values().map(Flight::load).sum::<usize>())
     }
 
     /// Forgets a flight, and gives up on any payments that are still open in it.

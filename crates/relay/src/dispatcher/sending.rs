@@ -42,7 +42,7 @@ impl Dispatcher {
     ) {
         let mut flight = Flight::new(self.network.quorum(), bundle, frame, submitted_at, now);
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
-            if peer.takes_new(now) {
+            if peer.takes_new(now, self.pace) {
                 send(now, &mut flight, (validator, peer), &mut self.outputs);
             } else {
                 peer.owed = true;
@@ -70,7 +70,7 @@ impl Dispatcher {
             let is_owed = |flight: &&mut Flight| flight.delivery[validator.as_usize()] == Delivery::Owed;
             let mut owed = self.flights.values_mut().rev().filter(is_owed);
             let mut payments = 0;
-            while payments < OWED_PAYMENTS_PER_SWEEP && peer.takes_owed(now) {
+            while payments < OWED_PAYMENTS_PER_SWEEP && peer.takes_owed(now, self.pace) {
                 match owed.next() {
                     Some(flight) => {
                         payments += flight.len();

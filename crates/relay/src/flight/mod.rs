@@ -119,6 +119,11 @@ impl Flight {
         if self.answered_at.is_some() { self.open - self.refusals.positions() } else { self.open }.len()
     }
 
+    /// Whether a quorum has answered, and yet some payment could not be confirmed even if every vote held.
+    pub fn is_short_of_votes(&self) -> bool {
+        self.answered_at.is_some() && self.claimed.reaching(self.quorum.size(), self.open) != self.open
+    }
+
     /// The votes on bundles whose bodies are not known.
     pub fn cited(&self) -> &BTreeMap<BundleRoot, Vec<Vote>> {
         &self.cited

@@ -1,0 +1,8 @@
+//! The dispatcher against model validators, in virtual time. Every receipt is verified as a wallet would.
+
+mod faults;
+mod load;
+mod model;
+mod retries;
+mod usual;
+mod world;
