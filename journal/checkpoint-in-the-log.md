@@ -1,0 +1,37 @@
+# The checkpoint rides in the log
+
+## The problem
+
+A validator's ranges are the only state that safety needs, and they are a function of its log. At the peak the log
+grows by 26 MB a second, so it has to be pruned, and a restart has to be quick: both need a checkpoint. The witness
+needs it too, or a validator with an empty disk could not be restored once the log's start is gone. At 14 million
+accounts a checkpoint is about 300 MB.
+
+## Options
+
+None of the first three was built; their figures are arithmetic.
+
+| | Cost | What is wrong with it |
+|---|---|---|
+| Stop, and write the table to a file | a pause of a second or more | Every validator's pause is a hole in the quorum. |
+| Copy on write, and send the file to the witness | up to twice the memory; 300 MB bursts on the witness's link | A second transfer protocol, with its own crash cases, and bursts that delay seals behind them. |
+| The witness keeps a table of its own | 700 MB and about 1 µs a payment more | The witness must decode payments and know the stamping rule. It stops being too simple to be wrong. |
+| **Shards of the table ride in the log, one after another** | a quarter more log | A restart replays a whole cycle. |
+
+## Why the last
+
+Points are only ever added to an account. So a slice taken at any moment, and any stamp applied twice or out of
+order, leads to the same table, and the checkpoint need not be a consistent snapshot. Each entry says from where a
+replay sees every shard. The witness, the refill of either copy, torn writes and pruning then need no code for
+checkpoints at all. The table has 2,048 shards, so a slice is about 150 kB and no seal waits long for one.
+
+The spacing is the trade-off. A slice is followed by four times its size in payments: 25% more bytes written,
+for a replay of about 1.5 GB at 14 million accounts. Small tables are spread over 256 MB of log instead.
+
+## Details that mattered
+
+- **One hole is the normal case.** After an outage nearly every account has one. A `Vec` for each would have taken
+  the table past 1.5 GiB, so an entry holds a solid prefix and one island inline, in 40 bytes.
+- **Accounts are keyed by a salted hash.** Without the salt a bank could open accounts that all fall in one shard,
+  until that shard's slice no longer fits in an entry.
+- **Only a signed entry's checkpoint allows pruning.** An unsigned tail may still be dropped.

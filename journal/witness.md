@@ -1,0 +1,44 @@
+# Restarting without ever signing twice
+
+## The problem
+
+A validator that comes back with an old or empty disk cannot tell, and would sign a fork and stamp double spends.
+The guard is a second copy of the log on another machine, the witness. What was left to decide is how the two
+copies are compared, and what happens when the comparison is itself interrupted.
+
+## Decisions
+
+**The log is unsigned.** A seal is signed only after both fsyncs, so its signature cannot be in the bytes that they
+sync. The choices were to sign first and guard only the release, to write signatures afterwards, or not to store
+them. Ed25519 is deterministic, so we do not store them, and sign again (about 7 µs) when an old seal is read. A
+dropped tail, a backup or a witness's disk then holds nothing that could convict anybody.
+
+**Every log starts with the same empty seal.** "New" and "wiped" must be told apart, or two wiped disks would start
+a second history. Seal 0 has timestamp 0 and no stamps, so `--create-log` writes it on each machine offline, and an
+empty folder always means a lost log.
+
+**A refill is marked before it starts.** A copy that has been refilled half-way looks like a whole, shorter log. If
+the other copy is lost just then, the validator would carry on from the middle. So the receiver first records how far
+it is owed, and no validator starts while neither copy reaches that far.
+
+**The newest session ends all others.** A killed validator's last entry can sit in the witness's socket buffer and be
+saved after the successor has compared logs. That is safe, but the successor's first seal would be rejected and it
+would exit for no reason.
+
+**Only eight entries may differ.** No more are ever in flight, so a longer difference is not an unsigned tail but
+another history, and the validator stops instead of dropping it.
+
+**A starting validator listens for 600 ms before it signs.** The backstop for losing both disks is a client that
+shows a forgotten seal. Without the wait the first heartbeat would be signed before any client had reconnected, and
+the backstop would only ever find a fork already made. It costs every restart that long.
+
+**Leaps of the clock are doubted in both directions.** A leap back signs nothing wrong, but it freezes timestamps, and
+after 30 s the validator refuses every payment as dated too far ahead. So until the witness's clock agrees, time runs
+on from the last believed reading.
+
+## What remains
+
+If both disks are rolled back and nobody shows a seal in time, the validator counts as one of the β. So does one whose
+witness is wiped and then refilled by a stale second copy of the validator.
+
+A validator whose witness is down signs nothing. Witnesses therefore count towards the n − α that may be silent.
