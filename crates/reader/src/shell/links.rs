@@ -4,9 +4,10 @@
 //! reader can stop reading it while records wait for their bodies, and the bodies still get through.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
+use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
 use tallyline_service::{Clock, SystemClock};
@@ -28,10 +29,16 @@ const SILENCE: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub struct Links {
     peers: Vec<Peer>,
-    arrived: Arc<Notify>,
+    pub(super) arrivals: Arc<Arrivals>,
     started: (Instant, Timestamp),
     last_turn: Instant,
     _tasks: JoinSet<()>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Arrivals {
+    signal: Notify,
+    pub(super) bytes: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -55,21 +62,26 @@ struct Lane {
 impl Links {
     /// Starts connecting. Needs a Tokio runtime.
     pub fn start(network: &Arc<Network>, identity: Option<&SecretKey>) -> Self {
-        let (arrived, mut tasks) = (Arc::new(Notify::new()), JoinSet::new());
+        let (arrivals, mut tasks) = (Arc::<Arrivals>::default(), JoinSet::new());
         let peer = |(validator, _)| {
             let (opened, sessions) = mpsc::channel(1);
-            let (network, identity, arrived) = (network.clone(), identity.cloned(), arrived.clone());
-            tasks.spawn(Dialer { network, validator, identity, opened, arrived }.run());
+            let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
+            tasks.spawn(Dialer { network, validator, identity, opened, arrivals }.run());
             Peer { sessions, session: None }
         };
         let peers = network.validators().map(peer).collect();
         let now = Instant::now();
-        Self { peers, arrived, started: (now, SystemClock.now()), last_turn: now, _tasks: tasks }
+        Self { peers, arrivals, started: (now, SystemClock.now()), last_turn: now, _tasks: tasks }
     }
 
     /// The time to give the follower. It started as the wall clock's, and never steps.
     pub fn now(&self) -> Timestamp {
         self.started.1 + self.started.0.elapsed()
+    }
+
+    /// The bytes received in frames from all validators so far.
+    pub fn bytes_received(&self) -> u64 {
+        self.arrivals.bytes.load(Ordering::Relaxed)
     }
 
     /// Sends what `follower` has to send, waits until there is input or a tick has passed, and gives it the
@@ -79,7 +91,7 @@ impl Links {
         // Under load the deadlines below have passed already, and the links' tasks must still get to run.
         tokio::task::yield_now().await;
         sleep_until(self.last_turn + GATHER).await;
-        _ = timeout_at(self.last_turn + Follower::TICK, self.arrived.notified()).await;
+        _ = timeout_at(self.last_turn + Follower::TICK, self.arrivals.signal.notified()).await;
         self.last_turn = Instant::now();
         let now = self.now();
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
@@ -130,7 +142,7 @@ struct Dialer {
     validator: ValidatorIndex,
     identity: Option<SecretKey>,
     opened: mpsc::Sender<Session>,
-    arrived: Arc<Notify>,
+    arrivals: Arc<Arrivals>,
 }
 
 impl Dialer {
@@ -163,7 +175,7 @@ impl Dialer {
         let session =
             Session { log: Lane { outbox: log_outbox, inbox: log_inbox }, requests: Lane { outbox, inbox } };
         _ = self.opened.send(session).await;
-        self.arrived.notify_one();
+        self.arrivals.signal.notify_one();
         tokio::select! {
             ended = self.receive(log_in, records, SILENCE) => ended,
             ended = self.receive(replies_in, replies, Duration::MAX) => ended,
@@ -179,12 +191,13 @@ impl Dialer {
         patience: Duration,
     ) -> tallyline_link::Result<()> {
         loop {
-            let message =
-                timeout(patience, link.next()).await.map_err(|_| tallyline_link::Error::TimedOut)??;
+            let frame = timeout(patience, link.frame()).await.map_err(|_| Error::TimedOut)??;
+            self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+            let message = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
             if inbox.send(message).await.is_err() {
                 return Ok(());
             }
-            self.arrived.notify_one();
+            self.arrivals.signal.notify_one();
         }
     }
 }

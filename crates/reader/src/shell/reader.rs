@@ -1,11 +1,13 @@
 //! A whole reader, running in a task.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tallyline_protocol::{Confirmation, Network, PaymentId, ProofError, Receipt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use super::links::Arrivals;
 use super::{ArchiveSeals, Links};
 use crate::{Core, Event, Options, Status};
 
@@ -20,6 +22,7 @@ type Question = Box<dyn FnOnce(&mut Core) + Send>;
 pub struct Reader {
     batches: mpsc::Receiver<Vec<Event>>,
     questions: mpsc::Sender<Question>,
+    arrivals: Arc<Arrivals>,
     _task: JoinSet<()>,
 }
 
@@ -29,13 +32,20 @@ impl Reader {
         let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
         let mut task = JoinSet::new();
-        task.spawn(run(network, options, reports, asked));
-        Self { batches, questions, _task: task }
+        let links = Links::start(&network, options.identity.as_ref());
+        let arrivals = links.arrivals.clone();
+        task.spawn(run(network, options, links, reports, asked));
+        Self { batches, questions, arrivals, _task: task }
     }
 
     /// The next events, in order and never none. Cancel-safe.
     pub async fn next(&mut self) -> Vec<Event> {
         self.batches.recv().await.expect("the task lives as long as the reader")
+    }
+
+    /// See [`Links::bytes_received`].
+    pub fn bytes_received(&self) -> u64 {
+        self.arrivals.bytes.load(Ordering::Relaxed)
     }
 
     /// Looks at or acts on the reader's state, which may be ahead of the events taken so far.
@@ -64,10 +74,10 @@ impl Reader {
 async fn run(
     network: Arc<Network>,
     options: Options,
+    mut links: Links,
     reports: mpsc::Sender<Vec<Event>>,
     mut asked: mpsc::Receiver<Question>,
 ) {
-    let mut links = Links::start(&network, options.identity.as_ref());
     let mut seals = ArchiveSeals::start(&network, options.identity.as_ref());
     let mut core = Core::new(network, &options, links.now());
     loop {

@@ -1,63 +1,158 @@
-//! The reader's view. Its bodies land next.
-#![allow(missing_docs, unused_variables)]
-use crate::{Event, Followed, Options, Timing};
-use std::sync::Arc;
-use tallyline_protocol::*;
+//! What the logs say about each payment.
+//!
+//! Votes are kept by bundle (`tally`), and a payment's own record (`entry`) holds only those that it got
+//! elsewhere. Each turn then goes through the same steps, whose order is what keeps the promises:
+//!
+//! 1. `validity`: bundles that too few validators vouch for are checked.
+//! 2. `confirm`: every valid payment with a vote is listed, and those with a quorum are confirmed.
+//! 3. `heads`: only then is a past-perfect time reported, and never one above the minimum of a payment that
+//!    is still waiting for step 1.
+//! 4. `conflict`, `resend` and `forget`: the work that can wait.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
-    Pending,
-    Contested,
-    Confirmed(Timing),
-    Dead,
-}
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Status {
-    pub state: State,
-    pub sway: Sway,
-    pub votes: usize,
-}
+mod claims;
+mod confirm;
+mod conflict;
+mod crosscheck;
+mod entry;
+mod forget;
+mod heads;
+mod intake;
+mod memory;
+mod proofs;
+mod query;
+mod report;
+mod resend;
+mod tally;
+mod validity;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tallyline_protocol::{Bundle, BundleRoot, Network, Seal, Timestamp, Utterance, ValidatorIndex};
+
+use self::crosscheck::Crosscheck;
+use self::forget::Forgetting;
+use self::heads::Heads;
+use self::memory::{Memory, TallyKey};
+pub use self::query::{State, Status};
+use self::report::Report;
+use self::resend::Resending;
+use self::validity::Unchecked;
+use crate::{Begin, Event, Followed, Options};
+
+/// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
+/// [`Self::handle_timeout`], which does the work in batches, then drain every `poll_*`.
 #[derive(Debug)]
-pub struct View;
+pub struct View {
+    network: Arc<Network>,
+    options: Options,
+    catching_up: bool,
+    heads: Heads,
+    memory: Memory,
+    /// Bundles whose payments have gained votes since the last turn.
+    changed: Vec<TallyKey>,
+    /// Bundles due for review, soonest first.
+    reviews: VecDeque<(Timestamp, BundleRoot)>,
+    unchecked: VecDeque<Unchecked>,
+    crosscheck: Crosscheck,
+    resending: Resending,
+    forgetting: Forgetting,
+    report: Report,
+}
+
 impl View {
+    /// A view that has seen nothing yet.
     pub fn new(network: Arc<Network>, options: &Options) -> Self {
-        Self
+        let horizon = if let Begin::Horizon(horizon) = options.begin { horizon } else { Timestamp::ZERO };
+        Self {
+            options: options.clone(),
+            catching_up: false,
+            heads: Heads::new(network.quorum(), horizon),
+            memory: Memory::new(network.clone()),
+            changed: Vec::new(),
+            reviews: VecDeque::new(),
+            unchecked: VecDeque::new(),
+            crosscheck: Crosscheck::new(network.clone()),
+            resending: Resending::new(options.resend_per_s),
+            forgetting: Forgetting::default(),
+            report: Report::new(network.clone()),
+            network,
+        }
     }
-    pub fn handle_followed(&mut self, followed: Followed, now: Timestamp) {}
-    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Result<Confirmation, ProofError> {
-        Err(ProofError::NoVotes)
+
+    /// Takes what a [`crate::Follower`] yields, or the same replayed from a disk.
+    ///
+    /// Every bundle must come before the records that name it, and again after [`Self::poll_released`] has
+    /// named it. A stamp on any other bundle is taken to concern only payments that are long decided.
+    pub fn handle_followed(&mut self, followed: Followed, now: Timestamp) {
+        match followed {
+            Followed::Bundle(bundle) => _ = self.take_bundle(bundle),
+            Followed::Record(record) => self.take_record(&record, now),
+            Followed::Evidence(evidence) => self.report.accuse(*evidence),
+            Followed::Answer(validator, answer) => self.take_answer(validator, &answer),
+            // The hole shows in the sequence numbers.
+            Followed::Pruned(..) => {}
+        }
     }
-    pub fn handle_seal(&mut self, seal: Seal) {}
-    pub fn handle_timeout(&mut self, now: Timestamp) {}
-    pub fn set_catching_up(&mut self, catching_up: bool) {}
+
+    /// Compares a seal that someone else was shown with the log that this reader is shown. It may be forged.
+    pub fn handle_seal(&mut self, seal: Seal) {
+        if seal.verify(&self.network).is_ok() {
+            self.crosscheck.handle_utterance(Utterance::Seal(seal), &mut self.report);
+        }
+    }
+
+    /// Says whether the logs have a backlog. Missing votes are then likely to be in it, so the view is slower
+    /// to check signatures itself and re-sends nothing.
+    pub fn set_catching_up(&mut self, catching_up: bool) {
+        self.catching_up = catching_up;
+    }
+
+    /// Does all the work that is due. `now` need only be steady, not right.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.heads.refresh();
+        self.check_overdue_bundles(now);
+        self.list_and_confirm(now);
+        self.heads.report_past_perfect(self.unchecked.front().map(|oldest| oldest.floor), &mut self.report);
+        self.review(now);
+        self.resend(now);
+        self.forget(now);
+    }
+
+    /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        None
+        self.report.poll()
     }
+
+    /// A bundle that the view has dropped, and must be given again before another record that names it.
     pub fn poll_released(&mut self) -> Option<BundleRoot> {
-        None
+        self.forgetting.released.pop()
     }
+
+    /// Stuck payments, and the validators to submit them to.
     pub fn poll_resend(&mut self) -> Option<(Bundle, Vec<ValidatorIndex>)> {
-        None
+        self.resending.ready.pop_front()
     }
-    pub fn status(&self, id: &PaymentId) -> Option<Status> {
-        None
+
+    fn mark_changed(&mut self, key: TallyKey) {
+        if !std::mem::replace(&mut self.memory[key].changed, true) {
+            self.changed.push(key);
+        }
     }
-    pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Option<Order> {
-        None
-    }
-    pub fn votes(&self, id: &PaymentId) -> Option<Vec<Option<Timestamp>>> {
-        None
-    }
-    pub fn receipt(&self, id: &PaymentId) -> Option<Receipt> {
-        None
-    }
-    pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
-        None
-    }
-    pub fn past_perfect(&self) -> Timestamp {
-        Timestamp::ZERO
-    }
-    pub fn horizon(&self) -> Timestamp {
-        Timestamp::ZERO
+
+    /// Looks at the bundles whose late votes have had time to gather.
+    fn review(&mut self, now: Timestamp) {
+        let mut disputed = Vec::new();
+        while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now) {
+            let Some(key) = self.memory.tally_of(&root) else { continue };
+            self.narrow(key);
+            self.memory.collect_disputed(key, &mut disputed);
+            self.plan_resend(key, now);
+            self.memory[key].in_review = false;
+            self.memory[key].pack();
+        }
+        disputed.sort_unstable();
+        disputed.dedup();
+        disputed.into_iter().for_each(|entry| self.judge_dispute(entry));
     }
 }

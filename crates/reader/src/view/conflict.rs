@@ -1,0 +1,71 @@
+//! Payments that compete for the same money: which are dead or contested, and who voted for both.
+
+use tallyline_protocol::{Evidence, ValidatorIndex};
+
+use super::View;
+use super::entry::{Phase, Reply};
+use super::memory::{EntryKey, Memory, TallyKey};
+use crate::Event;
+
+impl Memory {
+    /// Adds the payments whose standing may have changed with the votes for this bundle's residents.
+    pub(super) fn collect_disputed(&self, key: TallyKey, disputed: &mut Vec<EntryKey>) {
+        for &resident in self[key].residents.iter().flatten() {
+            let rare = self[resident].rare();
+            if !(rare.rivals.is_empty() && rare.replies.is_empty()) {
+                disputed.push(resident);
+            }
+            if !rare.rivals.is_empty() && self.votes_at_most(resident) > 0 {
+                disputed.extend(&rare.rivals);
+            }
+        }
+    }
+
+    /// For each validator, a rival of the payment that it voted for.
+    pub(super) fn votes_against(&self, key: EntryKey) -> Vec<Option<EntryKey>> {
+        let mut against = vec![None; self.network.quorum().validators()];
+        for &rival in self[key].rare().rivals.iter().filter(|&&rival| self.votes_at_most(rival) > 0) {
+            for (against, vote) in against.iter_mut().zip(self.votes(rival)) {
+                *against = against.or(vote.map(|_| rival));
+            }
+        }
+        against
+    }
+}
+
+impl View {
+    pub(super) fn judge_dispute(&mut self, key: EntryKey) {
+        let quorum = self.network.quorum();
+        let (votes, against) = (self.memory.votes(key), self.memory.votes_against(key));
+        for (validator, (vote, rival)) in (0..).map(ValidatorIndex).zip(votes.iter().zip(&against)) {
+            if let (Some(_), Some(rival)) = (vote, rival) {
+                self.accuse_of_overlap(validator, [key, *rival]);
+            }
+        }
+
+        let entry = &self.memory[key];
+        let has_ruled_out = |&validator: &usize| {
+            votes[validator].is_none()
+                && (against[validator].is_some() || entry.reply(validator) == Some(Reply::RuledOut))
+        };
+        let is_out_of_reach =
+            (0..quorum.validators()).filter(has_ruled_out).count() > quorum.validators() - quorum.size();
+        if !entry.phase.is_decided() && against.iter().flatten().count() >= quorum.fatal() {
+            self.memory[key].phase = Phase::Dead;
+            self.report.push(Event::Dead(self.memory.seen(key), Box::new(self.memory.death_proof(key))));
+        // For a historical payment, a refusal may only mean that it was stamped long ago.
+        } else if entry.phase == Phase::Pending && entry.horizon.is_some() && is_out_of_reach {
+            self.memory[key].phase = Phase::Contested;
+            self.report.push(Event::Contested(self.memory.seen(key)));
+        }
+    }
+
+    fn accuse_of_overlap(&mut self, validator: ValidatorIndex, payments: [EntryKey; 2]) {
+        if !self.report.has_convicted(validator, "overlapping_votes") {
+            let [first, second] = payments.map(|key| {
+                self.memory.payment_vote(key, &self.memory.ballot(key, validator).expect("it voted for both"))
+            });
+            self.report.accuse(Evidence::OverlappingVotes(first, second));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Comparing the logs that this reader is shown with what their validators told others.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use tallyline_protocol::{
+    Evidence, Network, Seal, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord, VoteProof,
+};
+
+use super::report::Report;
+
+/// Five seconds of a log at peak, and well over a minute of heartbeats.
+const RECENT_SEALS: usize = 1024;
+const MAX_AWAITED: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct Crosscheck {
+    network: Arc<Network>,
+    logs: Vec<Log>,
+}
+
+#[derive(Debug, Default)]
+struct Log {
+    /// By ascending sequence. A record with stamps is there for as long as the view has a use for it.
+    recent: VecDeque<(Seal, Weak<VerifiedRecord>)>,
+    /// Utterances from seals that the log has not reached, by ascending sequence.
+    awaited: VecDeque<Utterance>,
+}
+
+fn position(utterance: &Utterance) -> (ValidatorIndex, Sequence, Timestamp) {
+    match utterance {
+        Utterance::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
+        Utterance::Vote(_, vote) => (vote.validator, vote.sequence, vote.timestamp),
+    }
+}
+
+impl Crosscheck {
+    pub(super) fn new(network: Arc<Network>) -> Self {
+        Self { logs: network.validators().map(|_| Log::default()).collect(), network }
+    }
+
+    pub(super) fn handle_record(&mut self, record: &Arc<VerifiedRecord>, report: &mut Report) {
+        let header = record.header();
+        let log = &mut self.logs[header.validator.as_usize()];
+        if log.recent.len() == RECENT_SEALS {
+            log.recent.pop_front();
+        }
+        log.recent.push_back((record.seal, Arc::downgrade(record)));
+        while let Some(utterance) = log.awaited.pop_front_if(|next| position(next).1 <= header.sequence) {
+            compare(&self.network, &record.seal, Some(record), &utterance, report);
+        }
+    }
+
+    /// `utterance` must have been verified.
+    pub(super) fn handle_utterance(&mut self, utterance: Utterance, report: &mut Report) {
+        let (validator, sequence, _) = position(&utterance);
+        let log = &mut self.logs[validator.as_usize()];
+        let at = log.recent.partition_point(|(seal, _)| seal.header.sequence < sequence);
+        if let Some((seal, record)) = log.recent.get(at).or(log.recent.back()) {
+            compare(&self.network, seal, record.upgrade().as_deref(), &utterance, report);
+        }
+        if at == log.recent.len() && !log.awaited.contains(&utterance) {
+            // Two others may have been shown different seals that this reader is never shown at all.
+            for other in &log.awaited {
+                if let Utterance::Seal(seal) = other {
+                    compare(&self.network, seal, None, &utterance, report);
+                }
+            }
+            let at = log.awaited.partition_point(|other| position(other).1 <= sequence);
+            log.awaited.insert(at, utterance);
+            log.awaited.truncate(MAX_AWAITED);
+        }
+    }
+}
+
+fn compare(network: &Network, seal: &Seal, record: Option<&VerifiedRecord>, other: &Utterance, report: &mut Report) {
+    let (header, own) = (&seal.header, Utterance::Seal(*seal));
+    let (_, sequence, timestamp) = position(other);
+    let evidence = if sequence < header.sequence && timestamp > header.timestamp {
+        Evidence::TimeReversed(other.clone(), own)
+    } else if sequence > header.sequence && timestamp < header.timestamp {
+        Evidence::TimeReversed(own, other.clone())
+    } else if sequence != header.sequence {
+        return;
+    } else if timestamp != header.timestamp || is_another_seal(network, seal, other) {
+        Evidence::Fork(own, other.clone())
+    } else if let (Some(record), Utterance::Vote(root, vote)) = (record, other)
+        && !record.stamps.iter().any(|stamp| stamp.bundle == *root && stamp.exclusions == vote.exclusions)
+    {
+        Evidence::UnloggedVote((**record).clone(), *root, vote.clone())
+    } else {
+        return;
+    };
+    report.accuse(evidence);
+}
+
+fn is_another_seal(network: &Network, seal: &Seal, other: &Utterance) -> bool {
+    match other {
+        Utterance::Seal(other) => other.header != seal.header,
+        Utterance::Vote(root, vote) => {
+            matches!(vote.proof, VoteProof::Sealed { .. })
+                && vote.claim(network, root).is_ok_and(|claim| claim.digest.0 != seal.header.hash(network).0)
+        }
+    }
+}

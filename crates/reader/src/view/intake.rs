@@ -1,0 +1,176 @@
+//! Taking bundles, records and receipts, and filing each vote where its payment will find it.
+//!
+//! Votes are filed at once, even from a bundle whose signatures nobody has checked yet. The record moves a
+//! head, and that head must not stand in for a vote that the record holds.
+
+use std::sync::Arc;
+
+use tallyline_protocol::{
+    Bundle, Confirmation, Evidence, ProofError, Receipt, Timestamp, Utterance, ValidatorIndex, VerifiedRecord,
+};
+
+use super::View;
+use super::entry::{Ballot, Origin, Phase};
+use super::memory::{EntryKey, TallyKey};
+use super::tally::Cast;
+use crate::{Event, Seen};
+
+/// About what a vote that is kept with its payment takes, with its share of a path or a proof.
+const BALLOT_BYTES: usize = size_of::<Ballot>() + 300;
+
+impl View {
+    /// Counts a receipt's votes, if it holds. They move no head. Events follow at the next turn.
+    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Result<Confirmation, ProofError> {
+        let confirmation = receipt.verify(&self.network)?;
+        let id = confirmation.id();
+        let alone = Arc::new(Bundle::new(&self.network, vec![*receipt.payment()]));
+        let entry = self.memory.entry_of(&id).unwrap_or_else(|| {
+            let home = self.take_bundle(alone.clone());
+            self.memory.entry_of(&id).unwrap_or_else(|| self.rehouse(home, 0, &alone))
+        });
+        self.validate(entry, None, Seen { bundle: alone, index: 0 });
+        for part in &receipt.0.parts {
+            let (root, place) = (part.place.bundle(&id)?, Arc::new(part.place.clone()));
+            for vote in &part.votes {
+                let origin = Origin::Receipt(Box::new(vote.clone()));
+                self.take_ballot(entry, Ballot { validator: vote.validator, place: place.clone(), origin });
+                self.crosscheck.handle_utterance(Utterance::Vote(root, vote.clone()), &mut self.report);
+            }
+        }
+        Ok(confirmation)
+    }
+
+    pub(super) fn take_bundle(&mut self, bundle: Arc<Bundle>) -> TallyKey {
+        self.memory.tally_of(&bundle.root()).unwrap_or_else(|| {
+            let key = self.memory.insert(&bundle);
+            self.forgetting.arrived.push(key);
+            self.mark_changed(key);
+            key
+        })
+    }
+
+    pub(super) fn take_record(&mut self, record: &Arc<VerifiedRecord>, now: Timestamp) {
+        let header = record.header();
+        // The whole record stays for as long as any of its stamps does, so one of them pays for it.
+        let mut bytes = size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]);
+        for (index, stamp) in record.stamps.iter().enumerate() {
+            if let Some(key) = self.memory.tally_of(&stamp.bundle) {
+                self.memory.charge(key, std::mem::take(&mut bytes));
+                self.take_stamp(key, header.validator, Cast::new(record, index), now);
+            }
+        }
+        self.heads.handle_seal(header);
+        self.crosscheck.handle_record(record, &mut self.report);
+        if let Some(gap) = header.gap {
+            self.report.push(Event::Gap(header.validator, gap));
+        }
+    }
+
+    fn take_stamp(&mut self, key: TallyKey, validator: ValidatorIndex, cast: Cast, now: Timestamp) {
+        self.accuse_if_invalid(key, &cast);
+        let tally = &self.memory[key];
+        if let Some(first) = tally.cast(validator) {
+            // An honest validator may come back for payments that it left out the first time.
+            if !(first.whole && self.report.has_convicted(validator, "double_vote")) {
+                self.file_by_payment(key, (0..tally.residents.len() as u16).collect(), &cast);
+            }
+            return;
+        }
+        if !tally.watched.is_empty() {
+            self.file_by_payment(key, tally.watched.clone(), &cast);
+        }
+        self.memory[key].insert(validator, cast);
+        self.weigh_stampers(key, now);
+        self.mark_changed(key);
+    }
+
+    fn file_by_payment(&mut self, key: TallyKey, mut positions: Vec<u16>, cast: &Cast) {
+        let validator = cast.validator();
+        let is_first_stamp = self.memory[key].cast(validator).is_none();
+        positions.retain(|&position| {
+            let index = usize::from(position);
+            // A first stamp is a resident's vote already, unless this validator has voted for it elsewhere.
+            let is_news = |resident| self.memory[resident].rare().find_ballot(validator).is_ok();
+            cast.covers(index) && (!is_first_stamp || self.memory[key].residents[index].is_none_or(is_news))
+        });
+        if positions.is_empty() {
+            return;
+        }
+        let bundle = self.memory.bundle(key);
+        for position in positions {
+            let index = usize::from(position);
+            let entry = match self.memory.entry_of(&bundle.ids()[index]) {
+                Some(entry) => entry,
+                None if self.memory[key].votes_for(index) == 0 => {
+                    let entry = self.rehouse(key, position, &bundle);
+                    if is_first_stamp {
+                        continue;
+                    }
+                    entry
+                }
+                // It was reported and then forgotten. Counting the same stamps again would report it twice.
+                None => continue,
+            };
+            let (place, origin) = (Arc::new(bundle.place(index)), Origin::Log(cast.clone()));
+            self.take_ballot(entry, Ballot { validator, place, origin });
+        }
+    }
+
+    /// Makes this bundle the home of a payment whose first home has been forgotten.
+    fn rehouse(&mut self, key: TallyKey, position: u16, bundle: &Arc<Bundle>) -> EntryKey {
+        let index = usize::from(position);
+        let entry = self.memory.house(key, position, bundle.ids()[index]);
+        self.memory[key].watch(position, false);
+        if self.memory[key].invalid.as_ref().is_some_and(|invalid| !invalid.contains(&position)) {
+            self.validate(entry, Some(key), Seen { bundle: bundle.clone(), index });
+        }
+        entry
+    }
+
+    /// Keeps `ballot` if it is its validator's first vote for the payment. Any other is evidence.
+    fn take_ballot(&mut self, key: EntryKey, ballot: Ballot) {
+        if let Some(held) = self.memory.ballot(key, ballot.validator) {
+            self.accuse_if_double(key, &held, &ballot);
+            // A receipt can show a vote before the log does, so the first held need not be the first made.
+            if held.origin.sequence() <= ballot.origin.sequence() {
+                return;
+            }
+        }
+        let (home, position) = (self.memory[key].home, self.memory[key].position);
+        let rare = self.memory[key].rare_mut();
+        match rare.find_ballot(ballot.validator) {
+            Ok(at) => rare.ballots[at] = ballot,
+            Err(at) => rare.ballots.insert(at, ballot),
+        }
+        self.memory[home].watch(position, true);
+        self.memory.charge(home, BALLOT_BYTES);
+        self.mark_changed(home);
+    }
+
+    fn accuse_if_double(&mut self, key: EntryKey, first: &Ballot, second: &Ballot) {
+        if self.report.has_convicted(first.validator, "double_vote") {
+            return;
+        }
+        // One vote often comes both in a receipt and in the log. If the two differ only in what else they
+        // leave out, comparing the receipt with the log shows that.
+        let content = |ballot: &Ballot| (ballot.origin.sequence(), ballot.origin.timestamp());
+        if content(first) != content(second) || first.place != second.place {
+            let [first, second] = [first, second].map(|ballot| self.memory.payment_vote(key, ballot));
+            self.report.accuse(Evidence::DoubleVote(first, second));
+        }
+    }
+
+    /// Notes that `copy`, which sits in the bundle `found_in` if that is remembered, is a valid payment.
+    pub(super) fn validate(&mut self, key: EntryKey, found_in: Option<TallyKey>, copy: Seen) {
+        let entry = &self.memory[key];
+        if entry.phase != Phase::Doubtful {
+            return;
+        }
+        let (home, is_at_home) = (entry.home, found_in == Some(entry.home) && copy.index == entry.index());
+        self.memory.validate(key, &copy.payment().terms);
+        if !is_at_home {
+            self.memory[key].rare_mut().valid_copy = Some(copy);
+        }
+        self.mark_changed(home);
+    }
+}

@@ -1,0 +1,146 @@
+//! One bundle and each validator's first stamp on it. Taking a stamp costs the same whatever the bundle's
+//! size, which is how 18 million votes a second become 375,000 pieces of work.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use tallyline_protocol::{Body, Bundle, BundleRoot, Exclusions, Network, Timestamp, ValidatorIndex, VerifiedRecord, Vote};
+
+use super::memory::EntryKey;
+
+#[derive(Debug)]
+pub(super) struct Tally {
+    pub(super) root: BundleRoot,
+    pub(super) body: Body,
+    /// The decoded bundle is three times the size of its body, so it is held only until the first review.
+    /// After that it is decoded on demand, and shared for as long as any event holds it.
+    unpacked: Option<Arc<Bundle>>,
+    lent: Mutex<Weak<Bundle>>,
+    /// By validator.
+    casts: Box<[Option<Cast>]>,
+    pub(super) stampers: usize,
+    /// By position, how many of `casts` leave it out. Empty while none leaves out any.
+    left_out: Vec<u16>,
+    /// By position, the entry of each payment that is at home here: this is where it was first seen.
+    pub(super) residents: Vec<Option<EntryKey>>,
+    /// The residents that are neither confirmed nor dead, give or take the last turn.
+    pub(super) open: Vec<u16>,
+    /// The positions whose votes must be looked at one by one: payments that are at home elsewhere, and
+    /// residents that have votes from elsewhere.
+    pub(super) watched: Vec<u16>,
+    /// The positions of invalid payments, once that is known.
+    pub(super) invalid: Option<Vec<u16>>,
+    /// The network's clock when the bundle was first stamped.
+    pub(super) stamped_at: Option<Timestamp>,
+    /// The memory put down to this bundle.
+    pub(super) bytes: usize,
+    pub(super) changed: bool,
+    pub(super) in_review: bool,
+    /// How many times its payments have been re-sent, if another try is planned.
+    pub(super) resends: Option<u32>,
+}
+
+/// One stamp of a record.
+#[derive(Clone, Debug)]
+pub(super) struct Cast {
+    pub(super) record: Arc<VerifiedRecord>,
+    /// These two are copies, so that the common case never follows the pointer.
+    pub(super) timestamp: Timestamp,
+    pub(super) whole: bool,
+    stamp: u16,
+}
+
+impl Cast {
+    pub(super) fn new(record: &Arc<VerifiedRecord>, stamp: usize) -> Self {
+        let (timestamp, whole) = (record.header().timestamp, record.stamps[stamp].exclusions.is_empty());
+        Self { record: record.clone(), timestamp, whole, stamp: stamp as u16 }
+    }
+
+    pub(super) fn validator(&self) -> ValidatorIndex {
+        self.record.header().validator
+    }
+
+    pub(super) fn covers(&self, position: usize) -> bool {
+        self.whole || !self.exclusions().contains(position)
+    }
+
+    pub(super) fn vote(&self) -> Vote {
+        self.record.vote(usize::from(self.stamp))
+    }
+
+    fn exclusions(&self) -> &Exclusions {
+        &self.record.stamps[usize::from(self.stamp)].exclusions
+    }
+}
+
+impl Tally {
+    pub(super) fn new(bundle: Arc<Bundle>, validators: usize) -> Self {
+        Self {
+            root: bundle.root(),
+            body: bundle.body().clone(),
+            lent: Mutex::new(Arc::downgrade(&bundle)),
+            casts: vec![None; validators].into(),
+            stampers: 0,
+            left_out: Vec::new(),
+            residents: vec![None; bundle.ids().len()],
+            open: Vec::with_capacity(bundle.ids().len()),
+            watched: Vec::new(),
+            invalid: None,
+            stamped_at: None,
+            bytes: 0,
+            changed: false,
+            in_review: false,
+            resends: None,
+            unpacked: Some(bundle),
+        }
+    }
+
+    pub(super) fn bundle(&self, network: &Network) -> Arc<Bundle> {
+        self.unpacked.clone().unwrap_or_else(|| {
+            let mut lent = self.lent.lock().expect("nothing panics under this lock");
+            let decode = || Arc::new(Bundle::decode(network, self.body.clone()).expect("it decoded before"));
+            let bundle = lent.upgrade().unwrap_or_else(decode);
+            *lent = Arc::downgrade(&bundle);
+            bundle
+        })
+    }
+
+    pub(super) fn pack(&mut self) {
+        self.unpacked = None;
+    }
+
+    /// Keeps a validator's first stamp.
+    pub(super) fn insert(&mut self, validator: ValidatorIndex, cast: Cast) {
+        if !cast.whole {
+            let count = self.residents.len();
+            self.left_out.resize(count, 0);
+            for position in cast.exclusions().iter().take_while(|&position| position < count) {
+                self.left_out[position] += 1;
+            }
+        }
+        self.stampers += 1;
+        let earlier = self.casts[validator.as_usize()].replace(cast);
+        assert!(earlier.is_none(), "later stamps are kept by payment");
+    }
+
+    pub(super) fn cast(&self, validator: ValidatorIndex) -> Option<&Cast> {
+        self.casts[validator.as_usize()].as_ref()
+    }
+
+    /// For each validator, its stamp if that is a vote for the payment at `position`.
+    pub(super) fn casts_for(&self, position: usize) -> impl Iterator<Item = Option<&Cast>> {
+        self.casts.iter().map(move |cast| cast.as_ref().filter(|cast| cast.covers(position)))
+    }
+
+    /// How many stamps are votes for the payment at `position`.
+    pub(super) fn votes_for(&self, position: usize) -> usize {
+        self.stampers - self.left_out.get(position).map_or(0, |&count| usize::from(count))
+    }
+
+    pub(super) fn watch(&mut self, position: u16, watched: bool) {
+        match (self.watched.binary_search(&position), watched) {
+            (Err(at), true) => self.watched.insert(at, position),
+            (Ok(at), false) => _ = self.watched.remove(at),
+            _ => {}
+        }
+    }
+}
