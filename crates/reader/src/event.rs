@@ -29,7 +29,7 @@ pub enum Event {
     PastPerfect(Timestamp),
     /// From now on, a newly seen payment issued at or before this time is historical. It starts at zero.
     Horizon(Timestamp),
-    /// A validator declared that it was away.
+    /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late.
     Gap(ValidatorIndex, Gap),
     /// Verified evidence. Each kind is reported once for each validator.
     Evidence(Box<Evidence>),

@@ -2,6 +2,7 @@
 
 mod audit;
 mod devnet;
+mod follow;
 mod keygen;
 mod network;
 mod node;
@@ -31,6 +32,8 @@ pub enum Command {
     Audit(audit::Args),
     /// Write the next statement of the banks' net positions, or recheck statements
     Settle(settle::Args),
+    /// Follow every validator's log, and print payments as they become final
+    Follow(follow::Args),
     /// Show the health of every node of a network
     Status(status::Args),
     /// Make a node's secret keys, and print the public part to share
@@ -59,6 +62,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Settle(args) => settle::run(args),
+            Self::Follow(args) => block_on(follow::THREADS, follow::run(args)),
             Self::Status(args) => block_on(1, status::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Network(args) => network::run(args),

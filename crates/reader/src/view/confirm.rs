@@ -49,7 +49,8 @@ impl View {
             let mut reckoner = Reckoner::default();
             let mut open = std::mem::take(&mut self.memory[key].open);
             open.retain(|&position| {
-                let entry = self.memory[key].residents[usize::from(position)].expect("only residents are open");
+                let entry =
+                    self.memory[key].residents[usize::from(position)].expect("only residents are open");
                 self.advance(entry, &mut reckoner);
                 !self.memory[entry].phase.is_decided()
             });

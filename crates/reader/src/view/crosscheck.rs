@@ -73,7 +73,13 @@ impl Crosscheck {
     }
 }
 
-fn compare(network: &Network, seal: &Seal, record: Option<&VerifiedRecord>, other: &Utterance, report: &mut Report) {
+fn compare(
+    network: &Network,
+    seal: &Seal,
+    record: Option<&VerifiedRecord>,
+    other: &Utterance,
+    report: &mut Report,
+) {
     let (header, own) = (&seal.header, Utterance::Seal(*seal));
     let (_, sequence, timestamp) = position(other);
     let evidence = if sequence < header.sequence && timestamp > header.timestamp {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{PaymentId, Place, Sequence, Sway, Timestamp, ValidatorIndex, Vote};
+use tallyline_protocol::{Exclusions, PaymentId, Place, Sequence, Sway, Timestamp, ValidatorIndex, Vote};
 
 use super::memory::{EntryKey, TallyKey};
 use super::tally::Cast;
@@ -72,7 +72,8 @@ pub(super) enum Reply {
     RuledOut,
 }
 
-static NOTHING_RARE: Rare = Rare { ballots: Vec::new(), rivals: Vec::new(), valid_copy: None, replies: Vec::new() };
+static NOTHING_RARE: Rare =
+    Rare { ballots: Vec::new(), rivals: Vec::new(), valid_copy: None, replies: Vec::new() };
 
 impl Entry {
     pub(super) fn new(id: PaymentId, home: TallyKey, position: u16) -> Self {
@@ -132,6 +133,15 @@ impl Origin {
             Self::Log(cast) => cast.timestamp,
             Self::Receipt(vote) => vote.timestamp,
         }
+    }
+
+    /// What the vote says, whatever the form of its proof.
+    pub(super) fn content(&self) -> (Sequence, Timestamp, &Exclusions) {
+        let exclusions = match self {
+            Self::Log(cast) => cast.exclusions(),
+            Self::Receipt(vote) => &vote.exclusions,
+        };
+        (self.sequence(), self.timestamp(), exclusions)
     }
 
     pub(super) fn vote(&self) -> Vote {

@@ -64,14 +64,15 @@ impl View {
         let Forgetting { recent, lingering, lingering_bytes, .. } = &mut self.forgetting;
         let is_full = self.memory.bytes() > self.options.memory_bytes;
         loop {
-            let is_crowding = is_full && (recent.is_empty() || *lingering_bytes > self.options.memory_bytes / 2);
-            let is_over = |(arrived, ..): &mut _| is_crowding || now.since(*arrived) >= self.options.pending_retention;
-            if let Some((_, key, bytes)) = lingering.pop_front_if(is_over) {
+            let is_crowding =
+                is_full && (recent.is_empty() || *lingering_bytes > self.options.memory_bytes / 2);
+            let is_over = |arrived| is_crowding || now.since(arrived) >= self.options.pending_retention;
+            if let Some((_, key, bytes)) = lingering.pop_front_if(|oldest| is_over(oldest.0)) {
                 *lingering_bytes -= bytes;
                 return Some(key);
             }
-            let (arrived, key) =
-                recent.pop_front_if(|(arrived, _)| is_full || now.since(*arrived) >= self.options.retention)?;
+            let (arrived, key) = recent
+                .pop_front_if(|(arrived, _)| is_full || now.since(*arrived) >= self.options.retention)?;
             let tally = &self.memory[key];
             if !tally.residents.iter().flatten().any(|&resident| self.memory[resident].phase.is_waiting()) {
                 return Some(key);
@@ -115,7 +116,9 @@ impl View {
         let awaits_check = |&resident: &EntryKey| {
             self.memory[resident].phase == Phase::Doubtful && self.memory.votes_at_most(resident) > 0
         };
-        if (tally.invalid.is_none() && tally.stampers > 0) || tally.residents.iter().flatten().any(awaits_check) {
+        if (tally.invalid.is_none() && tally.stampers > 0)
+            || tally.residents.iter().flatten().any(awaits_check)
+        {
             self.check_bundles(|_, _| true);
             self.list_and_confirm(now);
         }

@@ -13,7 +13,7 @@ use super::View;
 use super::entry::{Ballot, Origin, Phase};
 use super::memory::{EntryKey, TallyKey};
 use super::tally::Cast;
-use crate::{Event, Seen};
+use crate::Seen;
 
 /// About what a vote that is kept with its payment takes, with its share of a path or a proof.
 const BALLOT_BYTES: usize = size_of::<Ballot>() + 300;
@@ -26,7 +26,7 @@ impl View {
         let alone = Arc::new(Bundle::new(&self.network, vec![*receipt.payment()]));
         let entry = self.memory.entry_of(&id).unwrap_or_else(|| {
             let home = self.take_bundle(alone.clone());
-            self.memory.entry_of(&id).unwrap_or_else(|| self.rehouse(home, 0, &alone))
+            self.memory.entry_of(&id).unwrap_or_else(|| self.memory.house(home, 0, id))
         });
         self.validate(entry, None, Seen { bundle: alone, index: 0 });
         for part in &receipt.0.parts {
@@ -61,9 +61,7 @@ impl View {
         }
         self.heads.handle_seal(header);
         self.crosscheck.handle_record(record, &mut self.report);
-        if let Some(gap) = header.gap {
-            self.report.push(Event::Gap(header.validator, gap));
-        }
+        self.report.handle_gap(header.validator, header.gap);
     }
 
     fn take_stamp(&mut self, key: TallyKey, validator: ValidatorIndex, cast: Cast, now: Timestamp) {
@@ -72,59 +70,43 @@ impl View {
         if let Some(first) = tally.cast(validator) {
             // An honest validator may come back for payments that it left out the first time.
             if !(first.whole && self.report.has_convicted(validator, "double_vote")) {
-                self.file_by_payment(key, (0..tally.residents.len() as u16).collect(), &cast);
+                let covered = (0..tally.residents.len()).filter(|&index| cast.covers(index));
+                self.file_by_payment(key, covered.collect(), &cast);
             }
             return;
         }
-        if !tally.watched.is_empty() {
-            self.file_by_payment(key, tally.watched.clone(), &cast);
-        }
-        self.memory[key].insert(validator, cast);
+        // A first stamp is a resident's vote as it stands, unless the validator has voted for it elsewhere.
+        let has_voted = |resident: EntryKey| self.memory[resident].rare().find_ballot(validator).is_ok();
+        let watched = tally.watched.iter().map(|&position| usize::from(position));
+        let apart: Vec<_> = watched
+            .filter(|&index| cast.covers(index) && tally.residents[index].is_none_or(has_voted))
+            .collect();
+        self.memory[key].insert(validator, cast.clone());
+        self.file_by_payment(key, apart, &cast);
         self.weigh_stampers(key, now);
         self.mark_changed(key);
     }
 
-    fn file_by_payment(&mut self, key: TallyKey, mut positions: Vec<u16>, cast: &Cast) {
-        let validator = cast.validator();
-        let is_first_stamp = self.memory[key].cast(validator).is_none();
-        positions.retain(|&position| {
-            let index = usize::from(position);
-            // A first stamp is a resident's vote already, unless this validator has voted for it elsewhere.
-            let is_news = |resident| self.memory[resident].rare().find_ballot(validator).is_ok();
-            cast.covers(index) && (!is_first_stamp || self.memory[key].residents[index].is_none_or(is_news))
-        });
-        if positions.is_empty() {
+    fn file_by_payment(&mut self, key: TallyKey, indexes: Vec<usize>, cast: &Cast) {
+        if indexes.is_empty() {
             return;
         }
         let bundle = self.memory.bundle(key);
-        for position in positions {
-            let index = usize::from(position);
-            let entry = match self.memory.entry_of(&bundle.ids()[index]) {
+        for index in indexes {
+            let id = bundle.ids()[index];
+            let entry = match self.memory.entry_of(&id) {
                 Some(entry) => entry,
-                None if self.memory[key].votes_for(index) == 0 => {
-                    let entry = self.rehouse(key, position, &bundle);
-                    if is_first_stamp {
-                        continue;
-                    }
-                    entry
-                }
-                // It was reported and then forgotten. Counting the same stamps again would report it twice.
+                // Its first home is forgotten, so this bundle becomes its home.
+                None if self.memory[key].votes_for(index) <= 1 => self.memory.house(key, index as u16, id),
+                // Then it has been reported, and counting the same stamps again could report it twice.
                 None => continue,
             };
+            if self.memory[key].is_known_valid(index) {
+                self.validate(entry, Some(key), Seen { bundle: bundle.clone(), index });
+            }
             let (place, origin) = (Arc::new(bundle.place(index)), Origin::Log(cast.clone()));
-            self.take_ballot(entry, Ballot { validator, place, origin });
+            self.take_ballot(entry, Ballot { validator: cast.validator(), place, origin });
         }
-    }
-
-    /// Makes this bundle the home of a payment whose first home has been forgotten.
-    fn rehouse(&mut self, key: TallyKey, position: u16, bundle: &Arc<Bundle>) -> EntryKey {
-        let index = usize::from(position);
-        let entry = self.memory.house(key, position, bundle.ids()[index]);
-        self.memory[key].watch(position, false);
-        if self.memory[key].invalid.as_ref().is_some_and(|invalid| !invalid.contains(&position)) {
-            self.validate(entry, Some(key), Seen { bundle: bundle.clone(), index });
-        }
-        entry
     }
 
     /// Keeps `ballot` if it is its validator's first vote for the payment. Any other is evidence.
@@ -142,7 +124,7 @@ impl View {
             Ok(at) => rare.ballots[at] = ballot,
             Err(at) => rare.ballots.insert(at, ballot),
         }
-        self.memory[home].watch(position, true);
+        self.memory[home].watch(position);
         self.memory.charge(home, BALLOT_BYTES);
         self.mark_changed(home);
     }
@@ -151,10 +133,8 @@ impl View {
         if self.report.has_convicted(first.validator, "double_vote") {
             return;
         }
-        // One vote often comes both in a receipt and in the log. If the two differ only in what else they
-        // leave out, comparing the receipt with the log shows that.
-        let content = |ballot: &Ballot| (ballot.origin.sequence(), ballot.origin.timestamp());
-        if content(first) != content(second) || first.place != second.place {
+        // One vote often comes both in a receipt and in the log.
+        if first.origin.content() != second.origin.content() || first.place != second.place {
             let [first, second] = [first, second].map(|ballot| self.memory.payment_vote(key, ballot));
             self.report.accuse(Evidence::DoubleVote(first, second));
         }

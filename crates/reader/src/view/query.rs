@@ -37,7 +37,9 @@ impl View {
         let entry = &self.memory[key];
         let (timestamp, sway) = Reckoner::default().bounds(&self.memory, &self.heads, key);
         let state = match (entry.phase, timestamp) {
-            (Phase::Confirmed, Some(timestamp)) => State::Confirmed(Timing { timestamp, sway, ..entry.timing() }),
+            (Phase::Confirmed, Some(timestamp)) => {
+                State::Confirmed(Timing { timestamp, sway, ..entry.timing() })
+            }
             (Phase::Dead, _) => State::Dead,
             (Phase::Contested, _) => State::Contested,
             _ => State::Pending,
@@ -64,7 +66,8 @@ impl View {
     /// The proof that a payment is dead, with all the votes for its rivals that are remembered.
     pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
         let key = self.reported(id)?;
-        let is_proved = self.memory.votes_against(key).iter().flatten().count() >= self.network.quorum().fatal();
+        let is_proved =
+            self.memory.votes_against(key).iter().flatten().count() >= self.network.quorum().fatal();
         is_proved.then(|| self.memory.death_proof(key))
     }
 
@@ -84,6 +87,8 @@ impl View {
     }
 
     fn reported(&self, id: &PaymentId) -> Option<EntryKey> {
-        self.memory.entry_of(id).filter(|&key| !matches!(self.memory[key].phase, Phase::Doubtful | Phase::Unlisted))
+        self.memory
+            .entry_of(id)
+            .filter(|&key| !matches!(self.memory[key].phase, Phase::Doubtful | Phase::Unlisted))
     }
 }

@@ -2,21 +2,28 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use tallyline_protocol::{Evidence, Network, ValidatorIndex};
+use tallyline_protocol::{Evidence, Gap, Network, ValidatorIndex};
 
 use crate::Event;
+
+/// A gap that goes on and on is reported in pieces of this length.
+const GAP_PIECE: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Report {
     network: Arc<Network>,
     events: VecDeque<Event>,
     convicted: BTreeSet<(ValidatorIndex, &'static str)>,
+    /// For each validator, a gap that its next seal may extend.
+    gaps: Vec<Option<Gap>>,
 }
 
 impl Report {
     pub(super) fn new(network: Arc<Network>) -> Self {
-        Self { network, events: VecDeque::new(), convicted: BTreeSet::new() }
+        let gaps = vec![None; network.quorum().validators()];
+        Self { network, events: VecDeque::new(), convicted: BTreeSet::new(), gaps }
     }
 
     pub(super) fn push(&mut self, event: Event) {
@@ -25,6 +32,21 @@ impl Report {
 
     pub(super) fn poll(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// Takes what each seal declares. A validator with no clients declares a gap in every heartbeat, so
+    /// adjacent gaps are reported as one.
+    pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>) {
+        let open = &mut self.gaps[validator.as_usize()];
+        let ended = match (open.as_mut(), declared) {
+            (Some(gap), Some(more)) if gap.to == more.from => {
+                gap.to = more.to;
+                None
+            }
+            _ => std::mem::replace(open, declared),
+        };
+        let long = open.take_if(|gap| gap.to.since(gap.from) >= GAP_PIECE);
+        self.events.extend(ended.into_iter().chain(long).map(|gap| Event::Gap(validator, gap)));
     }
 
     /// Whether more evidence of this [`Evidence::kind`] would be dropped, and so is not worth building.

@@ -53,7 +53,10 @@ impl Resending {
 
 impl View {
     pub(super) fn plan_resend(&mut self, key: TallyKey, now: Timestamp) {
-        if self.options.resend_per_s > 0 && self.memory[key].resends.is_none() && self.stuck(key).next().is_some() {
+        if self.options.resend_per_s > 0
+            && self.memory[key].resends.is_none()
+            && self.stuck(key).next().is_some()
+        {
             self.set_resend_timer(key, 0, now);
         }
     }
@@ -80,7 +83,8 @@ impl View {
     /// Notes which payments a validator need not be asked about again. Its votes come in its log.
     pub(super) fn take_answer(&mut self, validator: ValidatorIndex, answer: &Answer) {
         let Some(ids) = self.resending.sent.get(&answer.bundle) else { return };
-        let mut replies: Vec<_> = ids.iter().map(|id| (self.memory.entry_of(id), Some(Reply::Voted))).collect();
+        let mut replies: Vec<_> =
+            ids.iter().map(|id| (self.memory.entry_of(id), Some(Reply::Voted))).collect();
         for (position, refusal) in &answer.refusals {
             if let Some((_, reply)) = replies.get_mut(usize::from(*position)) {
                 *reply = (*refusal == Refusal::Overlaps).then_some(Reply::RuledOut);
@@ -131,7 +135,8 @@ impl View {
             // A few votes for a historical payment may be the stragglers of one confirmed and forgotten.
             let entry = &self.memory[resident];
             entry.phase.is_waiting()
-                && (entry.horizon.is_some() || self.memory.votes_at_most(resident) >= self.network.quorum().fatal())
+                && (entry.horizon.is_some()
+                    || self.memory.votes_at_most(resident) >= self.network.quorum().fatal())
         })
     }
 }

@@ -3,7 +3,9 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
-use tallyline_protocol::{Body, Bundle, BundleRoot, Exclusions, Network, Timestamp, ValidatorIndex, VerifiedRecord, Vote};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Exclusions, Network, Timestamp, ValidatorIndex, VerifiedRecord, Vote,
+};
 
 use super::memory::EntryKey;
 
@@ -67,7 +69,7 @@ impl Cast {
         self.record.vote(usize::from(self.stamp))
     }
 
-    fn exclusions(&self) -> &Exclusions {
+    pub(super) fn exclusions(&self) -> &Exclusions {
         &self.record.stamps[usize::from(self.stamp)].exclusions
     }
 }
@@ -136,11 +138,13 @@ impl Tally {
         self.stampers - self.left_out.get(position).map_or(0, |&count| usize::from(count))
     }
 
-    pub(super) fn watch(&mut self, position: u16, watched: bool) {
-        match (self.watched.binary_search(&position), watched) {
-            (Err(at), true) => self.watched.insert(at, position),
-            (Ok(at), false) => _ = self.watched.remove(at),
-            _ => {}
+    pub(super) fn is_known_valid(&self, position: usize) -> bool {
+        self.invalid.as_ref().is_some_and(|invalid| invalid.binary_search(&(position as u16)).is_err())
+    }
+
+    pub(super) fn watch(&mut self, position: u16) {
+        if let Err(at) = self.watched.binary_search(&position) {
+            self.watched.insert(at, position);
         }
     }
 }

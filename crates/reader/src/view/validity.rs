@@ -36,12 +36,17 @@ impl View {
         if tally.stampers > self.network.quorum().byzantine() {
             self.settle_validity(key, Vec::new());
         } else if tally.stampers == 1 {
-            self.unchecked.push_back(Unchecked { root: tally.root, since: now, floor: self.heads.reachable() });
+            self.unchecked.push_back(Unchecked {
+                root: tally.root,
+                since: now,
+                floor: self.heads.reachable(),
+            });
         }
     }
 
     pub(super) fn check_overdue_bundles(&mut self, now: Timestamp) {
-        let wait = self.options.check_after + if self.catching_up { BACKLOG_PATIENCE } else { Duration::ZERO };
+        let wait =
+            self.options.check_after + if self.catching_up { BACKLOG_PATIENCE } else { Duration::ZERO };
         self.check_bundles(|oldest, checked| now.since(oldest.since) >= wait && checked < CHECKS_PER_TURN);
     }
 
@@ -49,7 +54,9 @@ impl View {
     pub(super) fn check_bundles(&mut self, is_due: impl Fn(&Unchecked, usize) -> bool) {
         let mut checked = 0;
         while let Some(oldest) = self.unchecked.front() {
-            if let Some(key) = self.memory.tally_of(&oldest.root).filter(|&key| self.memory[key].invalid.is_none()) {
+            if let Some(key) =
+                self.memory.tally_of(&oldest.root).filter(|&key| self.memory[key].invalid.is_none())
+            {
                 if !is_due(oldest, checked) {
                     return;
                 }
@@ -62,22 +69,24 @@ impl View {
 
     fn check(&mut self, key: TallyKey) {
         let verdicts = Payment::verify_each(&self.network, self.memory.bundle(key).payments());
-        let invalid = (0..).zip(verdicts).filter_map(|(position, verdict)| verdict.is_err().then_some(position));
+        let invalid =
+            (0..).zip(verdicts).filter_map(|(position, verdict)| verdict.is_err().then_some(position));
         self.settle_validity(key, invalid.collect());
-        let casts: Vec<_> = self.network.validators().filter_map(|(at, _)| self.memory[key].cast(at).cloned()).collect();
+        let casts: Vec<_> =
+            self.network.validators().filter_map(|(at, _)| self.memory[key].cast(at).cloned()).collect();
         casts.iter().for_each(|cast| self.accuse_if_invalid(key, cast));
     }
 
     /// The other payments of a bad bundle are valid all the same, and a receipt would count their votes.
     fn settle_validity(&mut self, key: TallyKey, invalid: Vec<u16>) {
+        self.memory[key].invalid = Some(invalid);
         let bundle = self.memory.bundle(key);
         for (index, id) in bundle.ids().iter().enumerate() {
             let entry = self.memory[key].residents[index].or_else(|| self.memory.entry_of(id));
-            if let Some(entry) = entry.filter(|_| invalid.binary_search(&(index as u16)).is_err()) {
+            if let Some(entry) = entry.filter(|_| self.memory[key].is_known_valid(index)) {
                 self.validate(entry, Some(key), Seen { bundle: bundle.clone(), index });
             }
         }
-        self.memory[key].invalid = Some(invalid);
     }
 
     pub(super) fn accuse_if_invalid(&mut self, key: TallyKey, cast: &Cast) {

@@ -1,0 +1,200 @@
+//! `tallyline follow`: a full reader that prints what it learns.
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tallyline_protocol::{Account, Evidence, Network, ProofFile, Timestamp};
+use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
+use tallyline_service::{Clock, Shutdown, SystemClock, load_network, write_atomic};
+
+/// One thread decides, one serves the links, and the caller's own prints.
+pub const THREADS: usize = 2;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline follow --network net/network.toml --json
+  tallyline follow --network net/network.toml --from now --payee 1:9f86…
+  tallyline follow --network net/network.toml --from now --summary --evidence evidence/
+
+Runs until Ctrl-C. A payment issued at or before the stated horizon is marked historical: it is final
+all the same, but its range is what a receipt alone gives, and it may have been reported before.")]
+pub struct Args {
+    /// The network file
+    #[arg(long)]
+    network: PathBuf,
+    /// Where to start: `oldest` (all that validators retain), `now` (a horizon of now, which reads the last
+    /// 30 s), `newest` (no catching up; the first 30 s are historical), or a horizon in microseconds
+    #[arg(long, default_value = "oldest", value_parser = parse_begin)]
+    from: Begin,
+    /// Show only payments to this account, and no past-perfect times unless with --json
+    #[arg(long)]
+    payee: Option<Account>,
+    /// Print one line a second, with counts, instead of one for each payment
+    #[arg(long)]
+    summary: bool,
+    /// Save evidence in this folder, as files for `tallyline verify`
+    #[arg(long)]
+    evidence: Option<PathBuf>,
+    /// Never re-send stuck payments to validators
+    #[arg(long)]
+    no_resend: bool,
+    /// About the most memory to spend on remembering payments, which decides how far back the horizon is
+    #[arg(long, default_value_t = 768, value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: u32,
+    /// Print JSON lines
+    #[arg(long)]
+    json: bool,
+}
+
+/// What happened in the last second.
+#[derive(Default, Serialize)]
+#[serde(tag = "event", rename = "summary")]
+struct Summary {
+    pending: u64,
+    confirmed: u64,
+    dead: u64,
+    past_perfect: Timestamp,
+    /// By this machine's clock.
+    lag_ms: Option<u128>,
+}
+
+fn parse_begin(text: &str) -> Result<Begin, &'static str> {
+    match text {
+        "oldest" => Ok(Begin::Oldest),
+        "now" => Ok(Begin::Horizon(SystemClock.now())),
+        "newest" => Ok(Begin::Newest),
+        _ => (text.parse().map(|micros| Begin::Horizon(Timestamp(micros))))
+            .map_err(|_| "expected oldest, now, newest, or microseconds since the Unix epoch"),
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let network = Arc::new(load_network(&args.network)?);
+    if let Some(folder) = &args.evidence {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
+    let shutdown = Shutdown::on_signals()?;
+    match shutdown.until(follow(&args, network)).await {
+        // Whoever read the output has seen enough.
+        Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            Ok(())
+        }
+        ended => ended.unwrap_or(Ok(())),
+    }
+}
+
+async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
+    let defaults = Options::default();
+    let options = Options {
+        begin: args.from.clone(),
+        memory_bytes: (args.memory_mib as usize) << 20,
+        resend_per_s: if args.no_resend { 0 } else { defaults.resend_per_s },
+        ..defaults
+    };
+    let mut reader = Reader::start(network.clone(), options);
+    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+    let (mut summary, mut seconds) = (Summary::default(), tokio::time::interval(Duration::from_secs(1)));
+    seconds.reset();
+    loop {
+        tokio::select! {
+            events = reader.next() => for event in events.iter().filter(|event| args.concerns(event)) {
+                if let (Event::Evidence(evidence), Some(folder)) = (event, &args.evidence) {
+                    save(&network, evidence, folder)?;
+                }
+                summary.count(event);
+                args.print(event, &mut out)?;
+            },
+            _ = seconds.tick() => summary.print(args, &mut out)?,
+        }
+        out.flush()?;
+    }
+}
+
+fn save(network: &Network, evidence: &Evidence, folder: &Path) -> Result<()> {
+    let path = folder.join(format!("validator-{}-{}.evidence", evidence.accused(), evidence.kind()));
+    let bytes = ProofFile::Evidence(Box::new(evidence.clone())).encode(network);
+    write_atomic(&path, &bytes).with_context(|| format!("cannot save {}", path.display()))
+}
+
+fn print_json(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    out.write_all(b"\n")
+}
+
+impl Args {
+    fn concerns(&self, event: &Event) -> bool {
+        event.seen().zip(self.payee).is_none_or(|(seen, payee)| seen.payment().terms.payee == payee)
+    }
+
+    fn print(&self, event: &Event, out: &mut impl Write) -> io::Result<()> {
+        if self.summary && (event.seen().is_some() || matches!(event, Event::PastPerfect(_))) {
+            return Ok(());
+        }
+        if self.json {
+            return print_json(&Line::from(event), out);
+        }
+        match event {
+            Event::Pending(seen) => writeln!(out, "pending    {}", describe(seen)),
+            Event::Confirmed(seen, timing) => {
+                writeln!(out, "confirmed  {}  {}", describe(seen), when(timing))
+            }
+            Event::Narrowed(seen, timing) => writeln!(out, "narrowed   {}  {}", seen.id(), when(timing)),
+            Event::Contested(seen) => writeln!(out, "contested  {}", describe(seen)),
+            Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(seen)),
+            Event::Abandoned(seen) => writeln!(out, "abandoned  {}  ask an archive", describe(seen)),
+            Event::Horizon(timestamp) => writeln!(out, "horizon    {timestamp}"),
+            Event::Gap(validator, gap) => {
+                writeln!(out, "gap        validator {validator} was away from {} to {}", gap.from, gap.to)
+            }
+            Event::Evidence(evidence) => {
+                writeln!(out, "EVIDENCE   validator {}: {}", evidence.accused(), evidence.kind())
+            }
+            // Hundreds a second are for programs. People get it from the summary.
+            Event::PastPerfect(_) => Ok(()),
+        }
+    }
+}
+
+fn describe(seen: &Seen) -> String {
+    let terms = &seen.payment().terms;
+    let (payer, payee) = (terms.payer.to_string(), terms.payee.to_string());
+    format!("{}  {} from {payer:.12}… to {payee:.12}…  {:?}", seen.id(), terms.amount, terms.reference)
+}
+
+fn when(timing: &Timing) -> String {
+    let max = timing.sway.max.map_or("∞".to_owned(), |max| max.to_string());
+    let historical = if timing.historical { ", historical" } else { "" };
+    format!("at {} (sway {} to {max}{historical})", timing.timestamp, timing.sway.min)
+}
+
+impl Summary {
+    fn count(&mut self, event: &Event) {
+        match event {
+            Event::Pending(_) => self.pending += 1,
+            Event::Confirmed(..) => self.confirmed += 1,
+            Event::Dead(..) => self.dead += 1,
+            Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
+            _ => {}
+        }
+    }
+
+    fn print(&mut self, args: &Args, out: &mut impl Write) -> io::Result<()> {
+        let past_perfect = self.past_perfect;
+        self.lag_ms =
+            (past_perfect > Timestamp::ZERO).then(|| SystemClock.now().since(past_perfect).as_millis());
+        let summary = std::mem::replace(self, Self { past_perfect, ..Self::default() });
+        let Self { pending, confirmed, dead, lag_ms, .. } = summary;
+        if args.json {
+            return if args.summary { print_json(&summary, out) } else { Ok(()) };
+        }
+        if args.payee.is_some() && !args.summary {
+            return Ok(());
+        }
+        let point = lag_ms.map_or("not yet known".to_owned(), |lag| format!("{past_perfect}, {lag} ms ago"));
+        writeln!(out, "second     {pending} seen, {confirmed} confirmed, {dead} dead; past-perfect {point}")
+    }
+}
