@@ -1,0 +1,181 @@
+//! The ledger against races, partial overlaps, cancels, liars, repeats and crashes.
+
+use proptest::prelude::*;
+use tallyline_bank::ledger::{Books, Changes, Ledger, Order, Refused, Totals};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, Receipt};
+use tallyline_service::api::archive::Feed;
+
+/// Wallets 0 and 3 are at bank 0.
+const PAYER: u64 = 0;
+const PAYEE: u64 = 3;
+const POINTS: u64 = 12;
+
+/// Payments of one account, and who stamped each.
+struct Race {
+    sample: Sample,
+    payments: Vec<(Payment, Vec<u16>)>,
+}
+
+impl Race {
+    /// Six validators, of which five confirm and three kill. Each row is payee, offset, amount and voters.
+    fn of(rows: &[(u64, u64, u64, &[u16])]) -> Self {
+        let sample = Sample::new(1, 6);
+        let row = |&(payee, offset, amount, voters): &(_, _, _, &[u16])| {
+            (sample.payment(PAYER, payee, offset, amount), voters.to_vec())
+        };
+        Self { payments: rows.iter().map(row).collect(), sample }
+    }
+
+    fn endorsement(&self, (payment, voters): &(Payment, Vec<u16>)) -> Endorsement {
+        self.sample.endorsement(&Bundle::new(&self.sample.network, vec![*payment]), 0, voters.iter().copied())
+    }
+
+    /// What an archive would tell of the payment at `index`.
+    fn feed(&self, index: usize) -> Feed {
+        let (network, payment, mut feed) = (&self.sample.network, self.payments[index].0, Feed::default());
+        let receipt = Receipt(self.endorsement(&self.payments[index]));
+        if let Ok(confirmation) = receipt.verify(network) {
+            feed.confirmed.push((confirmation, payment));
+            feed.cancels.extend(payment.terms.is_self_payment().then_some(receipt));
+        }
+        let is_rival = |(other, voters): &&(Payment, Vec<u16>)| {
+            *other != payment && other.terms.overlaps(&payment.terms) && !voters.is_empty()
+        };
+        let rivals = self.payments.iter().filter(is_rival).map(|rival| self.endorsement(rival)).collect();
+        feed.dead.extend(Some(DeathProof { payment, rivals }).filter(|proof| proof.verify(network).is_ok()));
+        feed
+    }
+
+    fn write(&self, books: &mut Changes, feeds: &[&Feed]) {
+        let mut ledger = Ledger::new(&self.sample.network, BankIndex(0), books);
+        feeds.iter().for_each(|feed| ledger.handle_feed(feed).unwrap());
+        let changes = ledger.into_changes();
+        books.extend(changes);
+    }
+
+    /// What the payee received and the payer was refunded.
+    fn sums(&self, books: &Changes) -> (u128, u128) {
+        let [payer, payee] =
+            [PAYER, PAYEE].map(|wallet| books.totals(&self.sample.account(wallet).key).unwrap());
+        assert_eq!((payer.received, payee.refunded), (0, 0));
+        (payee.received, payer.refunded)
+    }
+
+    /// The sums after every feed has been taken twice.
+    fn outcome(&self) -> (u128, u128) {
+        let mut books = Changes::default();
+        (0..2 * self.payments.len())
+            .for_each(|turn| self.write(&mut books, &[&self.feed(turn % self.payments.len())]));
+        self.sums(&books)
+    }
+}
+
+const QUORUM: &[u16] = &[0, 1, 2, 3, 4];
+
+#[test]
+fn a_confirmed_cancel_is_refunded_once_and_earns_no_credit() {
+    assert_eq!(Race::of(&[(PAYER, 0, 10, QUORUM), (PAYEE, 0, 10, &[5])]).outcome(), (0, 10));
+}
+
+#[test]
+fn a_dead_payment_is_not_refunded_where_its_rival_spent_or_nobody_stamped() {
+    assert_eq!(Race::of(&[(PAYEE, 0, 1, QUORUM), (PAYEE, 0, 100, &[5])]).outcome(), (1, 0));
+}
+
+#[test]
+fn a_split_is_refunded_by_points_across_separate_proofs() {
+    let race = Race::of(&[(PAYEE, 0, 10, &[0, 1, 2]), (PAYEE, 5, 10, &[3, 4, 5]), (PAYER, 0, 15, &[])]);
+    assert_eq!(race.outcome(), (0, 15));
+}
+
+#[test]
+fn a_payment_that_bridges_two_refunds_repeats_neither() {
+    let race = Race::of(&[
+        (PAYER, 0, 5, QUORUM),
+        (PAYER, 10, 5, QUORUM),
+        (PAYER, 0, 15, &[5]),
+        (PAYER, 5, 5, QUORUM),
+    ]);
+    assert_eq!(race.outcome(), (0, 15));
+}
+
+#[test]
+fn another_banks_news_changes_nothing() {
+    let race = Race::of(&[(PAYER, 0, 10, QUORUM), (PAYEE, 10, 10, QUORUM)]);
+    let books = Changes::default();
+    let mut ledger = Ledger::new(&race.sample.network, BankIndex(1), &books);
+    (0..2).for_each(|index| ledger.handle_feed(&race.feed(index)).unwrap());
+    assert_eq!(ledger.into_changes(), Changes::default());
+}
+
+#[test]
+fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
+    let (sample, books) = (Sample::new(1, 6), Changes::default());
+    let key = sample.account(PAYER).key;
+    let mut ledger = Ledger::new(&sample.network, BankIndex(0), &books);
+    let deposit = |name: &str, amount| Order::Deposit(key, name.to_owned(), Amount(amount));
+    assert_eq!(ledger.handle_order(&deposit("a", 5)), Ok(Err(Refused::NotOpen)));
+    for order in
+        [Order::Open(key), deposit("a", 5), Order::Open(key), deposit("a", 5), deposit("b", u64::MAX)]
+    {
+        assert_eq!(ledger.handle_order(&order), Ok(Ok(())));
+    }
+    assert_eq!(ledger.handle_order(&deposit("a", 6)), Ok(Err(Refused::Conflict(Amount(5)))));
+    let totals = ledger.into_changes().totals[&key];
+    assert_eq!(totals, Totals { open: true, deposited: 5 + u128::from(u64::MAX), ..Totals::default() });
+    assert_eq!(totals.limit(), Offset(u64::MAX));
+}
+
+/// Validator 0 stamps whatever reaches it. The others keep the rule, each in its own order of arrival.
+fn race(claims: Vec<(bool, u64, u64)>, arrivals: Vec<Vec<usize>>) -> Race {
+    let claims: std::collections::BTreeSet<_> = claims.into_iter().collect();
+    let row = |&(cancel, offset, amount)| (if cancel { PAYER } else { PAYEE }, offset, amount, &[][..]);
+    let mut race = Race::of(&claims.iter().map(row).collect::<Vec<_>>());
+    for (validator, arrivals) in (0..).zip(arrivals) {
+        for index in arrivals.into_iter().map(|index| index % claims.len()) {
+            let arrived = race.payments[index].0;
+            let blocks = |(other, voters): &(Payment, Vec<u16>)| {
+                voters.contains(&validator)
+                    && (*other == arrived || validator > 0 && other.terms.overlaps(&arrived.terms))
+            };
+            if !race.payments.iter().any(blocks) {
+                race.payments[index].1.push(validator);
+            }
+        }
+    }
+    race
+}
+
+proptest! {
+    #[test]
+    fn no_money_is_minted_whatever_the_order_of_the_news(
+        claims in prop::collection::vec((any::<bool>(), 0..POINTS / 2, 1..=POINTS / 2), 1..6),
+        arrivals in prop::collection::vec(prop::collection::vec(0..60usize, 2..10), 6),
+        pages in prop::collection::vec(prop::collection::vec(0..60usize, 1..4), 0..8),
+    ) {
+        let race = race(claims, arrivals);
+        let feeds: Vec<_> = (0..race.payments.len()).map(|index| race.feed(index)).collect();
+        let mut books = Changes::default();
+        for page in pages {
+            race.write(&mut books, &page.iter().map(|index| &feeds[index % feeds.len()]).collect::<Vec<_>>());
+        }
+        race.write(&mut books, &feeds.iter().rev().collect::<Vec<_>>());
+        let (received, refunded) = race.sums(&books);
+        prop_assert_eq!((received, refunded), race.outcome());
+
+        // The rule as the protocol states it, point by point, with full knowledge.
+        let (mut paid, mut cancelled, mut refundable) = (0, 0, 0);
+        for point in (0..POINTS).map(Offset) {
+            let mut covering: Vec<_> = race.payments.iter().zip(&feeds).collect();
+            covering.retain(|((payment, _), _)| (payment.terms.offset..payment.terms.range().end).contains(&point));
+            let stampers = (0..6).filter(|voter| covering.iter().any(|((_, voters), _)| voters.contains(voter)));
+            let void = covering.iter().all(|((payment, _), feed)| payment.terms.is_self_payment() || !feed.dead.is_empty());
+            paid += covering.iter().filter(|(_, feed)| feed.confirmed.len() > feed.cancels.len()).count() as u128;
+            cancelled += covering.iter().filter(|(_, feed)| !feed.cancels.is_empty()).count() as u128;
+            refundable += u128::from(stampers.count() >= 3 && void);
+        }
+        prop_assert_eq!(received, paid);
+        prop_assert!((cancelled..=refundable).contains(&refunded), "{cancelled} ≤ {refunded} ≤ {refundable}");
+    }
+}

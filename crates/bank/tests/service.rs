@@ -1,0 +1,198 @@
+//! The bank on a real disk and real sockets, with archives that the test plays.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::routing::get;
+use parking_lot::Mutex;
+use tallyline_bank::{Config, Error, OpeningDeposit};
+use tallyline_protocol::sample::{Sample, key};
+use tallyline_protocol::{
+    Amount, Bundle, Extract, Network, ProofFile, Receipt, ServiceInfo, Timestamp, wire,
+};
+use tallyline_service::api::archive::FeedPage;
+use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::text::Base64;
+use tallyline_service::{HttpConfig, NodeKeys, Shutdown, write_private};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+
+const TOKEN: &str = "a token that is long enough";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// An archive that ignores cursors, and repeats all that it has in every page.
+type Archive = Arc<Mutex<Vec<Base64>>>;
+
+/// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
+struct Rig {
+    sample: Sample,
+    config: Config,
+    archives: [Archive; 2],
+    http: reqwest::Client,
+    running: Option<(Shutdown, JoinHandle<Result<(), Error>>)>,
+    _folder: tempfile::TempDir,
+}
+
+async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let http = format!("http://{}", listener.local_addr().unwrap());
+    let feed = async move || {
+        let (extract, proofs) = (Base64(wire::encode(&Extract::default())), archive.lock().clone());
+        Json(FeedPage {
+            cursor: "end".to_owned(),
+            more: false,
+            caught_up_to: Timestamp::ZERO,
+            extract,
+            proofs,
+        })
+    };
+    let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
+    tokio::spawn(async { axum::serve(listener, routes).await });
+    let link_key = key(1, "archive", index as u64).public();
+    ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let (sample, folder, archives) =
+            (Sample::new(1, 6), tempfile::tempdir().unwrap(), <[Archive; 2]>::default());
+        let mut file = sample.network.file().clone();
+        for (index, archive) in archives.iter().enumerate() {
+            file.archives.push(serve_archive(index, archive.clone()).await);
+        }
+        // A loopback address of its own keeps the port free across restarts.
+        let [a, b, c, ..] = NodeKeys::generate().link.public().0;
+        let http = HttpConfig::new(([127, a | 1, b, c | 1], 7600).into());
+        let mut config = Config::new("network.toml", "bank.key", "data", "token", http);
+        config.mirror = Some("mirror".into());
+        config.opening_deposits.push(OpeningDeposit { account: sample.account(0), amount: Amount(1000) });
+        config.resolve_paths(&folder.path().join("bank.toml"));
+        std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
+        NodeKeys { signing: sample.banks[0].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
+        write_private(&config.operator_token, TOKEN).unwrap();
+        let mut rig =
+            Self { sample, config, archives, http: client::new().unwrap(), running: None, _folder: folder };
+        rig.restart_without(&[]).await;
+        rig
+    }
+
+    async fn stop(&mut self) {
+        if let Some((shutdown, running)) = self.running.take() {
+            shutdown.trigger();
+            running.await.unwrap().unwrap();
+        }
+    }
+
+    async fn restart_without(&mut self, lost: &[&Path]) {
+        self.stop().await;
+        lost.iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+        let shutdown = Shutdown::new();
+        self.running =
+            Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(self.config.clone(), shutdown))));
+        self.until(0, |_| true).await;
+    }
+
+    fn url(&self, wallet: u64) -> String {
+        format!("http://{}/v1/accounts/{}", self.config.http.listen, self.sample.account(wallet))
+    }
+
+    async fn standing(&self, wallet: u64) -> Result<Standing, CallError> {
+        call(self.http.get(self.url(wallet)), PATIENCE).await
+    }
+
+    async fn until(&self, wallet: u64, holds: impl Fn(&Standing) -> bool) -> Standing {
+        let started = Instant::now();
+        loop {
+            match self.standing(wallet).await {
+                Ok(standing) if holds(&standing) => return standing,
+                other => assert!(started.elapsed() < PATIENCE, "{other:?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn open(&self, wallet: u64, token: &str) -> Result<Standing, CallError> {
+        call(self.http.put(self.url(wallet)).bearer_auth(token), PATIENCE).await
+    }
+
+    async fn deposit(
+        &self,
+        wallet: u64,
+        name: &str,
+        amount: u64,
+        token: &str,
+    ) -> Result<Standing, CallError> {
+        let request =
+            self.http.put(format!("{}/deposits/{name}", self.url(wallet))).json(&Deposit { amount });
+        call(request.bearer_auth(token), PATIENCE).await
+    }
+
+    /// Has an archive show a receipt with so many votes. Five confirm.
+    fn publish(&self, archive: usize, (payer, payee, offset, amount): (u64, u64, u64, u64), votes: u16) {
+        let bundle =
+            Bundle::new(&self.sample.network, vec![self.sample.payment(payer, payee, offset, amount)]);
+        let proof = ProofFile::Receipt(Receipt(self.sample.endorsement(&bundle, 0, 0..votes)));
+        self.archives[archive].lock().push(Base64(proof.encode(&self.sample.network)));
+    }
+}
+
+fn code(answer: Result<Standing, CallError>) -> String {
+    let Err(CallError::Refused(problem)) = answer else { panic!("{answer:?}") };
+    problem.code
+}
+
+#[tokio::test]
+async fn only_the_operator_gives_orders_and_repeating_one_changes_nothing() {
+    let rig = Rig::start().await;
+    assert_eq!(code(rig.open(3, "a guess").await), "unauthorized");
+    assert_eq!(code(rig.deposit(0, "cash", 5, "").await), "unauthorized");
+    assert_eq!(code(rig.deposit(3, "cash", 5, TOKEN).await), "unknown_account");
+    assert_eq!(code(rig.open(1, TOKEN).await), "unknown_account", "it is another bank's");
+    assert_eq!(code(rig.deposit(0, "cash", 0, TOKEN).await), "malformed");
+    for _ in 0..2 {
+        rig.open(3, TOKEN).await.unwrap();
+        let standing = rig.deposit(3, "cash", 5, TOKEN).await.unwrap();
+        assert_eq!(standing.allowance(&rig.sample.network, &rig.sample.account(3)).unwrap().limit.0, 5);
+    }
+    assert_eq!(code(rig.deposit(3, "cash", 6, TOKEN).await), "deposit_conflict");
+}
+
+#[tokio::test]
+async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
+    let rig = Rig::start().await;
+    rig.publish(0, (1, 0, 0, 500), 4);
+    rig.publish(1, (2, 3, 0, 7), 5);
+    rig.publish(1, (2, 0, 7, 20), 5);
+    assert_eq!(rig.until(0, |standing| standing.received > 0).await.limit, 1020);
+    assert_eq!(code(rig.standing(3).await), "unknown_account");
+    assert_eq!(rig.open(3, TOKEN).await.unwrap().limit, 7);
+}
+
+#[tokio::test]
+async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk() {
+    let mut rig = Rig::start().await;
+    rig.deposit(0, "cash", 200, TOKEN).await.unwrap();
+    for archive in 0..2 {
+        [(1, 0, 0, 30), (0, 0, 10, 3), (0, 0, 0, 1)].into_iter().for_each(|row| rig.publish(archive, row, 5));
+    }
+    let before = rig.until(0, |standing| standing.refunded >= 4).await;
+    assert_eq!(before.limit, 1234);
+
+    let (data, mirror) = (rig.config.data.clone(), rig.config.mirror.clone().unwrap());
+    for lost in [&[][..], &[&*data], &[&*mirror], &[&*data]] {
+        rig.restart_without(lost).await;
+        assert_eq!(rig.standing(0).await.unwrap(), before, "without {lost:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_bank_refuses_another_banks_disk() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let config = Config { keys: rig.config.keys.with_extension("other"), ..rig.config.clone() };
+    NodeKeys { signing: rig.sample.banks[1].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
+    assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Inconsistent(_))));
+}

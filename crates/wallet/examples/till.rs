@@ -1,0 +1,35 @@
+//! A merchant's till: Bob waits until a bill is paid, on a network that `tallyline devnet --dir net` is
+//! running. He trusts neither the payer nor the archives, and needs no secret key.
+//!
+//! ```sh
+//! cargo run -p tallyline-wallet --example till -- net coffee-1
+//! ```
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tallyline_protocol::Amount;
+use tallyline_service::load_network;
+use tallyline_wallet::{Till, Wallet};
+
+const PRICE: Amount = Amount(350);
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [devnet, bill] = &arguments[..] else { return Err("usage: till DEVNET BILL".into()) };
+    let devnet = Path::new(devnet);
+    let network = Arc::new(load_network(devnet.join("network.toml"))?);
+    let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
+
+    // A real till saves each taking's number with the sale, and opens at the next one.
+    let mut till = Till::open(devnet.join("wallets/bob/till"), network, bob, 0)?;
+    loop {
+        let taking = till.next().await?;
+        let terms = taking.paid.receipt.payment().terms;
+        if terms.reference.as_bytes() == bill.as_bytes() && terms.amount >= PRICE {
+            println!("{bill} is paid by {}, and that is final", taking.paid.confirmation.id());
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The purse's decisions about money.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
+    Reference, Timestamp,
+};
+use tallyline_wallet::{Balance, Declined, Entry, Fate, Identity, Purse, State};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Wallet 0 with 100 to spend, among six validators: five confirm, and three kill.
+struct Bench {
+    sample: Sample,
+    purse: Purse,
+    now: Timestamp,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let sample = Sample::new(1, 6);
+        let mut purse = empty_purse(&sample);
+        purse.handle_history(Vec::new());
+        purse.handle_allowance(Allowance::issue(
+            &sample.network,
+            &sample.banks[0],
+            &sample.account(0),
+            Offset(100),
+        ));
+        Self { sample, purse, now: Sample::EPOCH }
+    }
+
+    fn pay_bill(&mut self, amount: u64, bill: &str) -> Result<PaymentId, Declined> {
+        self.now.0 += 1;
+        self.purse.pay(
+            self.now,
+            self.sample.account(1),
+            Amount(amount),
+            Reference::new(bill.as_bytes()).unwrap(),
+        )
+    }
+
+    fn pay(&mut self, amount: u64) -> PaymentId {
+        self.pay_bill(amount, "").unwrap()
+    }
+
+    fn payment(&self, id: PaymentId) -> Payment {
+        self.purse.held(id).unwrap().payment
+    }
+
+    fn range(&self, id: PaymentId) -> Range<u64> {
+        let range = self.payment(id).terms.range();
+        range.start.0..range.end.0
+    }
+
+    fn state(&self, id: PaymentId) -> State {
+        self.purse.held(id).unwrap().state
+    }
+
+    /// A payment by the same key on another device, under the same allowance.
+    fn twin(&self, offset: u64, amount: u64) -> Payment {
+        let mut terms = self.sample.terms(0, 2, offset, amount);
+        terms.allowance = self.purse.allowance().unwrap();
+        terms.sign(&self.sample.network, &self.sample.wallet(0))
+    }
+
+    fn votes(&self, payment: Payment, voters: Range<u16>) -> Endorsement {
+        self.sample.endorsement(&Bundle::new(&self.sample.network, vec![payment]), 0, voters)
+    }
+
+    fn settle(&mut self, id: PaymentId, proof: ProofFile) {
+        self.purse.handle_fate(self.now, Fate::verify(&self.sample.network, id, proof).unwrap());
+    }
+
+    fn confirm(&mut self, id: PaymentId) {
+        self.settle(id, ProofFile::Receipt(Receipt(self.votes(self.payment(id), 0..5))));
+    }
+
+    fn kill(&mut self, id: PaymentId, rival: Payment, voters: Range<u16>) {
+        let rivals = vec![self.votes(rival, voters)];
+        self.settle(id, ProofFile::Death(DeathProof { payment: self.payment(id), rivals }));
+    }
+
+    fn next_floor(&mut self, after: Duration) -> u64 {
+        self.now = self.now + after;
+        let id = self.pay(1);
+        self.payment(id).terms.floor.0
+    }
+}
+
+fn empty_purse(sample: &Sample) -> Purse {
+    Purse::new(
+        Arc::new(sample.network.clone()),
+        Identity { bank: sample.account(0).bank, key: sample.wallet(0) },
+    )
+}
+
+fn balance(spendable: u64, in_flight: u64, unclaimed: u64) -> Balance {
+    Balance { spendable: Amount(spendable), in_flight: Amount(in_flight), unclaimed: Amount(unclaimed) }
+}
+
+#[test]
+fn payments_take_consecutive_ranges_up_to_the_allowance() {
+    let mut bench = Bench::new();
+    let (first, second) = (bench.pay(30), bench.pay(70));
+    assert_eq!((bench.range(first), bench.range(second)), (0..30, 30..100));
+    assert_eq!(bench.payment(second).verify(&bench.sample.network), Ok(second));
+    for amount in [1, u64::MAX] {
+        assert_eq!(bench.pay_bill(amount, ""), Err(Declined::Insufficient { spendable: Amount(0) }));
+    }
+    bench.confirm(second);
+    assert_eq!(bench.purse.balance(), balance(0, 30, 0));
+}
+
+#[test]
+fn a_bill_is_paid_again_only_once_its_payment_is_proved_dead() {
+    let mut bench = Bench::new();
+    let first = bench.pay_bill(10, "rent").unwrap();
+    bench.purse.handle_contested(bench.now, first);
+    assert_eq!(bench.pay_bill(10, "rent"), Ok(first));
+    assert_eq!(bench.pay_bill(11, "rent"), Err(Declined::ReferenceTaken(first)));
+
+    let cancel = bench.purse.cancel(bench.now, first).unwrap()[0];
+    assert_eq!(bench.pay_bill(10, "rent"), Ok(first));
+    bench.confirm(cancel);
+    let second = bench.pay_bill(10, "rent").unwrap();
+    assert_eq!(bench.range(second), 10..20);
+    bench.confirm(second);
+    assert_eq!(bench.pay_bill(10, "rent"), Ok(second));
+}
+
+#[test]
+fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death() {
+    let mut bench = Bench::new();
+    let id = bench.pay(10);
+    let cancels = bench.purse.cancel(bench.now, id).unwrap();
+    assert_eq!(
+        bench.purse.cancel(bench.now + MINUTE, id).as_ref(),
+        Ok(&cancels),
+        "a second would split the vote"
+    );
+    assert!(bench.purse.to_send(id).is_none() && bench.purse.to_send(cancels[0]).is_some());
+
+    bench.confirm(cancels[0]);
+    let Some((_, Some(Fate::Dead(proof)))) = bench.purse.poll_unsaved().pop() else { panic!("no proof") };
+    assert_eq!(proof.verify(&bench.sample.network).unwrap().id(), id);
+    assert_eq!(bench.purse.balance(), balance(90, 0, 0));
+}
+
+#[test]
+fn a_cancel_that_comes_too_late_dies() {
+    let mut bench = Bench::new();
+    let id = bench.pay(10);
+    let cancel = bench.purse.cancel(bench.now, id).unwrap()[0];
+    bench.confirm(id);
+    assert_eq!((bench.state(id), bench.state(cancel)), (State::Confirmed, State::Dead));
+    assert_eq!(bench.purse.cancel(bench.now, id), Err(Declined::AlreadyPaid(id)));
+}
+
+#[test]
+fn an_unknown_rival_forces_a_restore_and_only_what_it_left_is_reclaimed() {
+    let mut bench = Bench::new();
+    let id = bench.pay(30);
+    bench.kill(id, bench.twin(10, 5), 0..5);
+    assert_eq!(bench.pay_bill(1, ""), Err(Declined::NotWhole));
+
+    let later = bench.twin(30, 20);
+    bench.purse.handle_history(vec![later, bench.twin(10, 5)]);
+    assert_eq!(bench.purse.balance(), balance(50, 20, 25));
+    let cancels = bench.purse.reclaim(bench.now).unwrap();
+    assert_eq!(cancels.iter().map(|&id| bench.range(id)).collect::<Vec<_>>(), [0..10, 15..30]);
+    let next = bench.pay(1);
+    assert_eq!(bench.range(next), 50..51);
+}
+
+#[test]
+fn an_even_split_kills_both_sides_and_leaves_nothing_to_reclaim() {
+    let mut bench = Bench::new();
+    let (id, twin) = (bench.pay(10), bench.twin(0, 10));
+    bench.kill(id, twin, 0..3);
+    assert_eq!(bench.purse.balance(), balance(90, 10, 0));
+    bench.kill(twin.id(&bench.sample.network), bench.payment(id), 3..6);
+    assert_eq!(bench.purse.balance(), balance(90, 0, 0));
+}
+
+#[test]
+fn the_floor_waits_an_hour_and_never_passes_live_money() {
+    let mut bench = Bench::new();
+    let [first, stuck, third] = [10, 10, 10].map(|amount| bench.pay(amount));
+    bench.confirm(first);
+    bench.confirm(third);
+    assert_eq!(bench.next_floor(60 * MINUTE - Duration::from_secs(1)), 0);
+    assert_eq!(bench.next_floor(2 * MINUTE), 10);
+    assert_eq!(bench.next_floor(600 * MINUTE), 10);
+
+    bench.purse.handle_contested(bench.now, stuck);
+    assert_eq!(bench.next_floor(59 * MINUTE), 10);
+    assert_eq!(bench.next_floor(3 * MINUTE), 30);
+}
+
+#[test]
+fn the_floor_does_not_pass_what_a_dead_payment_left_behind() {
+    let mut bench = Bench::new();
+    let id = bench.pay(10);
+    bench.purse.handle_contested(bench.now, id);
+    bench.now = bench.now + 5 * MINUTE;
+    bench.kill(id, bench.twin(0, 4), 0..5);
+    bench.purse.handle_history(Vec::new());
+    assert_eq!(bench.next_floor(600 * MINUTE), 4);
+}
+
+#[test]
+fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
+    let mut bench = Bench::new();
+    let [paid, cancelled, beaten] = [10, 20, 30].map(|amount| bench.pay(amount));
+    bench.confirm(paid);
+    let cancel = bench.purse.cancel(bench.now, cancelled).unwrap()[0];
+    bench.confirm(cancel);
+    bench.kill(beaten, bench.twin(40, 30), 0..5);
+    bench.purse.handle_history(Vec::new());
+    let entries: Vec<_> = bench.purse.poll_unsaved().into_iter().map(|(entry, _)| entry).collect();
+
+    for kept in 0..=entries.len() {
+        let mut purse = empty_purse(&bench.sample);
+        entries[..kept].iter().for_each(|entry| purse.replay(entry));
+        if kept == entries.len() {
+            assert_eq!((purse.payments(), purse.balance()), (bench.purse.payments(), balance(30, 0, 10)));
+        }
+        let Ok(id) = purse.pay(bench.now + MINUTE, bench.sample.account(1), Amount(1), Reference::EMPTY)
+        else {
+            continue;
+        };
+        let terms = purse.held(id).unwrap().payment.terms;
+        let clashes = |entry: &Entry| matches!(entry, Entry::Added(saved) if saved.terms.overlaps(&terms));
+        assert!(!entries[..kept].iter().any(clashes), "after {kept} entries");
+    }
+}
