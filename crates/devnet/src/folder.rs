@@ -180,7 +180,8 @@ fn place(dir: &Path, plan: &Plan) -> Result<Vec<Node>> {
         Node {
             id,
             address: format!("{host}:{port}"),
-            listen: SocketAddr::from((interface, if plan.proxied.contains(&id) { port + 2 } else { port })),
+            listen: SocketAddr::from((interface, port)),
+            spare_port: port + 2,
             http: format!("http://{host}:{}", port + 1),
             http_listen: SocketAddr::from((interface, port + 1)),
             host,

@@ -63,8 +63,10 @@ pub struct Node {
     pub host: String,
     /// The `host:port` that others dial for a link.
     pub address: String,
-    /// Where it listens for links: the port of `address`, unless the plan leaves that port to a proxy.
+    /// Where it listens for links.
     pub listen: SocketAddr,
+    /// A port that is kept free, for it to listen on behind a proxy.
+    pub spare_port: u16,
     /// The base URL of its HTTP server.
     pub http: String,
     /// Where its HTTP server listens.

@@ -1,6 +1,6 @@
 //! What a devnet is to consist of.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -34,8 +34,6 @@ pub struct Plan {
     /// The machine of each node that is not on loopback. Such a node listens on every interface.
     #[serde(with = "pairs")]
     pub hosts: BTreeMap<NodeId, String>,
-    /// Nodes that listen on a spare port, leaving their published one for the caller to put a proxy on.
-    pub proxied: BTreeSet<NodeId>,
     /// Keys to add to, or replace in, the config file of every node of a role. Tables are merged.
     pub tuning: BTreeMap<Role, toml::Table>,
 }
@@ -63,7 +61,6 @@ impl Default for Plan {
             base_port: None,
             seed: None,
             hosts: BTreeMap::new(),
-            proxied: BTreeSet::new(),
             tuning: BTreeMap::new(),
         }
     }

@@ -24,7 +24,6 @@ fn a_seeded_plan_gives_the_same_network_anywhere() {
         base_port: Some(9000),
         key_only_banks: 3,
         hosts: [(far, "far.example".to_owned())].into(),
-        proxied: [far].into(),
         ..Plan::default()
     };
     let ((folder, here), (_other, there)) = (create(&plan), create(&plan));
@@ -37,7 +36,7 @@ fn a_seeded_plan_gives_the_same_network_anywhere() {
     let node = reopened.node(far).unwrap();
     assert_eq!(
         (node.address.as_str(), node.listen.to_string().as_str()),
-        ("far.example:9021", "0.0.0.0:9023")
+        ("far.example:9021", "0.0.0.0:9021")
     );
     assert!(matches!(Devnet::create(&folder, &plan), Err(Error::Occupied(_))));
 }

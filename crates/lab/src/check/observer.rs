@@ -1,0 +1,229 @@
+//! One file of a history, read in order: what its observer came to know, and where it contradicted itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use foldhash::HashMap;
+use serde::Deserialize;
+use serde::de::value::{BorrowedStrDeserializer, Error as ValueError};
+use serde_json::value::RawValue;
+
+use super::findings::{Findings, Promise};
+use super::id::Id;
+use super::money::Claim;
+use crate::history::Line;
+use crate::usage::Usage;
+use crate::workload::Kind;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Fleet,
+    Reader,
+}
+
+/// Timestamps and ranges reported for one payment, reduced to their extremes.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub earliest: u64,
+    pub latest: u64,
+    /// The greatest minimum.
+    pub min: u64,
+    /// The least maximum.
+    pub max: u64,
+}
+
+/// What one observer knew of one payment in the end.
+#[derive(Clone, Copy, Debug)]
+pub struct Knew {
+    /// Present if it confirmed the payment.
+    pub timing: Option<Timing>,
+    pub dead: bool,
+    /// For a reader, the past-perfect time it had reported before it first listed the payment.
+    /// For the fleet, when it first held a receipt.
+    pub first_seen: u64,
+}
+
+pub struct Observer {
+    pub role: Role,
+    pub name: String,
+    pub sent: Vec<(Id, Claim)>,
+    pub payments: HashMap<Id, Knew>,
+    pub past_perfect: u64,
+    /// Each horizon, ascending, and the past-perfect time that had been reported before it.
+    pub horizons: Vec<(u64, u64)>,
+    pub gaps: BTreeMap<u16, Vec<(u64, u64)>>,
+    pub heads: BTreeMap<u16, u64>,
+    pub accused: BTreeSet<u16>,
+    pub findings: Findings,
+}
+
+impl Timing {
+    pub fn merged(self, other: Self) -> Self {
+        Self {
+            earliest: self.earliest.min(other.earliest),
+            latest: self.latest.max(other.latest),
+            min: self.min.max(other.min),
+            max: self.max.min(other.max),
+        }
+    }
+
+    /// Whether every timestamp lies in every range.
+    pub fn agrees(&self) -> bool {
+        self.min <= self.earliest && self.latest <= self.max
+    }
+
+    fn of(line: &Line) -> Result<Self, String> {
+        let (timestamp, min) = (field(line.timestamp, "timestamp")?, field(line.min, "min")?);
+        Ok(Self { earliest: timestamp, latest: timestamp, min, max: line.max.unwrap_or(u64::MAX) })
+    }
+}
+
+impl std::fmt::Display for Timing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { earliest, latest, min, max } = *self;
+        write!(f, "timestamps {earliest} to {latest} in the range {min} to ")?;
+        if max == u64::MAX { f.write_str("∞") } else { max.fmt(f) }
+    }
+}
+
+impl Observer {
+    pub fn read(role: Role, path: &Path) -> Result<Self, Usage> {
+        let mut observer = Self {
+            role,
+            name: path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
+            sent: Vec::new(),
+            payments: HashMap::default(),
+            past_perfect: 0,
+            horizons: Vec::new(),
+            gaps: BTreeMap::new(),
+            heads: BTreeMap::new(),
+            accused: BTreeSet::new(),
+            findings: Findings::default(),
+        };
+        let file = File::open(path).map_err(|error| Usage::in_file(path, error))?;
+        let (mut file, mut text) = (BufReader::with_capacity(1 << 20, file), String::new());
+        for number in 1u64.. {
+            text.clear();
+            if file.read_line(&mut text).map_err(|error| Usage::in_file(path, error))? == 0 {
+                break;
+            }
+            match serde_json::from_str(&text) {
+                Ok(line) => observer.handle(&line),
+                // An observer that was killed may not have finished its last line.
+                Err(error) if error.is_eof() && (!text.ends_with('\n') || text.trim().is_empty()) => Ok(()),
+                Err(error) => Err(error.to_string()),
+            }
+            .map_err(|reason| Usage::in_file(path, format!("line {number}: {reason}")))?;
+        }
+        Ok(observer)
+    }
+
+    fn handle(&mut self, line: &Line) -> Result<(), String> {
+        let id = || Id::parse(field(line.id, "id")?).ok_or("the id is not up to 64 hex digits".to_owned());
+        let (validator, timestamp) =
+            (|| field(line.validator, "validator"), || field(line.timestamp, "timestamp"));
+        match &*line.event {
+            "sent" => self.sent.push((id()?, claim(line)?)),
+            "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line.at_us.unwrap_or(u64::MAX)),
+            "pending" => self.handle_pending(id()?),
+            // A reader that has forgotten a payment may prove it again, knowing less than it did.
+            "confirmed" if line.historical && !self.horizons.is_empty() => {
+                _ = self.note(id()?, Timing::of(line)?)
+            }
+            "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
+            "dead" => self.knew(id()?).dead = true,
+            "past_perfect" => self.handle_past_perfect(timestamp()?),
+            "horizon" => self.handle_horizon(timestamp()?),
+            "gap" => self.handle_gap(validator()?, field(line.from, "from")?, field(line.to, "to")?),
+            "evidence" => drop(self.accused.insert(validator()?)),
+            "head" => drop(self.heads.insert(validator()?, timestamp()?)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn knew(&mut self, id: Id) -> &mut Knew {
+        let first_seen = if self.role == Role::Reader { self.past_perfect } else { u64::MAX };
+        self.payments.entry(id).or_insert(Knew { timing: None, dead: false, first_seen })
+    }
+
+    /// Two receipts may hold different votes, so the second need not be narrower. It must still agree.
+    fn handle_receipt(&mut self, id: Id, timing: Timing, at_us: u64) {
+        self.knew(id).first_seen = self.knew(id).first_seen.min(at_us);
+        self.note(id, timing);
+    }
+
+    fn handle_pending(&mut self, id: Id) {
+        if self.knew(id).timing.is_some() {
+            let name = &self.name;
+            self.findings.add(Promise::P1, format_args!("{name} confirmed {id}, then called it pending"));
+        }
+    }
+
+    fn handle_confirmed(&mut self, id: Id, timing: Timing) {
+        let known = self.note(id, timing);
+        if let Some(known) = known.filter(|known| timing.min < known.min || timing.max > known.max) {
+            let name = &self.name;
+            self.findings.add(Promise::P1, format_args!("{name} widened {id} from {known} to {timing}"));
+        }
+    }
+
+    /// Adds to what is known of a payment's time, and returns what was known before.
+    fn note(&mut self, id: Id, timing: Timing) -> Option<Timing> {
+        let knew = self.knew(id);
+        let known = knew.timing;
+        let merged = *knew.timing.insert(known.map_or(timing, |known| known.merged(timing)));
+        if !merged.agrees() && known.is_none_or(|known| known.agrees()) {
+            self.findings.add(Promise::P1, format_args!("{} gave {id} {merged}", self.name));
+        }
+        known
+    }
+
+    fn handle_past_perfect(&mut self, timestamp: u64) {
+        let (name, before) = (&self.name, self.past_perfect);
+        if timestamp < before {
+            let what = format_args!("{name} took past-perfect time back from {before} to {timestamp}");
+            self.findings.add(Promise::P3, what);
+        }
+        self.past_perfect = before.max(timestamp);
+    }
+
+    fn handle_horizon(&mut self, timestamp: u64) {
+        if timestamp > self.horizons.last().map_or(0, |last| last.0) {
+            self.horizons.push((timestamp, self.past_perfect));
+        }
+    }
+
+    fn handle_gap(&mut self, validator: u16, from: u64, to: u64) {
+        self.gaps.entry(validator).or_default().push((from, to));
+    }
+}
+
+fn claim(line: &Line) -> Result<Claim, String> {
+    let kind = Kind::deserialize(BorrowedStrDeserializer::<ValueError>::new(field(line.kind, "kind")?));
+    let payer = field(line.payer, "payer")?.get().trim_matches('"');
+    Ok(Claim {
+        payer: payer.parse().unwrap_or_else(|_| name_to_number(payer)),
+        offset: integer(field(line.offset, "offset")?)?,
+        amount: integer(field(line.amount, "amount")?)?,
+        limit: line.limit.map_or(Ok(u64::MAX), integer)?,
+        kind: kind.map_err(|error| error.to_string())?,
+        due_us: field(line.due_us, "due_us")?,
+    })
+}
+
+fn name_to_number(name: &str) -> u64 {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(name)
+}
+
+/// Amounts may be written as strings, as the HTTP API writes them.
+fn integer(value: &RawValue) -> Result<u64, String> {
+    value.get().trim_matches('"').parse().map_err(|_| format!("{value} is not an amount"))
+}
+
+fn field<T>(value: Option<T>, name: &str) -> Result<T, String> {
+    value.ok_or_else(|| format!("`{name}` is missing"))
+}

@@ -1,0 +1,99 @@
+//! P1, P2 and P3 between observers: what one of them says of a payment binds all the others.
+//!
+//! P2 needs no pairs of payments. If a reader puts A's maximum below B's minimum, and every observer's timestamps
+//! lie in those ranges, then every observer has A before B.
+
+use rayon::prelude::*;
+
+use super::findings::{Findings, Promise};
+use super::id::Id;
+use super::money::{Claim, Sent};
+use super::observer::{Knew, Observer, Role, Timing};
+
+/// How far a confirmed timestamp may stray from the time between sending and receipt, on one clock.
+const CLOCK_SLACK_US: u64 = 50_000;
+
+/// Returns how often a reader lacks a confirmation that another observer has, and the violations.
+pub fn compare(observers: &[Observer], sent: &Sent, one_clock: bool) -> (u64, Findings) {
+    // Each payment is judged once, on behalf of the first observer that knows it.
+    let ids = observers.par_iter().enumerate().flat_map(|(position, observer)| {
+        let is_new = move |id: &&Id| !observers[..position].iter().any(|seen| seen.payments.contains_key(id));
+        observer.payments.par_iter().map(|(id, _)| id).filter(is_new)
+    });
+    let judge = |mut judge: Judge, id: &Id| {
+        let views: Vec<_> = observers.iter().map(|observer| (observer, observer.payments.get(id))).collect();
+        judge.payment(id, sent.0.get(id), &views, one_clock);
+        judge
+    };
+    let total = ids.fold(Judge::default, judge).reduce(Judge::default, |mut total, part| {
+        total.unconverged += part.unconverged;
+        total.findings.absorb(part.findings);
+        total
+    });
+    (total.unconverged, total.findings)
+}
+
+#[derive(Default)]
+struct Judge {
+    unconverged: u64,
+    findings: Findings,
+}
+
+type View<'a> = (&'a Observer, Option<&'a Knew>);
+
+impl Judge {
+    fn payment(&mut self, id: &Id, claim: Option<&Claim>, views: &[View], one_clock: bool) {
+        let timings = || views.iter().filter_map(|(_, knew)| knew.and_then(|knew| knew.timing));
+        let timing = timings().reduce(Timing::merged);
+        let mourner = views.iter().find(|(_, knew)| knew.is_some_and(|knew| knew.dead));
+        if let Some((Observer { name, .. }, _)) = mourner {
+            if timing.is_some() {
+                self.findings.add(Promise::P1, format_args!("{id} is confirmed, and {name} calls it dead"));
+            } else if claim.is_some_and(|claim| claim.kind.is_honest()) {
+                self.findings.add(Promise::P1, format_args!("{id} has no rival, and {name} calls it dead"));
+            }
+        }
+        let Some(timing) = timing else { return };
+        if !timing.agrees() && timings().all(|own| own.agrees()) {
+            self.findings.add(Promise::P2, format_args!("between them, observers gave {id} {timing}"));
+        }
+        for &(observer, knew) in views {
+            match (observer.role, claim) {
+                (Role::Reader, _) => self.past_perfection(id, claim, timing, (observer, knew)),
+                (Role::Fleet, Some(claim)) if one_clock => self.true_time(id, claim, knew),
+                (Role::Fleet, _) => {}
+            }
+        }
+    }
+
+    fn past_perfection(&mut self, id: &Id, claim: Option<&Claim>, timing: Timing, (reader, knew): View) {
+        let own = knew.and_then(|knew| knew.timing);
+        let closed = knew.map_or(reader.past_perfect, |knew| knew.first_seen);
+        // What a reader reported after its horizon had passed the payment promised nothing about it.
+        let due_us = claim.map_or(0, |claim| claim.due_us);
+        let passing = reader.horizons.get(reader.horizons.partition_point(|horizon| horizon.0 < due_us));
+        let (closed, lowest) = match passing.filter(|horizon| horizon.1 <= closed) {
+            Some(&(_, closed)) => (closed, timing.earliest),
+            None => (closed, own.map_or(timing.earliest, |own| own.min.min(timing.earliest))),
+        };
+        let began_later = passing.is_some_and(|horizon| horizon.1 == 0);
+        self.unconverged += u64::from(own.is_none() && !began_later);
+        if lowest < closed {
+            let name = &reader.name;
+            let what = format_args!("{name} reported {closed} before listing {id}, which reaches {lowest}");
+            self.findings.add(Promise::P3, what);
+        }
+    }
+
+    /// A median of votes lies between two honest ones, and those were made while the payer waited.
+    fn true_time(&mut self, id: &Id, claim: &Claim, knew: Option<&Knew>) {
+        let Some(&Knew { timing: Some(own), first_seen: at_us, .. }) = knew else { return };
+        let due_us = claim.due_us;
+        if own.earliest < due_us.saturating_sub(CLOCK_SLACK_US)
+            || own.earliest > at_us.saturating_add(CLOCK_SLACK_US)
+        {
+            let what = format_args!("{id} was due at {due_us} and had a receipt at {at_us}, with {own}");
+            self.findings.add(Promise::P1, what);
+        }
+    }
+}

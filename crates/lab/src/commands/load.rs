@@ -1,0 +1,90 @@
+//! `load`: the fleet alone, against a network that somebody else runs.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use tallyline_protocol::Timestamp;
+use tallyline_service::{config, load_network};
+
+use super::options::{LoadOptions, signer};
+use crate::clock::{self, parse_unix};
+use crate::fleet::Fleet;
+use crate::history::Writer;
+use crate::nodes::readers::Readers;
+use crate::payee::Counts;
+use crate::report::{Part, Report};
+use crate::usage::Usage;
+use crate::workload::Shard;
+
+const EXAMPLES: &str = "\
+Examples:
+  tallyline-lab load --network net/network.toml --rate 1000 --seconds 10 --readers 1
+  tallyline-lab load --network net/network.toml --rate 120000 --seconds 120 \\
+      --shard 3/16 --start-at 1900000000 --save load.json
+
+Shards are given the same load and the same --start-at, and each sends its share of the payers.
+Every run has fresh accounts, funded with the banks' keys.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The folder with bank-N.key [default: keys, beside the network file]
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// Send one of K shares of the load
+    #[arg(long, value_name = "I/K", default_value = "0/1")]
+    shard: Shard,
+    /// When to begin [default: as soon as enough is signed]
+    #[arg(long, value_name = "UNIX_S", value_parser = parse_unix)]
+    start_at: Option<Timestamp>,
+    /// How many full readers to run beside the fleet, for the payee's latency
+    #[arg(long, default_value_t = 0, conflicts_with = "shard")]
+    readers: usize,
+    /// Save the fleet's measurements for `merge`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+pub async fn run(args: Args, json: bool) -> Result<bool> {
+    let (network, load) = (Arc::new(load_network(&args.network)?), &args.load);
+    if network.file().gateways.is_empty() {
+        bail!(Usage::in_file(&args.network, "lists no gateway"));
+    }
+    // Shards that start together pay the same merchants, and no two runs of one load share an account.
+    let salt =
+        args.start_at.filter(|_| args.shard.count > 1).map_or_else(rand::random, |start| start.0 ^ load.seed);
+    let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
+    let signer = signer(&network, &keys, salt)?;
+    let workload = load.workload(args.shard)?;
+    let scratch = tempfile::tempdir()?;
+    let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));
+    let file = history.map(|history| history.join(format!("fleet-{}.jsonl", args.shard.index)));
+
+    let readers = Readers::start(&args.network, args.readers, history).await?;
+    let fleet = Fleet::connect(&network, args.shard, load.standalone_share()).await?;
+    if args.start_at.is_some_and(|start| start < clock::now()) {
+        eprintln!("--start-at has passed, so the first payments are late and will count as slow");
+    }
+    let patience = workload.duration + load.patience_s;
+    let presigned = load.presign(workload, signer, args.start_at)?;
+    let mut paid = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
+    let mut parts = readers.finish(Counts::of(&paid.tally)).await?;
+
+    let verdict = match history {
+        Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),
+        _ => file.map(crate::check::check_fleet).transpose()?,
+    };
+    paid.violations = verdict.as_ref().map(|verdict| verdict.findings.violations);
+    let part = Part::Paid(Box::new(paid));
+    args.save.map(|path| part.save(&path)).transpose()?;
+    parts.push(part);
+    let report = Report::merge(&parts, verdict);
+    super::print(&report, json)?;
+    Ok(report.is_success())
+}

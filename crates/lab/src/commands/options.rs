@@ -1,0 +1,161 @@
+//! The options that several subcommands share: what load to apply, and what network to make.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::value_parser;
+use tallyline_devnet::{Plan, Role};
+use tallyline_protocol::{Network, Timestamp};
+use tallyline_service::NodeKeys;
+
+use crate::clock::parse_seconds;
+use crate::fleet::Presigned;
+use crate::usage::Usage;
+use crate::workload::{BuiltIn, Shape, Shard, Signer, Source, Workload};
+
+/// The fleet's customers are spread over at least this many banks.
+const BANKS: usize = 12;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadOptions {
+    /// Payments a second, over all shards together
+    #[arg(long, requires = "seconds", required_unless_present = "trace", value_parser = positive)]
+    rate: Option<f64>,
+    /// For how long
+    #[arg(long, requires = "rate", value_parser = positive)]
+    seconds: Option<f64>,
+    /// Replay a CSV file instead: at_us,payer,payee,amount,kind[,gateway]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "shape", "mischief_percent"])]
+    trace: Option<PathBuf>,
+    /// How many accounts pay
+    #[arg(long, default_value_t = 14_000_000, value_parser = value_parser!(u64).range(1..1 << 40))]
+    wallets: u64,
+    /// How many accounts are paid
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u64).range(1..1 << 40))]
+    merchants: u64,
+    /// How the load is spread
+    #[arg(long, value_enum, default_value_t = Shape::Uneven)]
+    shape: Shape,
+    /// The share that a hot shape gives to its one payer, merchant or gateway
+    #[arg(long, default_value_t = 60.0, value_parser = percent)]
+    hot_percent: f64,
+    /// The share of resends, hedges, double spends, overdrafts and forgeries together
+    #[arg(long, default_value_t = 0.0, value_parser = percent)]
+    mischief_percent: f64,
+    /// The share sent by stand-alone wallets over HTTP, each verifying its receipt alone
+    #[arg(long, default_value_t = 1.0, value_parser = percent)]
+    standalone_percent: f64,
+    /// Decides who pays whom, how much and when
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How long to wait for receipts after the last payment or fault
+    #[arg(long, default_value = "30", value_parser = parse_seconds)]
+    pub patience_s: Duration,
+    /// How many payments may be signed ahead, at some 400 bytes each
+    #[arg(long, default_value_t = 4_000_000)]
+    presign: u64,
+    /// Keep the history in this folder
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
+    /// Record and check no history, as for a very long run; `violations` is then null
+    #[arg(long, conflicts_with = "history")]
+    pub no_check: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+pub struct NetworkOptions {
+    /// How many validators, each with a witness
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
+    pub validators: u16,
+    /// How many gateways [default: 2, and one more for each 30,000 payments a second]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    gateways: Option<u16>,
+    /// How many archives [default: 1]
+    #[arg(long)]
+    archives: Option<u16>,
+    /// How many banks run their service; the fleet's other banks have only a key [default: 0]
+    #[arg(long)]
+    banks: Option<u16>,
+    /// Set a config key for every node of a role, as in validator.tuning.seal_interval_ms=10
+    #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
+    pub settings: Vec<String>,
+}
+
+impl LoadOptions {
+    pub fn workload(&self, shard: Shard) -> Result<Workload, Usage> {
+        let source = match (&self.trace, self.rate.zip(self.seconds)) {
+            (Some(path), _) => Source::Trace(path.clone()),
+            (None, None) => return Err(Usage("give --rate and --seconds, or --trace".into())),
+            (None, Some((rate, seconds))) => Source::BuiltIn(BuiltIn {
+                rate,
+                seconds,
+                wallets: self.wallets,
+                merchants: self.merchants,
+                shape: self.shape,
+                hot_share: self.hot_percent / 100.0,
+                mischief_share: self.mischief_percent / 100.0,
+                seed: self.seed,
+            }),
+        };
+        Workload::open(&source, shard)
+    }
+
+    pub fn standalone_share(&self) -> f64 {
+        self.standalone_percent / 100.0
+    }
+
+    pub fn presign(&self, workload: Workload, signer: Signer, start: Option<Timestamp>) -> Result<Presigned> {
+        Presigned::sign(workload, signer, start, self.presign)
+    }
+}
+
+impl NetworkOptions {
+    /// The plan. `at_least` gives the default number of each role a floor.
+    pub fn plan(&self, at_least: impl Fn(Role) -> usize) -> Result<Plan, Usage> {
+        let count =
+            |given: Option<u16>, role, default: usize| given.map_or(default.max(at_least(role)), usize::from);
+        let tuning = toml::from_str::<BTreeMap<Role, toml::Table>>(&self.settings.join("\n"));
+        let banks = count(self.banks, Role::Bank, 0);
+        Ok(Plan {
+            validators: self.validators.into(),
+            gateways: count(self.gateways, Role::Gateway, 2),
+            archives: count(self.archives, Role::Archive, 1),
+            banks,
+            key_only_banks: BANKS.saturating_sub(banks),
+            tuning: tuning.map_err(|error| Usage(format!("--set: {error}")))?,
+            ..Plan::default()
+        })
+    }
+}
+
+/// A signer that funds its wallets with the banks' keys in `keys`.
+pub fn signer(network: &Arc<Network>, keys: &Path, salt: u64) -> Result<Signer> {
+    let mut banks = Vec::new();
+    for (index, bank) in network.banks() {
+        let path = keys.join(format!("bank-{index}.key"));
+        if path.exists() {
+            let key = NodeKeys::load(&path)?.signing;
+            if key.public() != bank.key {
+                bail!(Usage::in_file(&path, "is not the key of that bank in the network file"));
+            }
+            banks.push((index, key));
+        }
+    }
+    if banks.is_empty() {
+        bail!(Usage::in_file(keys, "has no bank-N.key, and the fleet needs one to fund its wallets"));
+    }
+    Ok(Signer::new(network.clone(), banks, salt))
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number| *number > 0.0 && *number < 1e9).ok_or("it must be above zero")
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number| (0.0..=100.0).contains(number)).ok_or("it must be from 0 to 100")
+}

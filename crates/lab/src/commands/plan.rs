@@ -1,0 +1,60 @@
+//! `plan`: a network's folder for several machines. Each machine makes the same one, alone.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tallyline_devnet::{Devnet, Plan};
+
+use super::options::NetworkOptions;
+use crate::nodes::placement::{Group, place};
+
+const EXAMPLES: &str = "\
+A run on 68 machines named node0 to node67, where T is a time some way ahead:
+
+  everywhere:  tallyline-lab plan --dir net --validators 150 --gateways 16 \\
+                   --on validator=node0..16 --on validator=node17..33 --on validator=node34..49 \\
+                   --on gateway=node50..65 --on archive=node66
+  everywhere:  tallyline-lab host --dir net --host $(hostname) --save out/host.json &
+  node67:      tallyline-lab watch --network net/network.toml --save out/watch.json &
+  node50..65:  tallyline-lab load --network net/network.toml --rate 120000 --seconds 120 \\
+                   --shard $I/16 --start-at $T --save out/load.json
+  at home:     tallyline-lab merge copies-of-out/
+
+Every key follows from --seed, so anyone can guess them: use this on a private network only.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The folder to make
+    #[arg(long)]
+    dir: PathBuf,
+    /// A group of machines for a role: names, ranges such as node0..9, or @FILE. Without one for witnesses, each
+    /// goes on the next machine of its validator's group
+    #[arg(long = "on", value_name = "ROLE=HOSTS", required = true)]
+    groups: Vec<Group>,
+    /// The first port; each node takes three
+    #[arg(long, default_value_t = 20_000)]
+    base_port: u16,
+    /// Decides every key
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub fn run(args: Args, json: bool) -> Result<()> {
+    let plan = args.network.plan(|_| 0)?;
+    let hosts = place(&plan, &args.groups)?;
+    let plan = Plan { hosts, base_port: Some(args.base_port), seed: Some(args.seed), ..plan };
+    let devnet = Devnet::create(&args.dir, &plan)?;
+    let mut by_host = BTreeMap::<_, Vec<_>>::new();
+    devnet.nodes().iter().for_each(|node| by_host.entry(&node.host).or_default().push(node.id.to_string()));
+    let id = devnet.network().id();
+    if json {
+        println!("{}", serde_json::json!({ "network": id, "hosts": by_host }));
+    } else {
+        println!("network {id}: {} nodes on {} machines", devnet.nodes().len(), by_host.len());
+    }
+    Ok(())
+}

@@ -1,0 +1,146 @@
+//! `run`: a whole experiment on this machine.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tallyline_devnet::{Devnet, Plan, Role};
+use tallyline_service::Shutdown;
+
+use super::options::{LoadOptions, NetworkOptions, signer};
+use crate::faults::Faults;
+use crate::faults::driver::Driver;
+use crate::fleet::Fleet;
+use crate::history::{Manifest, Outage, Writer};
+use crate::nodes::Site;
+use crate::nodes::readers::Readers;
+use crate::payee::Counts;
+use crate::report::{Part, Report};
+use crate::usage::Usage;
+use crate::workload::{Shard, Workload};
+use crate::{check, clock};
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+/// A fault that would end later than this after the load is taken to last for ever.
+const FAULTS_OUTLAST_LOAD_BY: Duration = Duration::from_secs(60);
+const PAYMENTS_A_GATEWAY: f64 = 30_000.0;
+/// All validators and witnesses share one disk here, which can sync only so often.
+const SEALS_A_SECOND_IN_ALL: u64 = 4000;
+
+const EXAMPLES: &str = r#"Examples:
+  tallyline-lab run --validators 11 --rate 20000 --seconds 20 --json
+  tallyline-lab run --validators 6 --rate 5000 --seconds 10 --shape hot-payer
+  echo '[{"at_s": 2, "for_s": 3, "kind": "power_loss", "validators": [0]}]' > faults.json
+  tallyline-lab run --validators 6 --rate 1000 --seconds 10 --faults faults.json --history seen
+
+Kinds of fault: pause, kill, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms), slow_disk
+(delay_ms), skew, backdate and postdate (offset_ms), equivocate, withhold, kill_entry_point (entry_points).
+Pause, kill, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// A JSON list of faults
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+    /// How many full readers follow, each a process
+    #[arg(long, default_value_t = 2)]
+    readers: usize,
+    /// Make the run's folder in this one [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Keep the run's folder, with the nodes' logs and data
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    network: NetworkOptions,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+pub async fn run(mut args: Args, json: bool) -> Result<bool> {
+    let faults = Faults::load(args.faults.as_deref())?;
+    let workload = args.load.workload(Shard::WHOLE)?;
+    let plan = plan(&mut args.network, &faults, &workload)?;
+    if let Some(history) = args.load.history.as_deref().filter(|history| check::is_history(history)) {
+        bail!(Usage::in_file(history, "holds a history already"));
+    }
+    let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&parent)?;
+    let folder =
+        tempfile::Builder::new().prefix("tallyline-lab-").disable_cleanup(args.keep).tempdir_in(parent)?;
+    let history = args.load.history.clone().or((!args.load.no_check).then(|| folder.path().join("history")));
+
+    eprintln!("starting {} processes in {}", plan.nodes().count(), folder.path().display());
+    let devnet = Devnet::create(folder.path(), &plan)?;
+    let site = Site::start(devnet.clone(), devnet.nodes().to_vec(), &faults, &BTreeMap::new())?;
+    let experiment = experiment(&args, &site, &faults, workload, history.as_deref());
+    let outcome = Shutdown::on_signals()?.until(experiment).await;
+    let hosted = site.stop().await;
+    let mut parts = outcome.context("interrupted")??;
+    parts.push(Part::Hosted(hosted));
+
+    let verdict = history.map(|history| check::check(&history, false)).transpose()?;
+    let report = Report::merge(&parts, verdict);
+    if json {
+        eprintln!("{report}");
+    }
+    super::print(&report, json)?;
+    Ok(report.is_success())
+}
+
+fn plan(network: &mut NetworkOptions, faults: &Faults, workload: &Workload) -> Result<Plan, Usage> {
+    const SEAL_INTERVAL: &str = "validator.tuning.seal_interval_ms";
+    let seal_interval_ms = u64::from(network.validators) * 1000 / SEALS_A_SECOND_IN_ALL;
+    if seal_interval_ms > tallyline_validator::Tuning::default().seal_interval_ms
+        && !network.settings.iter().any(|setting| setting.starts_with(SEAL_INTERVAL))
+    {
+        eprintln!("so many validators share one disk that each seals only every {seal_interval_ms} ms");
+        network.settings.push(format!("{SEAL_INTERVAL}={seal_interval_ms}"));
+    }
+    let rate = workload.expected_orders as f64 / workload.duration.as_secs_f64().max(1.0);
+    let plan = network.plan(|role| match role {
+        Role::Gateway => (2 + (rate / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
+        _ => faults.needed(role),
+    })?;
+    faults.check_targets(&plan).map(|()| plan)
+}
+
+async fn experiment(
+    args: &Args,
+    site: &Arc<Site>,
+    faults: &Faults,
+    workload: Workload,
+    history: Option<&Path>,
+) -> Result<Vec<Part>> {
+    let (devnet, load) = (&site.devnet, &args.load);
+    site.wait_ready(clock::now() + START_PATIENCE).await?;
+    let readers = Readers::start(&devnet.network_file(), args.readers, history).await?;
+    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.standalone_share()).await?;
+
+    let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
+    let patience = workload.duration.max(last_fault) + load.patience_s;
+    let presigned =
+        load.presign(workload, signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?, None)?;
+    let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
+    let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
+    let paid = fleet.pay(presigned, patience, writer).await?;
+
+    let outages = driver.finish().await?;
+    // A node that has come back gets the chance to sign, and so to contradict itself, before the readers stop.
+    if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
+        eprintln!("after the faults, {error}");
+    }
+    let mut parts = readers.finish(Counts::of(&paid.tally)).await?;
+    parts.push(Part::Paid(Box::new(paid)));
+    history.map(|history| manifest(devnet, faults, outages).save(history)).transpose()?;
+    Ok(parts)
+}
+
+fn manifest(devnet: &Devnet, faults: &Faults, mut outages: Vec<Outage>) -> Manifest {
+    let (liars, untimely) = (faults.liars(), faults.untimely());
+    outages.retain(|outage| !liars.contains(&outage.validator) && !untimely.contains(&outage.validator));
+    Manifest { one_clock: untimely.len() <= devnet.network().quorum().byzantine(), liars, outages }
+}

@@ -1,0 +1,109 @@
+//! `watch`: a full reader that measures itself.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tallyline_protocol::Timestamp;
+use tallyline_reader::{Begin, Options};
+use tallyline_service::{Shutdown, load_network};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::clock::{self, parse_seconds};
+use crate::history::Writer;
+use crate::payee::{Counts, Payee};
+use crate::report::{Part, Reader, Window};
+
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+/// A reader that has come no nearer to the fleet for this long is not going to.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
+/// Time for late votes to narrow ranges, and for forks to be found.
+const SETTLING: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tallyline-lab watch --network net/network.toml --seconds 180 --save watch.json"
+)]
+pub struct Args {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Stop after this long [default: at SIGTERM or Ctrl-C]
+    #[arg(long, value_parser = parse_seconds)]
+    seconds: Option<Duration>,
+    /// Save its measurements for `merge`, every few seconds and at the end
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// Write reader-NAME.jsonl in this folder
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
+    /// Tells its history from other readers'
+    #[arg(long, default_value = "0")]
+    name: String,
+    /// Read the logs from their oldest seals, and not just from early enough to miss nothing issued from now on
+    #[arg(long)]
+    from_oldest: bool,
+    /// Take orders from the run that started it
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+pub async fn run(args: Args, json: bool) -> Result<()> {
+    let network = Arc::new(load_network(&args.network)?);
+    let file = args.history.as_ref().map(|history| history.join(format!("reader-{}.jsonl", args.name)));
+    let start = clock::now();
+    let begin = if args.from_oldest { Begin::Oldest } else { Begin::Horizon(start) };
+    let mut payee =
+        Payee::start(network, Options { begin, ..Options::default() }, Writer::create(file.as_deref())?);
+    if args.supervised {
+        obey(&mut payee, start).await?;
+        println!("{}", serde_json::to_string(&Part::Watched(Box::new(payee.finish().await?)))?);
+        return Ok(());
+    }
+    let save =
+        |watched| args.save.as_ref().map(|path| Part::Watched(Box::new(watched)).save(path)).transpose();
+    let (shutdown, mut save_at) = (Shutdown::on_signals()?, start);
+    while !shutdown.is_triggered() && args.seconds.is_none_or(|seconds| clock::now() < start + seconds) {
+        payee.turn().await;
+        if clock::now() > save_at {
+            save(payee.watched())?;
+            save_at = clock::now() + SAVE_EVERY;
+        }
+    }
+    let watched = payee.finish().await?;
+    super::print(&Reader::of(&watched, Window { start, end: clock::now() }, 0), json)?;
+    save(watched).map(drop)
+}
+
+async fn obey(payee: &mut Payee, start: Timestamp) -> Result<()> {
+    let mut orders = BufReader::new(tokio::io::stdin()).lines();
+    let mut is_ready = false;
+    let order = loop {
+        tokio::select! {
+            () = payee.turn() => {}
+            line = orders.next_line() => break line?.context("the run has ended")?,
+        }
+        if payee.past_perfect() > start && !std::mem::replace(&mut is_ready, true) {
+            println!("ready");
+        }
+    };
+    catch_up(payee, serde_json::from_str(&order)?).await;
+    Ok(())
+}
+
+async fn catch_up(payee: &mut Payee, goal: Counts) {
+    let settled = clock::now() + SETTLING;
+    let distance = |payee: &Payee| {
+        let Counts { honest, double_spends } = payee.counts();
+        let missing = goal.honest.saturating_sub(honest) + goal.double_spends.saturating_sub(double_spends);
+        (missing, settled.since(payee.past_perfect()))
+    };
+    let (mut nearest, mut give_up_at) = (distance(payee), clock::now() + STUCK_AFTER);
+    while nearest != (0, Duration::ZERO) && clock::now() < give_up_at {
+        payee.turn().await;
+        if distance(payee) < nearest {
+            (nearest, give_up_at) = (distance(payee), clock::now() + STUCK_AFTER);
+        }
+    }
+}

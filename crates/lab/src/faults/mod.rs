@@ -1,0 +1,214 @@
+//! Faults: what a fault file says, and who carries each kind out.
+//!
+//! | Kinds | Done by |
+//! |---|---|
+//! | `pause`, `kill`, `kill_entry_point`, `old_disk`, `empty_disk` | The [`driver`], from outside, to the real program. |
+//! | `cut`, `slow` | A TCP [`proxy`] between the validator and its clients. Its witness stays in reach. |
+//! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. |
+//! | `backdate`, `postdate`, `equivocate`, `withhold` | A [`liar`] that holds the validator's keys, in front of it. |
+
+mod disk;
+pub mod driver;
+mod liar;
+mod lies;
+mod proxy;
+mod schedule;
+#[cfg(test)]
+mod tests;
+pub mod wrapper;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyline_devnet::{NodeId, Plan, Role};
+
+use crate::usage::Usage;
+
+/// What goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Kind {
+    /// Frozen, with its connections open.
+    Pause,
+    /// Killed, and started again afterwards.
+    Kill,
+    /// The same for gateways.
+    KillEntryPoint,
+    /// Killed, and unsynced writes are lost.
+    PowerLoss,
+    /// Killed, and started again on the disk that it had at `snapshot_at_s`: by default, half way to the fault.
+    OldDisk { snapshot_at_s: Option<f64> },
+    /// Killed, and started again with no data.
+    EmptyDisk,
+    /// No byte passes between it and its clients.
+    Cut,
+    /// What it sends arrives later.
+    Slow { delay_ms: f64 },
+    /// Each sync takes longer.
+    SlowDisk { delay_ms: f64 },
+    /// Its clock is wrong.
+    Skew { offset_ms: f64 },
+    /// It signs times that are too early.
+    Backdate { offset_ms: f64 },
+    /// It signs times that are too late.
+    Postdate { offset_ms: f64 },
+    /// It shows each client a log of its own, and votes for whatever it is sent.
+    Equivocate,
+    /// It shows its votes to half of its clients, and bodies to none.
+    Withhold,
+}
+
+/// One entry of a fault file. Unknown fields are ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// When it begins, from the start of the load.
+    pub at_s: f64,
+    /// How long it lasts. Without this, it never ends.
+    pub for_s: Option<f64>,
+    #[serde(flatten)]
+    pub kind: Kind,
+    #[serde(default)]
+    pub validators: Vec<usize>,
+    /// Gateways.
+    #[serde(default)]
+    pub entry_points: Vec<usize>,
+    #[serde(default)]
+    pub witnesses: Vec<usize>,
+    #[serde(default)]
+    pub archives: Vec<usize>,
+    #[serde(default)]
+    pub banks: Vec<usize>,
+}
+
+/// A fault file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Faults(pub Vec<Fault>);
+
+impl Kind {
+    fn is_lie(self) -> bool {
+        matches!(self, Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate | Self::Withhold)
+    }
+
+    fn is_on_the_wire(self) -> bool {
+        matches!(self, Self::Cut | Self::Slow { .. })
+    }
+
+    fn bends_time(self) -> bool {
+        matches!(self, Self::Skew { .. } | Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate)
+    }
+
+    fn kills(self) -> bool {
+        use Kind::{EmptyDisk, Kill, KillEntryPoint, OldDisk, PowerLoss};
+        matches!(self, Kill | KillEntryPoint | PowerLoss | OldDisk { .. } | EmptyDisk)
+    }
+
+    fn reaches_inside(self) -> bool {
+        self == Self::PowerLoss || !(self.kills() || self == Self::Pause)
+    }
+}
+
+impl Fault {
+    /// When it begins.
+    pub fn begins(&self) -> Duration {
+        Duration::from_secs_f64(self.at_s)
+    }
+
+    /// When it ends, if it does.
+    pub fn ends(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.at_s + self.for_s?).ok()
+    }
+
+    /// The nodes that it hits.
+    pub fn targets(&self) -> impl Iterator<Item = NodeId> {
+        let Self { validators, entry_points, witnesses, archives, banks, .. } = self;
+        let validators = if self.kind == Kind::KillEntryPoint { &[][..] } else { validators };
+        let lists = [&witnesses[..], validators, entry_points, archives, banks];
+        Role::ALL
+            .into_iter()
+            .zip(lists)
+            .flat_map(|(role, list)| list.iter().map(move |&index| role.node(index)))
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let spans = match self.kind {
+            Kind::Slow { delay_ms } | Kind::SlowDisk { delay_ms } => Some(delay_ms),
+            Kind::OldDisk { snapshot_at_s: Some(snapshot) } if snapshot > self.at_s => {
+                return Err("the snapshot must be taken before the fault".into());
+            }
+            Kind::OldDisk { snapshot_at_s } => snapshot_at_s,
+            _ => None,
+        };
+        let mut times = [Some(self.at_s), self.for_s, spans].into_iter().flatten();
+        if times.any(|time| Duration::try_from_secs_f64(time).is_err()) {
+            return Err("a time or a delay is negative or too large".into());
+        }
+        let outside_only = self.kind.reaches_inside() && self.kind != Kind::PowerLoss;
+        match self.targets().find(|node| node.role != Role::Validator) {
+            Some(node) if outside_only => Err(format!("this kind is for validators, and it names {node}")),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Faults {
+    /// Reads and checks a fault file. No file means no faults.
+    pub fn load(path: Option<&Path>) -> Result<Self, Usage> {
+        let Some(path) = path else { return Ok(Self::default()) };
+        let text = std::fs::read_to_string(path).map_err(|error| Usage::in_file(path, error))?;
+        Self::parse(&text).map_err(|reason| Usage::in_file(path, reason))
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let faults: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
+        for (position, fault) in faults.0.iter().enumerate() {
+            fault.check().map_err(|reason| format!("fault {position}: {reason}"))?;
+        }
+        Ok(faults)
+    }
+
+    /// Refuses faults that name a node which `plan` does not have.
+    pub fn check_targets(&self, plan: &Plan) -> Result<(), Usage> {
+        match self.0.iter().flat_map(Fault::targets).find(|node| node.index >= plan.count(node.role)) {
+            Some(node) => Err(Usage(format!("a fault names {node}, and the network has no such node"))),
+            None => Ok(()),
+        }
+    }
+
+    /// How many nodes of `role` it takes for all that are named to exist.
+    pub fn needed(&self, role: Role) -> usize {
+        let named = self.0.iter().flat_map(Fault::targets).filter(|node| node.role == role);
+        named.map(|node| node.index + 1).max().unwrap_or(0)
+    }
+
+    /// Whether `node` has to run in the wrapper.
+    pub fn reach_inside(&self, node: NodeId) -> bool {
+        node.role == Role::Validator && self.of(node).any(|fault| fault.kind.reaches_inside())
+    }
+
+    /// The validators that lie at some time.
+    pub fn liars(&self) -> BTreeSet<u16> {
+        self.validators_where(Kind::is_lie)
+    }
+
+    /// The validators whose timestamps are wrong at some time.
+    pub fn untimely(&self) -> BTreeSet<u16> {
+        self.validators_where(Kind::bends_time)
+    }
+
+    /// The last time, up to `limit`, at which a fault begins or ends.
+    pub fn last_change(&self, limit: Duration) -> Duration {
+        let changes = self.0.iter().flat_map(|fault| [Some(fault.begins()), fault.ends()]).flatten();
+        changes.filter(|change| *change <= limit).max().unwrap_or_default()
+    }
+
+    fn of(&self, node: NodeId) -> impl Iterator<Item = &Fault> {
+        self.0.iter().filter(move |fault| fault.targets().any(|target| target == node))
+    }
+
+    fn validators_where(&self, test: fn(Kind) -> bool) -> BTreeSet<u16> {
+        let faults = self.0.iter().filter(|fault| test(fault.kind));
+        faults.flat_map(|fault| &fault.validators).map(|&index| index as u16).collect()
+    }
+}

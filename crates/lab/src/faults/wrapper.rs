@@ -1,0 +1,103 @@
+//! A validator with faults inside: the product's own library, on a clock and a disk of ours, behind whatever
+//! its faults call for.
+//!
+//! ```text
+//! clients ──► proxy (cut, slow) ──► liar ──► validator ──► witness
+//! ```
+//!
+//! It is all one process, so killing or freezing it does to the whole what it would do to the validator.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustix::process::{Signal, getpid, kill_process};
+use tallyline_devnet::{Devnet, Node, Role};
+use tallyline_protocol::Timestamp;
+use tallyline_service::{Clock, Shutdown, SystemClock, config};
+use tallyline_store::RealDisk;
+use tallyline_validator::{Config, Environment};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::disk::FaultyDisk;
+use super::liar::Liar;
+use super::lies::shifted;
+use super::schedule::Schedule;
+use super::{Kind, proxy};
+
+/// The hidden subcommand's arguments.
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    dir: PathBuf,
+    /// Its config file, as the real program takes it, so that one pattern finds either in the process list
+    #[arg(long)]
+    config: PathBuf,
+    #[arg(long, default_value_t = 0)]
+    offset_ms: i64,
+}
+
+struct SkewedClock {
+    offset_us: i64,
+    schedule: Arc<Schedule>,
+}
+
+impl Clock for SkewedClock {
+    fn now(&self) -> Timestamp {
+        shifted(SystemClock.now(), self.offset_us + self.schedule.now().skew_us)
+    }
+}
+
+/// The command line that runs `node` in the wrapper.
+pub fn argv(devnet: &Devnet, node: &Node, offset_ms: Option<i64>) -> Result<Vec<String>> {
+    let text = |path: &Path| path.to_string_lossy().into_owned();
+    let (program, dir, config) = (text(&std::env::current_exe()?), text(devnet.dir()), text(&node.config));
+    let offset = format!("--offset-ms={}", offset_ms.unwrap_or(0));
+    Ok([&program, "faulty-validator", "--dir", &dir, &offset, "--config", &config].map(str::to_owned).into())
+}
+
+/// Runs the validator until it is told to stop.
+pub async fn run(args: Args) -> Result<()> {
+    let mut power_loss = signal(SignalKind::user_defined2())?;
+    let devnet = Devnet::open(&args.dir)?;
+    let is_ours = |node: &&Node| node.id.role == Role::Validator && node.config == args.config;
+    let node = devnet.nodes().iter().find(is_ours).context("the config is not of a validator there")?;
+    let schedule = Schedule::open(devnet.dir(), node.id)?;
+    let mut config: Config = config::load(&node.config)?;
+    config.resolve_paths(&node.config);
+    config.listen = put_in_front(&devnet, node, &schedule).await?;
+
+    let clock = Arc::new(SkewedClock { offset_us: args.offset_ms * 1000, schedule: schedule.clone() });
+    let real = RealDisk::open(&config.data)?;
+    let environment = if schedule.has(|kind| matches!(kind, Kind::PowerLoss | Kind::SlowDisk { .. })) {
+        let disk = FaultyDisk::new(real, Box::new(move || schedule.now().sync_delay));
+        let environment = Environment { clock, disk: Arc::new(disk.clone()) };
+        tokio::spawn(async move {
+            power_loss.recv().await;
+            // Nothing else on this thread runs again, so the validator sends nothing more.
+            tracing::warn!(unsynced_changes = ?disk.lose_power(), "the power has failed");
+            kill_process(getpid(), Signal::STOP)
+        });
+        environment
+    } else {
+        Environment { clock, disk: Arc::new(real) }
+    };
+    Ok(tallyline_validator::run_in(config, environment, Shutdown::on_signals()?).await?)
+}
+
+/// Starts the proxy and the liar if they are needed, and returns where the validator is to listen.
+async fn put_in_front(devnet: &Devnet, node: &Node, schedule: &Arc<Schedule>) -> Result<SocketAddr> {
+    let (proxied, lies) = (schedule.has(Kind::is_on_the_wire), schedule.has(Kind::is_lie));
+    let loopback = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    let validator = if proxied || lies { loopback(node.spare_port) } else { node.listen };
+    let mut behind_proxy = validator;
+    if lies {
+        let address = if proxied { loopback(0) } else { node.listen };
+        behind_proxy = Liar::start(devnet, node.id, address, validator, schedule.clone()).await?;
+    }
+    if proxied {
+        tokio::spawn(proxy::serve(tallyline_link::tcp::listen(node.listen)?, behind_proxy, schedule.clone()));
+    }
+    Ok(validator)
+}

@@ -1,0 +1,197 @@
+//! The fleet's decisions and its book-keeping, with no I/O: which way each payment goes, and how long it took.
+//!
+//! A payment is counted when it falls due and timed at its first receipt. One that is counted and never timed
+//! is what the report calls infinitely slow.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tallyline_protocol::{Confirmation, Payment, PaymentId, Timestamp};
+
+use super::News;
+use crate::clock;
+use crate::history::Event;
+use crate::report::Paid;
+use crate::workload::{Kind, Signed};
+
+/// When a `resend` is sent again, and an honest payment that was turned away.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// How long to wait for answers that nobody is owed, such as to a contested double spend.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// How a payment travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// With the rest, by this gateway first if one is named.
+    Courier(Option<usize>),
+    /// On the links of those who cheat.
+    Cheat(usize),
+    /// Alone over HTTP, by this gateway first.
+    Standalone(usize),
+}
+
+struct Flight {
+    signed: Signed,
+    /// Copies sent or scheduled that have no outcome yet.
+    copies: u8,
+    confirmed: bool,
+    standalone: bool,
+}
+
+pub struct Ledger {
+    gateways: usize,
+    preferred: Vec<usize>,
+    turn: usize,
+    standalone_share: f64,
+    standalone_owed: f64,
+    flights: HashMap<PaymentId, Flight>,
+    /// Copies to send later, in time order, with their gateways.
+    later: VecDeque<(Timestamp, PaymentId, usize)>,
+    last_sent: Timestamp,
+    sends: Vec<(Payment, Way)>,
+    events: Vec<Event>,
+    paid: Paid,
+}
+
+impl Ledger {
+    pub fn new(gateways: usize, preferred: Vec<usize>, standalone_share: f64) -> Self {
+        Self {
+            gateways,
+            preferred,
+            turn: 0,
+            standalone_share,
+            standalone_owed: 0.0,
+            flights: HashMap::default(),
+            later: VecDeque::new(),
+            last_sent: Timestamp::ZERO,
+            sends: Vec::new(),
+            events: Vec::new(),
+            paid: Paid::default(),
+        }
+    }
+
+    /// A payment has fallen due.
+    pub fn handle_due(&mut self, now: Timestamp, signed: &Signed) {
+        let Signed { payment, id, kind, .. } = *signed;
+        let named = signed.gateway.map(|gateway| gateway % self.gateways);
+        self.standalone_owed += self.standalone_share;
+        let standalone = kind == Kind::Pay && self.standalone_owed > 0.0;
+        let first = named.unwrap_or_else(|| self.own_gateway(signed));
+        let second = (first + 1) % self.gateways;
+        let way = match kind {
+            Kind::Pay if standalone => Way::Standalone(first),
+            Kind::Pay => Way::Courier(named),
+            Kind::Resend | Kind::Hedge => Way::Courier(Some(first)),
+            Kind::DoubleSpend if signed.rival => Way::Cheat(second),
+            Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Way::Cheat(first),
+        };
+        self.sends.push((payment, way));
+        match kind {
+            Kind::Hedge => self.sends.push((payment, Way::Courier(Some(second)))),
+            Kind::Resend => self.later.push_back((now + RESEND_AFTER, id, second)),
+            _ => self.standalone_owed -= f64::from(standalone),
+        }
+        let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
+        self.flights.insert(id, Flight { signed: *signed, copies, confirmed: false, standalone });
+        self.count_due(now, signed, standalone);
+    }
+
+    /// One copy of a payment has its outcome.
+    pub fn handle_news(&mut self, news: News) {
+        let News { id, at, .. } = news;
+        self.paid.receipt_bytes = self.paid.receipt_bytes.max(news.receipt_bytes);
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let (kind, due, standalone) = (flight.signed.kind, flight.signed.due(), flight.standalone);
+        let is_first = news.confirmation.is_some() && !std::mem::replace(&mut flight.confirmed, true);
+        flight.copies -= 1;
+        if flight.copies == 0 && (flight.confirmed || !kind.is_honest()) {
+            self.flights.remove(&id);
+        } else if flight.copies == 0 {
+            // A refusal proves nothing, and the network still owes this payment a receipt.
+            flight.copies = 1;
+            self.turn += 1;
+            self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
+        }
+        match news.confirmation {
+            Some(confirmation) => self.record_receipt(at, &confirmation),
+            None => self.paid.tally.honest_refusals += u64::from(kind.is_honest()),
+        }
+        if is_first {
+            self.count_confirmed(at, kind, due, standalone);
+        }
+    }
+
+    /// Sends the copies whose time has come.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        while let Some((_, id, gateway)) = self.later.pop_front_if(|(at, ..)| *at <= now) {
+            self.sends.push((self.flights[&id].signed.payment, Way::Courier(Some(gateway))));
+            self.last_sent = now;
+        }
+    }
+
+    /// What to send now.
+    pub fn poll_sends(&mut self) -> impl Iterator<Item = (Payment, Way)> {
+        self.sends.drain(..)
+    }
+
+    /// What to add to the history.
+    pub fn poll_events(&mut self) -> impl Iterator<Item = Event> {
+        self.events.drain(..)
+    }
+
+    /// Whether nothing sent so far is worth waiting for.
+    pub fn is_settled(&self, now: Timestamp) -> bool {
+        let owed = self.paid.tally.honest > self.paid.tally.honest_confirmed || !self.later.is_empty();
+        self.flights.is_empty() || !owed && now > self.last_sent + GRACE
+    }
+
+    pub fn progress(&self) -> String {
+        let tally = &self.paid.tally;
+        format!("{} confirmed, {} waiting", tally.honest_confirmed, tally.honest - tally.honest_confirmed)
+    }
+
+    pub fn finish(mut self, start: Timestamp) -> Paid {
+        let unanswered_copy = |flight: &&Flight| flight.confirmed && flight.signed.kind.is_honest();
+        self.paid.tally.copies_unanswered = self.flights.values().filter(unanswered_copy).count() as u64;
+        Paid { start, end: self.paid.end.max(self.last_sent).max(start), ..self.paid }
+    }
+
+    /// Both payments of a double spend have the same offset, so they start from the same gateway.
+    fn own_gateway(&self, signed: &Signed) -> usize {
+        let choice = crate::workload::scatter(signed.payer ^ signed.payment.terms.offset.0);
+        self.preferred[choice as usize % self.preferred.len()]
+    }
+
+    fn count_due(&mut self, now: Timestamp, signed: &Signed, standalone: bool) {
+        let Signed { id, payer, kind, payment: Payment { terms, .. }, .. } = *signed;
+        let (offset, amount, limit) = (terms.offset.0, terms.amount.0, terms.allowance.limit.0);
+        self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due: signed.due() });
+        self.last_sent = now;
+        self.paid.lateness.record(now.since(signed.due()));
+        self.paid.tally.standalone += u64::from(standalone);
+        self.paid.tally.double_spends += u64::from(signed.rival);
+        self.paid.tally.invalid += u64::from(kind.is_invalid());
+        if kind.is_honest() {
+            self.paid.tally.honest += 1;
+            self.paid.seconds.entry(clock::second_of(signed.due())).or_default().due += 1;
+        }
+    }
+
+    fn record_receipt(&mut self, at: Timestamp, confirmation: &Confirmation) {
+        let (id, timestamp, sway) = (confirmation.id(), confirmation.timestamp(), confirmation.sway());
+        self.events.push(Event::Receipt { id, timestamp, sway, at });
+    }
+
+    fn count_confirmed(&mut self, at: Timestamp, kind: Kind, due: Timestamp, standalone: bool) {
+        self.paid.end = self.paid.end.max(at);
+        self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
+        if kind.is_honest() {
+            self.paid.tally.honest_confirmed += 1;
+            self.paid.seconds.entry(clock::second_of(due)).or_default().waits.record(at.since(due));
+        }
+        if standalone {
+            self.paid.standalone.record(at.since(due));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The simulated wallets: they pay on schedule, whatever the network is doing, and verify every receipt.
+//!
+//! The load is open loop, and latency runs from when a payment was due, not from when it was sent. So a fleet that
+//! falls behind makes the figures worse, never better, and the report says by how much it did.
+//!
+//! Most payments go through the product's own [`Courier`], which checks a bundle's votes once for all its payments.
+//! The rest are [`standalone`] wallets.
+
+mod ledger;
+mod presign;
+mod standalone;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Timestamp};
+use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route, Submission};
+
+use crate::clock;
+use crate::history::Writer;
+use crate::nodes::OwnMeter;
+use crate::report::Paid;
+use crate::workload::Shard;
+use ledger::{Ledger, Way};
+pub use presign::Presigned;
+use standalone::Standalone;
+
+/// Payments that fall due within this long of each other share a frame.
+const TICK: Duration = Duration::from_micros(250);
+const IDLE_TICK: Duration = Duration::from_millis(20);
+/// A flood of receipts after an outage must not hold up payments that are due.
+const NEWS_A_TICK: usize = 8192;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// The outcome of one submission, stamped with the time as soon as it was verified.
+#[derive(Clone, Copy, Debug)]
+struct News {
+    id: PaymentId,
+    at: Timestamp,
+    confirmation: Option<Confirmation>,
+    /// The size of its stand-alone receipt, if that was measured.
+    receipt_bytes: Option<usize>,
+}
+
+/// Wallets that are connected and ready to pay.
+pub struct Fleet {
+    shard: Shard,
+    courier: Courier,
+    /// Cheats have links of their own, as they would in life. A gateway slows down a link that brings it forgeries.
+    cheats: Courier,
+    standalone: Standalone,
+    /// Bounded by the submissions in flight, each of which has one outcome.
+    news: Receiver<Vec<News>>,
+    ledger: Ledger,
+}
+
+impl Fleet {
+    /// Connects to the gateways. A shard prefers its own share of them.
+    pub async fn connect(network: &Arc<Network>, shard: Shard, standalone_share: f64) -> Result<Self> {
+        let gateways = network.file().gateways.len();
+        let prefer = shard.gateways(gateways);
+        let options = CourierOptions { prefer: prefer.clone(), seed: shard.index, ..Default::default() };
+        let (sender, news) = channel();
+        let [courier, cheats] = [options.clone(), options].map(|options| {
+            let (courier, deliveries) = Courier::start(network.clone(), Route::gateways(network), options);
+            tokio::spawn(stamp_deliveries(network.clone(), deliveries, sender.clone()));
+            courier
+        });
+        if tokio::time::timeout(CONNECT_PATIENCE, courier.wait_connected(gateways)).await.is_err() {
+            let one = tokio::time::timeout(CONNECT_PATIENCE, courier.wait_connected(1)).await;
+            one.ok().context("no gateway of the network answers")?;
+            eprintln!("some gateways do not answer; going on without them");
+        }
+        let standalone = Standalone::start(network.clone(), sender)?;
+        Ok(Self {
+            shard,
+            courier,
+            cheats,
+            standalone,
+            news,
+            ledger: Ledger::new(gateways, prefer, standalone_share),
+        })
+    }
+
+    /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
+    pub async fn pay(self, load: Presigned, patience: Duration, history: Writer) -> Result<Paid> {
+        eprintln!("the load starts in {:.1} s", load.start().since(clock::now()).as_secs_f64());
+        let (meter, shard, give_up_at) = (OwnMeter::start(), self.shard, load.start() + patience);
+        // A thread of its own keeps time more finely than the runtime's timers, and no task can delay it.
+        let paid = tokio::task::spawn_blocking(move || self.pace(load, give_up_at, history)).await??;
+        Ok(Paid { shard, process: meter.samples(), ..paid })
+    }
+
+    fn pace(mut self, mut load: Presigned, give_up_at: Timestamp, mut history: Writer) -> Result<Paid> {
+        let mut progress_at = load.start() + PROGRESS_EVERY;
+        loop {
+            let now = clock::now();
+            load.take_due(now, |signed| self.ledger.handle_due(now, signed));
+            self.ledger.handle_timeout(now);
+            self.send();
+            let pause = load.next_due().map_or(TICK, |due| due.since(clock::now()).clamp(TICK, IDLE_TICK));
+            if self.take_news() < NEWS_A_TICK {
+                std::thread::sleep(pause);
+            }
+            self.ledger.poll_events().for_each(|event| history.record(event));
+            if load.is_finished() && (self.ledger.is_settled(now) || now > give_up_at) {
+                break;
+            }
+            if now >= progress_at {
+                progress_at = now + PROGRESS_EVERY;
+                eprintln!("{:>4} s: {}", now.since(load.start()).as_secs(), self.ledger.progress());
+            }
+        }
+        history.finish()?;
+        let counts = self.courier.counts();
+        let mut paid = self.ledger.finish(load.start());
+        (paid.tally.hedges, paid.tally.retries, paid.tally.busy) =
+            (counts.hedges, counts.retries, counts.busy);
+        Ok(paid)
+    }
+
+    fn send(&mut self) {
+        let (mut honest, mut dishonest) = (Vec::new(), Vec::new());
+        for (payment, way) in self.ledger.poll_sends() {
+            match way {
+                Way::Courier(via) => honest.push(Submission { payment, tag: 0, via }),
+                Way::Cheat(via) => dishonest.push(Submission { payment, tag: 0, via: Some(via) }),
+                Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
+            }
+        }
+        for (courier, submissions) in [(&self.courier, honest), (&self.cheats, dishonest)] {
+            // With millions already unanswered, these stay unanswered too, and count as infinitely slow.
+            if !submissions.is_empty() && courier.submit(submissions).is_err() {
+                tracing::debug!("the courier is full");
+            }
+        }
+    }
+
+    fn take_news(&mut self) -> usize {
+        let mut taken = 0;
+        while taken < NEWS_A_TICK
+            && let Ok(batch) = self.news.try_recv()
+        {
+            taken += batch.len();
+            batch.into_iter().for_each(|news| self.ledger.handle_news(news));
+        }
+        taken
+    }
+}
+
+async fn stamp_deliveries(network: Arc<Network>, mut deliveries: Deliveries, sender: Sender<Vec<News>>) {
+    let mut measured = false;
+    while let Some(batch) = deliveries.next().await {
+        let at = clock::now();
+        let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
+            let Outcome::Confirmed(confirmed) = delivery.outcome else {
+                return News { id: delivery.id, at, confirmation: None, receipt_bytes: None };
+            };
+            let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
+            let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
+            News { id: delivery.id, at, confirmation: Some(confirmed.confirmation()), receipt_bytes }
+        });
+        if sender.send(news.collect()).is_err() {
+            return;
+        }
+    }
+}

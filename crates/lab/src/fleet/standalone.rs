@@ -1,0 +1,115 @@
+//! Wallets on their own: each posts one payment to the public HTTP API, and verifies its whole receipt alone.
+//!
+//! They share idle connections and nothing else. Verifying takes a millisecond or two at 150 validators, so they
+//! have threads of their own.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::header::ACCEPT;
+use tallyline_link::Backoff;
+use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
+use tallyline_service::api::gateway::Submission;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::News;
+use crate::clock;
+
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// In an outage the rest wait their turn, so that they do not use up the machine's ports.
+const MAX_REQUESTS: usize = 2048;
+const MAX_THREADS: usize = 8;
+
+pub struct Standalone {
+    runtime: Option<Runtime>,
+    wallets: Arc<Wallets>,
+}
+
+struct Wallets {
+    network: Arc<Network>,
+    client: reqwest::Client,
+    requests: Semaphore,
+    news: Sender<Vec<News>>,
+}
+
+impl Standalone {
+    pub fn start(network: Arc<Network>, news: Sender<Vec<News>>) -> Result<Self> {
+        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+        let client = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("standalone")
+            .enable_all()
+            .build()?;
+        let wallets = Arc::new(Wallets { network, client, requests: Semaphore::new(MAX_REQUESTS), news });
+        Ok(Self { runtime: Some(runtime), wallets })
+    }
+
+    /// Keeps trying until the payment has a receipt, starting with `gateway`.
+    pub fn pay(&self, payment: Payment, gateway: usize) {
+        let wallets = self.wallets.clone();
+        self.runtime.as_ref().expect("it is there until the drop").spawn(async move {
+            let news = wallets.deliver(&payment, gateway).await;
+            let _fleet_has_finished = wallets.news.send(vec![news]);
+        });
+    }
+}
+
+impl Drop for Standalone {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Wallets {
+    /// Fails over at once the first time and with backoff after that. A silent gateway gets one hedge.
+    async fn deliver(&self, payment: &Payment, first: usize) -> News {
+        let (mut attempts, mut backoff) = (FuturesUnordered::new(), Backoff::new());
+        let (mut gateway, mut pause) = (first, Duration::ZERO);
+        loop {
+            attempts.push(self.attempt(payment, gateway, pause));
+            gateway += 1;
+            let may_hedge = attempts.len() == 1;
+            pause = tokio::select! {
+                Some(outcome) = attempts.next() => match outcome {
+                    Ok(news) => return news,
+                    Err(error) => {
+                        tracing::debug!("a stand-alone wallet tries again: {error:#}");
+                        if gateway == first + 1 { Duration::ZERO } else { backoff.next_delay() }
+                    }
+                },
+                () = sleep(pause + HEDGE_AFTER), if may_hedge => Duration::ZERO,
+            };
+        }
+    }
+
+    async fn attempt(&self, payment: &Payment, gateway: usize, pause: Duration) -> Result<News> {
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+        let _request = self.requests.acquire().await?;
+        let gateways = &self.network.file().gateways;
+        let url = format!("{}/v1/payments", gateways[gateway % gateways.len()].http);
+        let body = Submission::from(payment);
+        let response =
+            self.client.post(url).header(ACCEPT, "application/octet-stream").json(&body).send().await?;
+        let (status, bytes) = (response.status(), response.bytes().await?);
+        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&bytes));
+        let Verdict::Confirmed(confirmation) =
+            ProofFile::decode(&self.network, &bytes)?.verify(&self.network)?
+        else {
+            bail!("the answer is not a receipt");
+        };
+        let id = payment.id(&self.network);
+        ensure!(confirmation.id() == id, "the receipt is for another payment");
+        Ok(News { id, at: clock::now(), confirmation: Some(confirmation), receipt_bytes: Some(bytes.len()) })
+    }
+}

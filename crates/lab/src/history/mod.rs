@@ -1,0 +1,9 @@
+//! Histories: what the fleet and the readers saw, one JSON object a line, each file in its observer's order.
+
+mod event;
+mod manifest;
+mod writer;
+
+pub use event::{Event, Line};
+pub use manifest::{Manifest, Outage};
+pub use writer::Writer;

@@ -1,0 +1,60 @@
+//! Writing a history on a thread of its own, so that formatting and the disk stay off the measured path.
+//!
+//! If the disk falls far behind, the observer waits for it. That shows as latency; no event is ever dropped.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::JoinHandle;
+
+use anyhow::Context;
+
+use super::Event;
+
+const BATCH_EVENTS: usize = 4096;
+/// Some ten seconds of a reader's events at 120,000 payments a second.
+const QUEUED_BATCHES: usize = 1024;
+
+/// One file of a history, or nowhere.
+pub struct Writer(Option<Open>);
+
+struct Open {
+    batch: Vec<Event>,
+    batches: SyncSender<Vec<Event>>,
+    thread: JoinHandle<io::Result<()>>,
+}
+
+impl Writer {
+    /// Starts a file, or discards every event if there is no `path`.
+    pub fn create(path: Option<&Path>) -> anyhow::Result<Self> {
+        let Some(path) = path else { return Ok(Self(None)) };
+        let file = path.parent().map_or(Ok(()), std::fs::create_dir_all).and_then(|()| File::create(path));
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        let (batches, queued) = sync_channel::<Vec<Event>>(QUEUED_BATCHES);
+        let thread = std::thread::Builder::new().name("history".into()).spawn(move || {
+            let mut out = BufWriter::with_capacity(1 << 20, file);
+            queued.into_iter().flatten().try_for_each(|event| event.write(&mut out))?;
+            out.flush()
+        })?;
+        Ok(Self(Some(Open { batch: Vec::new(), batches, thread })))
+    }
+
+    /// Appends an event. A failure to write it is reported by [`Self::finish`].
+    pub fn record(&mut self, event: Event) {
+        let Some(open) = &mut self.0 else { return };
+        open.batch.push(event);
+        if open.batch.len() == BATCH_EVENTS {
+            let _failed =
+                open.batches.send(std::mem::replace(&mut open.batch, Vec::with_capacity(BATCH_EVENTS)));
+        }
+    }
+
+    /// Waits until every event is in the file.
+    pub fn finish(self) -> anyhow::Result<()> {
+        let Some(Open { batch, batches, thread }) = self.0 else { return Ok(()) };
+        let _failed = batches.send(batch);
+        drop(batches);
+        thread.join().expect("the writer does not panic").context("cannot write the history")
+    }
+}

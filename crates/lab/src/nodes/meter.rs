@@ -1,0 +1,74 @@
+//! What a process costs, as the operating system counts it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::clock;
+use crate::report::{Sample, Samples};
+
+/// How often processes are sampled.
+pub const SAMPLE_EVERY: Duration = Duration::from_millis(500);
+/// Beyond this, every other sample is dropped.
+const MAX_SAMPLES: usize = 4096;
+
+/// The samples of one node, which may be several processes one after another.
+#[derive(Debug, Default)]
+pub struct Meter {
+    samples: Vec<Sample>,
+    pid: u32,
+    earlier_cpu_us: u64,
+}
+
+/// Samples this very process while it lives.
+pub struct OwnMeter(Arc<Mutex<Meter>>);
+
+impl Meter {
+    /// Reads the process's figures now, if it is still there.
+    pub fn sample(&mut self, pid: u32) {
+        let Some((cpu_us, rss_bytes)) = read(pid) else { return };
+        if std::mem::replace(&mut self.pid, pid) != pid {
+            self.earlier_cpu_us = self.samples.last().map_or(0, |sample| sample.1);
+        }
+        if self.samples.len() == MAX_SAMPLES {
+            self.samples = self.samples.iter().copied().step_by(2).collect();
+        }
+        self.samples.push(Sample(clock::now(), self.earlier_cpu_us + cpu_us, rss_bytes));
+    }
+
+    /// All samples so far.
+    pub fn samples(&self) -> Samples {
+        Samples(self.samples.clone())
+    }
+}
+
+impl OwnMeter {
+    /// Starts sampling. Needs a Tokio runtime.
+    pub fn start() -> Self {
+        let meter = Arc::new(Mutex::new(Meter::default()));
+        let weak = Arc::downgrade(&meter);
+        tokio::spawn(async move {
+            while weak.upgrade().map(|meter| meter.lock().sample(std::process::id())).is_some() {
+                tokio::time::sleep(SAMPLE_EVERY).await;
+            }
+        });
+        Self(meter)
+    }
+
+    /// All samples, up to this moment.
+    pub fn samples(&self) -> Samples {
+        let mut meter = self.0.lock();
+        meter.sample(std::process::id());
+        meter.samples()
+    }
+}
+
+/// User and system time of all threads, and resident bytes. The fields are those of proc_pid_stat(5).
+fn read(pid: u32) -> Option<(u64, u64)> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    let cpu_us = (field(14)? + field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second();
+    Some((cpu_us, field(24)? * rustix::param::page_size() as u64))
+}

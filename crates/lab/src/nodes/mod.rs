@@ -1,0 +1,145 @@
+//! The nodes of a network that run on this machine, one real process each.
+//!
+//! A node is the `tallyline` program itself, unless a fault has to reach inside it. Such a validator is the same
+//! library in a [wrapper](crate::faults::wrapper).
+
+mod meter;
+pub mod placement;
+pub mod readers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use tallyline_devnet::{Devnet, Node, NodeId, Probe, Processes, Role};
+use tallyline_protocol::Timestamp;
+
+use crate::clock;
+use crate::faults::Faults;
+use crate::report::Hosted;
+use crate::usage::Usage;
+pub use meter::OwnMeter;
+use meter::{Meter, SAMPLE_EVERY};
+
+/// Marks a node whose log has been created, so that a wiped one is never given a fresh log by mistake.
+const CREATED: &str = "created";
+
+/// This machine's nodes. Dropping the last reference kills them.
+pub struct Site {
+    /// The whole network.
+    pub devnet: Devnet,
+    /// The part of it that runs here.
+    pub nodes: Vec<Node>,
+    state: Mutex<Option<State>>,
+}
+
+struct State {
+    processes: Processes,
+    meters: BTreeMap<NodeId, Meter>,
+    /// Nodes whose end is no surprise.
+    excused: BTreeSet<NodeId>,
+    crashed: Vec<String>,
+}
+
+impl Site {
+    /// Starts `nodes`. `offsets_ms` sets some validators' clocks wrong from the outset.
+    pub fn start(
+        devnet: Devnet,
+        nodes: Vec<Node>,
+        faults: &Faults,
+        offsets_ms: &BTreeMap<usize, i64>,
+    ) -> Result<Arc<Self>> {
+        let mut processes = Processes::new(tallyline()?)?;
+        let marker = |node: &Node| node.log.with_extension(CREATED);
+        processes.create_logs(nodes.iter().filter(|node| !marker(node).exists()))?;
+        faults.publish(devnet.dir())?;
+        for node in &nodes {
+            std::fs::write(marker(node), "")?;
+            let offset_ms = offsets_ms.get(&node.id.index).filter(|_| node.id.role == Role::Validator);
+            if offset_ms.is_some() || faults.reach_inside(node.id) {
+                processes
+                    .start_with(node, crate::faults::wrapper::argv(&devnet, node, offset_ms.copied())?)?;
+            } else {
+                processes.start(node)?;
+            }
+        }
+        // A liar is shown its own lies, and stops for good as any validator would.
+        let excused = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();
+        let state = State { processes, meters: BTreeMap::new(), excused, crashed: Vec::new() };
+        let site = Arc::new(Self { devnet, nodes, state: Mutex::new(Some(state)) });
+        let weak = Arc::downgrade(&site);
+        tokio::spawn(async move {
+            while weak.upgrade().and_then(|site| site.state.lock().as_mut().map(State::sample)).is_some() {
+                tokio::time::sleep(SAMPLE_EVERY).await;
+            }
+        });
+        Ok(site)
+    }
+
+    /// Waits until every running node has said that it is ready. Fails if a node has crashed.
+    pub async fn wait_ready(&self, deadline: Timestamp) -> Result<()> {
+        let probe = Probe::new();
+        for node in &self.nodes {
+            while let Err(reason) = probe.ready(&node.http).await {
+                if let Some(crashed) = self.hosted().crashed.first() {
+                    bail!("{crashed}");
+                } else if self.control(|processes| processes.pid(node.id)).flatten().is_none() {
+                    break;
+                } else if clock::now() > deadline {
+                    bail!("{} is not ready: {reason}", node.id);
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Acts on the processes, unless they have been stopped for good.
+    pub fn control<T>(&self, act: impl FnOnce(&mut Processes) -> T) -> Option<T> {
+        self.state.lock().as_mut().map(|state| act(&mut state.processes))
+    }
+
+    /// What the nodes have used so far.
+    pub fn hosted(&self) -> Hosted {
+        let state = self.state.lock();
+        let Some(State { meters, crashed, .. }) = &*state else { return Hosted::default() };
+        let nodes = meters.iter().map(|(id, meter)| (id.to_string(), meter.samples())).collect();
+        Hosted { nodes, crashed: crashed.clone() }
+    }
+
+    /// Stops every node, and says what they used.
+    pub async fn stop(&self) -> Hosted {
+        self.state.lock().as_mut().map(State::sample);
+        let (hosted, state) = (self.hosted(), self.state.lock().take());
+        if let Some(mut state) = state {
+            for node in state.processes.stop().await {
+                eprintln!("{node} did not stop cleanly");
+            }
+        }
+        hosted
+    }
+}
+
+impl State {
+    fn sample(&mut self) {
+        for (id, status) in self.processes.reap() {
+            eprintln!("{id} ended with {status}");
+            if !self.excused.contains(&id) {
+                self.crashed.push(format!("{id} ended with {status}"));
+            }
+        }
+        self.processes.pids().for_each(|(id, pid)| self.meters.entry(id).or_default().sample(pid));
+    }
+}
+
+/// The product, which is built beside this program.
+fn tallyline() -> Result<PathBuf> {
+    let program = std::env::current_exe().context("cannot find this program")?.with_file_name("tallyline");
+    if !program.exists() {
+        bail!(Usage::in_file(&program, "not found; build it with `cargo build --release --workspace`"));
+    }
+    Ok(program)
+}

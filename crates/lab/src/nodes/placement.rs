@@ -1,0 +1,71 @@
+//! Which machine each node goes on.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use tallyline_devnet::{NodeId, Plan, Role};
+
+use crate::usage::Usage;
+
+/// Some machines for one role, written `validator=node0..16,spare` or `validator=@FILE`.
+#[derive(Clone, Debug)]
+pub struct Group {
+    role: Role,
+    hosts: Vec<String>,
+}
+
+impl FromStr for Group {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, list) = text.split_once('=').ok_or("write it as ROLE=HOSTS")?;
+        let role =
+            Role::ALL.into_iter().find(|role| role.name() == name).ok_or(format!("no role `{name}`"))?;
+        let list = match list.strip_prefix('@') {
+            Some(path) => std::fs::read_to_string(path).map_err(|error| format!("{path}: {error}"))?,
+            None => list.to_owned(),
+        };
+        let items = list.split([',', ' ', '\n']).filter(|item| !item.is_empty());
+        let hosts: Vec<_> = items.map(expand).collect::<Result<Vec<_>, _>>()?.concat();
+        if hosts.is_empty() { Err("it names no host".into()) } else { Ok(Self { role, hosts }) }
+    }
+}
+
+/// Parses `7`, or `7..9` with both ends included.
+pub fn numbers(text: &str) -> Result<RangeInclusive<usize>, String> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    let range = first.parse().and_then(|first| Ok(first..=last.parse()?)).ok();
+    range
+        .filter(|range| !range.is_empty())
+        .ok_or(format!("`{text}` is not a number, or a range such as 7..9"))
+}
+
+fn expand(item: &str) -> Result<Vec<String>, String> {
+    let Some((first, _)) = item.split_once("..") else { return Ok(vec![item.to_owned()]) };
+    let prefix = first.trim_end_matches(|c: char| c.is_ascii_digit());
+    Ok(numbers(&item[prefix.len()..])?.map(|number| format!("{prefix}{number}")).collect())
+}
+
+/// Spreads each role over its machines in runs of consecutive indexes. Unless witnesses have machines of their own,
+/// each goes on the next machine of its validator's group, so that it is near but does not share its fate.
+pub fn place(plan: &Plan, groups: &[Group]) -> Result<BTreeMap<NodeId, String>, Usage> {
+    let hosts_of = |role: Role, shift: usize| -> Vec<&String> {
+        let groups = groups.iter().filter(|group| group.role == role);
+        groups.flat_map(|group| group.hosts.iter().cycle().skip(shift).take(group.hosts.len())).collect()
+    };
+    let mut placed = BTreeMap::new();
+    for role in Role::ALL {
+        let mut hosts = hosts_of(role, 0);
+        if hosts.is_empty() && role == Role::Witness {
+            hosts = hosts_of(Role::Validator, 1);
+        }
+        let count = plan.count(role);
+        if hosts.is_empty() && count > 0 {
+            let name = if role == Role::Witness { Role::Validator } else { role }.name();
+            return Err(Usage(format!("say where each {name} goes, with --on {name}=HOSTS")));
+        }
+        placed.extend((0..count).map(|index| (role.node(index), hosts[index * hosts.len() / count].clone())));
+    }
+    Ok(placed)
+}

@@ -1,0 +1,56 @@
+//! A run's readers, each a `watch` process of its own.
+//!
+//! A reader prints a line once it is following. It is later given a line that says how many payments were confirmed,
+//! catches up with that, and prints what it measured. If its input closes first, it ends: it never outlives the run.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+
+use crate::payee::Counts;
+use crate::report::Part;
+
+const READY_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Running readers.
+pub struct Readers(Vec<(Child, Lines<BufReader<ChildStdout>>)>);
+
+impl Readers {
+    /// Starts `count` readers, and waits until each has caught up.
+    pub async fn start(network: &Path, count: usize, history: Option<&Path>) -> Result<Self> {
+        let mut readers = Vec::new();
+        for number in 0..count {
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args(["watch", "--supervised", "--name", &number.to_string(), "--network"]).arg(network);
+            command.args(history.into_iter().flat_map(|history| [Path::new("--history"), history]));
+            let mut child =
+                command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+            let lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
+            readers.push((child, lines));
+        }
+        for (_, lines) in &mut readers {
+            let line = tokio::time::timeout(READY_PATIENCE, lines.next_line()).await;
+            line.context("a reader did not catch up")??.context("a reader ended at its start")?;
+        }
+        Ok(Self(readers))
+    }
+
+    /// Lets each reader catch up with the fleet, and returns what it measured.
+    pub async fn finish(mut self, confirmed: Counts) -> Result<Vec<Part>> {
+        let line = serde_json::to_string(&confirmed)? + "\n";
+        for (child, _) in &mut self.0 {
+            let input = child.stdin.as_mut().expect("it is piped");
+            input.write_all(line.as_bytes()).await.context("a reader has crashed")?;
+        }
+        let mut parts = Vec::new();
+        for (mut child, mut lines) in self.0 {
+            parts.push(serde_json::from_str(&lines.next_line().await?.context("a reader has crashed")?)?);
+            child.wait().await?;
+        }
+        Ok(parts)
+    }
+}

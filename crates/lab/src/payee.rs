@@ -1,0 +1,162 @@
+//! A full reader with a stopwatch. It stands for every payee at once: it learns of payments from the validators'
+//! logs alone, and times each from its `issued_at`, which the fleet sets to when the payment was due.
+//!
+//! On another machine than the fleet's, the figures are off by the difference between the two clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Network, Timestamp};
+use tallyline_reader::{Event, Options, Reader, Seen, Timing};
+use tokio::time::Interval;
+
+use crate::clock::{self, second_of};
+use crate::history::{self, Writer};
+use crate::nodes::OwnMeter;
+use crate::report::{Tally, Watched};
+use crate::workload::Kind;
+
+const SAMPLE_LAG_EVERY: Duration = Duration::from_millis(10);
+
+/// How many of the fleet's payments are confirmed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub honest: u64,
+    pub double_spends: u64,
+}
+
+impl Counts {
+    /// What the fleet has receipts for.
+    pub fn of(tally: &Tally) -> Self {
+        Self { honest: tally.honest_confirmed, double_spends: tally.double_spends_confirmed }
+    }
+}
+
+/// A running reader and what it has measured.
+pub struct Payee {
+    network: Arc<Network>,
+    reader: Reader,
+    history: Writer,
+    meter: OwnMeter,
+    ticks: Interval,
+    /// Payments issued before this belong to some earlier load.
+    since: Timestamp,
+    past_perfect: Timestamp,
+    counts: Counts,
+    watched: Watched,
+}
+
+impl Payee {
+    /// Starts following. Needs a Tokio runtime.
+    pub fn start(network: Arc<Network>, options: Options, history: Writer) -> Self {
+        Self {
+            reader: Reader::start(network.clone(), options),
+            network,
+            history,
+            meter: OwnMeter::start(),
+            ticks: tokio::time::interval(SAMPLE_LAG_EVERY),
+            since: clock::now(),
+            past_perfect: Timestamp::ZERO,
+            counts: Counts::default(),
+            watched: Watched::default(),
+        }
+    }
+
+    /// Takes the next events, or the next sample. Cancel-safe.
+    pub async fn turn(&mut self) {
+        tokio::select! {
+            events = self.reader.next() => {
+                let now = clock::now();
+                events.into_iter().for_each(|event| self.handle(now, event));
+            }
+            // Ticks that were missed come in a burst, so a stall weighs as much as it lasted.
+            _ = self.ticks.tick() => {
+                let now = clock::now();
+                let lag = now.since(self.past_perfect.max(self.since));
+                self.watched.past_perfect_lag.entry(second_of(now)).or_default().record(lag);
+                self.watched.received_bytes.insert(second_of(now), self.reader.bytes_received());
+            }
+        }
+    }
+
+    /// The last past-perfect time.
+    pub fn past_perfect(&self) -> Timestamp {
+        self.past_perfect
+    }
+
+    /// How many of the fleet's payments it has confirmed.
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    /// What it has measured so far.
+    pub fn watched(&self) -> Watched {
+        Watched { process: self.meter.samples(), ..self.watched.clone() }
+    }
+
+    /// Ends the history with how far each log was followed.
+    pub async fn finish(mut self) -> Result<Watched> {
+        let validators: Vec<_> = self.network.validators().map(|(index, _)| index).collect();
+        let heads = self.reader.ask(move |core| {
+            let seals = validators.into_iter().filter_map(|index| core.follower.progress(index).taken);
+            seals.map(|seal| seal.header).collect::<Vec<_>>()
+        });
+        let heads = heads.await;
+        // The heads may be ahead of the events taken so far, among which are their gaps.
+        let drained_at = clock::now() + Duration::from_millis(200);
+        while clock::now() < drained_at {
+            self.turn().await;
+        }
+        for head in heads {
+            self.history
+                .record(history::Event::Head { validator: head.validator, timestamp: head.timestamp });
+        }
+        let watched = self.watched();
+        self.history.finish().map(|()| watched)
+    }
+
+    fn handle(&mut self, now: Timestamp, event: Event) {
+        match &event {
+            Event::Confirmed(seen, _) => self.count(now, seen),
+            Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
+            Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
+            Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),
+            _ => {}
+        }
+        if let Some(event) = line(event) {
+            self.history.record(event);
+        }
+    }
+
+    fn count(&mut self, now: Timestamp, seen: &Seen) {
+        let terms = &seen.payment().terms;
+        match Kind::of(&terms.reference).filter(|_| terms.issued_at >= self.since) {
+            Some(kind) if kind.is_honest() => {
+                self.counts.honest += 1;
+                let waits = self.watched.payee.entry(second_of(terms.issued_at)).or_default();
+                waits.record(now.since(terms.issued_at));
+            }
+            Some(Kind::DoubleSpend) => self.counts.double_spends += 1,
+            _ => {}
+        }
+    }
+}
+
+fn line(event: Event) -> Option<history::Event> {
+    use history::Event as Line;
+    Some(match event {
+        Event::Pending(seen) => Line::Pending { id: seen.id() },
+        Event::Confirmed(seen, timing) | Event::Narrowed(seen, timing) => {
+            let Timing { timestamp, sway, historical } = timing;
+            Line::Confirmed { id: seen.id(), timestamp, sway, historical }
+        }
+        Event::Dead(seen, _) => Line::Dead { id: seen.id() },
+        Event::PastPerfect(timestamp) => Line::PastPerfect { timestamp },
+        Event::Horizon(timestamp) => Line::Horizon { timestamp },
+        Event::Gap(validator, gap) => Line::Gap { validator, from: gap.from, to: gap.to },
+        Event::Evidence(evidence) => Line::Evidence { validator: evidence.accused() },
+        Event::Contested(_) | Event::Abandoned(_) => return None,
+    })
+}

@@ -1,0 +1,184 @@
+//! What each process of a run measured, in a form that can be saved on one machine and added up on another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::Timestamp;
+
+use super::Latencies;
+use crate::usage::Usage;
+use crate::workload::Shard;
+
+/// One process's measurements.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// A fleet's.
+    Paid(Box<Paid>),
+    /// A full reader's.
+    Watched(Box<Watched>),
+    /// A machine's.
+    Hosted(Hosted),
+}
+
+/// What a fleet measured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Paid {
+    /// Which share of the load it sent.
+    pub shard: Shard,
+    /// When the load began.
+    pub start: Timestamp,
+    /// When the last payment was sent or confirmed.
+    pub end: Timestamp,
+    /// Honest payments, by the Unix second in which they were due.
+    pub seconds: BTreeMap<u64, Second>,
+    /// The waits of stand-alone wallets, which are in `seconds` too.
+    pub standalone: Latencies,
+    /// How long after its due time the fleet sent each payment.
+    pub lateness: Latencies,
+    /// The largest stand-alone receipt.
+    pub receipt_bytes: Option<usize>,
+    /// Its counts.
+    pub tally: Tally,
+    /// The violations in its own history, if that was checked.
+    pub violations: Option<u64>,
+    /// What its own process used.
+    pub process: Samples,
+}
+
+/// The honest payments that were due in one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// How many.
+    pub due: u64,
+    /// From due time to verified receipt, for those that have one.
+    pub waits: Latencies,
+}
+
+/// A fleet's counts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Payments that are owed a receipt.
+    pub honest: u64,
+    /// Those that have one.
+    pub honest_confirmed: u64,
+    /// Those that went over HTTP.
+    pub standalone: u64,
+    /// Times that gateways refused an honest payment, or a copy of one, for good.
+    pub honest_refusals: u64,
+    /// Second copies of confirmed payments that got no answer.
+    pub copies_unanswered: u64,
+    /// Pairs of rivals.
+    pub double_spends: u64,
+    /// Rivals that have a receipt.
+    pub double_spends_confirmed: u64,
+    /// Forgeries and overdrafts.
+    pub invalid: u64,
+    /// Copies that the courier sent because the first went unanswered.
+    pub hedges: u64,
+    /// Payments that it sent again after a failure.
+    pub retries: u64,
+    /// Payments that a gateway refused as busy.
+    pub busy: u64,
+}
+
+/// What a full reader measured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Watched {
+    /// From due time to this reader's confirmation, for the fleet's honest payments, by the second they were due.
+    pub payee: BTreeMap<u64, Latencies>,
+    /// How far past-perfect time trailed the clock, sampled evenly, by second.
+    pub past_perfect_lag: BTreeMap<u64, Latencies>,
+    /// The bytes that it had received by the end of each second.
+    pub received_bytes: BTreeMap<u64, u64>,
+    /// The validators against which it found evidence.
+    pub evidence: BTreeSet<u16>,
+    /// When each validator's last gap ended.
+    pub gaps: BTreeMap<u16, Timestamp>,
+    /// What its own process used.
+    pub process: Samples,
+}
+
+/// What one machine's nodes used.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hosted {
+    /// By node name, such as `validator-3`.
+    pub nodes: BTreeMap<String, Samples>,
+    /// The nodes that ended when no fault called for it, and how.
+    pub crashed: Vec<String>,
+}
+
+/// A process's use of the machine over time, across restarts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Samples(pub Vec<Sample>);
+
+/// A time, the CPU microseconds used by then, and the bytes resident then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample(pub Timestamp, pub u64, pub u64);
+
+impl Part {
+    /// The fleet's measurements, if that is what these are.
+    pub fn paid(&self) -> Option<&Paid> {
+        if let Self::Paid(paid) = self { Some(paid) } else { None }
+    }
+
+    /// Replaces `path` in one step, so that whoever copies it never gets half a file.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let draft = path.with_extension("draft");
+        std::fs::write(&draft, serde_json::to_vec(self)?)
+            .and_then(|()| std::fs::rename(&draft, path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Reads what [`Self::save`] wrote.
+    pub fn load(path: &Path) -> Result<Self, Usage> {
+        let bytes = std::fs::read(path).map_err(|error| Usage::in_file(path, error))?;
+        serde_json::from_slice(&bytes).map_err(|error| Usage::in_file(path, error))
+    }
+}
+
+impl std::ops::Add for Tally {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self {
+            honest: self.honest + other.honest,
+            honest_confirmed: self.honest_confirmed + other.honest_confirmed,
+            standalone: self.standalone + other.standalone,
+            honest_refusals: self.honest_refusals + other.honest_refusals,
+            copies_unanswered: self.copies_unanswered + other.copies_unanswered,
+            double_spends: self.double_spends + other.double_spends,
+            double_spends_confirmed: self.double_spends_confirmed + other.double_spends_confirmed,
+            invalid: self.invalid + other.invalid,
+            hedges: self.hedges + other.hedges,
+            retries: self.retries + other.retries,
+            busy: self.busy + other.busy,
+        }
+    }
+}
+
+impl Samples {
+    /// The CPU microseconds used between two times.
+    pub fn cpu_us(&self, from: Timestamp, to: Timestamp) -> f64 {
+        self.cpu_us_by(to) - self.cpu_us_by(from)
+    }
+
+    /// The most bytes resident between two times, the next sample included.
+    pub fn peak_rss(&self, from: Timestamp, to: Timestamp) -> u64 {
+        let through = self.0.iter().take(self.0.partition_point(|sample| sample.0 < to) + 1);
+        through.filter(|sample| sample.0 >= from).map(|sample| sample.2).max().unwrap_or(0)
+    }
+
+    fn cpu_us_by(&self, time: Timestamp) -> f64 {
+        let next = self.0.partition_point(|sample| sample.0 <= time);
+        match (self.0[..next].last(), self.0.get(next)) {
+            (Some(before), Some(after)) => {
+                let share = time.since(before.0).div_duration_f64(after.0.since(before.0));
+                before.1 as f64 + share * (after.1 - before.1) as f64
+            }
+            (Some(only), None) | (None, Some(only)) => only.1 as f64,
+            (None, None) => 0.0,
+        }
+    }
+}

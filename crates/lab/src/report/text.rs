@@ -1,0 +1,70 @@
+//! The report for people.
+
+use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter, Result};
+
+use super::{Quantiles, Reader, Report};
+use crate::check::Verdict;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { tally, elapsed_s, over_1s, .. } = self;
+        let (confirmed, honest) = (tally.honest_confirmed, tally.honest);
+        writeln!(
+            f,
+            "confirmed     {confirmed} of {honest} honest in {elapsed_s} s; {over_1s} took over 1 s"
+        )?;
+        writeln!(f, "payer         {}; worst second's p99 {}", self.payer, ms(self.worst_second_p99_ms))?;
+        if tally.standalone > 0 {
+            let bytes = self.receipt_bytes.unwrap_or(0);
+            writeln!(f, "stand-alone   {}; receipts of {bytes} bytes", self.standalone_latency)?;
+        }
+        writeln!(f, "sent late by  {}", self.fleet_lateness)?;
+        writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
+        self.readers.iter().try_for_each(|reader| writeln!(f, "{reader}"))?;
+        writeln!(f, "µs a payment  {}", roles(&self.cpu_us_per_payment))?;
+        writeln!(f, "most cores    {}", roles(&self.busiest_cores))?;
+        writeln!(f, "MiB           {}", roles(&self.rss_mib))?;
+        self.crashed.iter().try_for_each(|node| writeln!(f, "CRASHED       {node}"))?;
+        match (&self.check, self.violations) {
+            (Some(verdict), _) => verdict.fmt(f),
+            (None, Some(violations)) => write!(f, "violations    {violations}, in the fleet's history alone"),
+            (None, None) => write!(f, "violations    not checked"),
+        }
+    }
+}
+
+impl Display for Reader {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { confirmed, payee, past_perfect_lag, cores, received_mb_s, .. } = self;
+        writeln!(f, "reader        {confirmed} confirmed, on {cores} cores and {received_mb_s} MB/s")?;
+        write!(f, "  payee       {payee}\n  lag         {past_perfect_lag}")
+    }
+}
+
+impl Display for Verdict {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { readers, honest, honest_confirmed, unconverged, evidence, findings } = self;
+        writeln!(f, "history       {honest_confirmed} of {honest} honest payments have a receipt")?;
+        writeln!(f, "              {readers} readers lack {unconverged} confirmations between them")?;
+        writeln!(f, "              evidence against {evidence:?}")?;
+        write!(f, "violations    {}", findings.violations)?;
+        findings.examples.iter().try_for_each(|(promise, what)| write!(f, "\n  {promise:?}: {what}"))
+    }
+}
+
+impl Display for Quantiles {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let [p50, p99, p999, max] = [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(ms);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+fn ms(latency: Option<f64>) -> String {
+    latency.map_or("∞".to_owned(), |ms| format!("{ms:.1} ms"))
+}
+
+fn roles(values: &BTreeMap<String, Option<f64>>) -> String {
+    let measured = values.iter().filter_map(|(role, value)| Some(format!("{role} {}", (*value)?)));
+    measured.collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,106 @@
+//! Built-in load. The same seed gives the same rows on every machine, so shards need not talk to each other.
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::{Kind, Row};
+
+/// Arrivals are random within slices of this length, and each slice has its exact share of the rate.
+const SLICE_US: u64 = 250_000;
+/// The share of payments made by busy payers. Of 14 million wallets, the busiest makes 0.4% of all payments.
+const BUSY_PAYERS_SHARE: f64 = 0.1;
+const LARGEST_AMOUNT: u64 = 50_000;
+
+/// How built-in load is spread over payers, payees, gateways and time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Shape {
+    /// A few payers and payees are far busier than the rest.
+    Uneven,
+    /// One payer makes the hot share of all payments.
+    HotPayer,
+    /// One merchant takes the hot share.
+    HotMerchant,
+    /// Gateway 0 is tried first for the hot share.
+    HotGateway,
+    /// One payment, then silence for half of the time, then the full rate at once.
+    Burst,
+    /// No payer pays twice.
+    NewPayers,
+}
+
+/// The description of a built-in load.
+#[derive(Clone, Copy, Debug)]
+pub struct BuiltIn {
+    /// Payments a second, over all shards.
+    pub rate: f64,
+    /// For how long.
+    pub seconds: f64,
+    /// How many accounts pay.
+    pub wallets: u64,
+    /// How many are paid.
+    pub merchants: u64,
+    /// How it is spread.
+    pub shape: Shape,
+    /// The share that a hot shape gives to its one payer, merchant or gateway.
+    pub hot_share: f64,
+    /// The share of rows that are not plain payments, split evenly among the other kinds.
+    pub mischief_share: f64,
+    /// Decides everything else.
+    pub seed: u64,
+}
+
+impl BuiltIn {
+    /// How many rows there are.
+    pub fn count(&self) -> u64 {
+        self.due_before(self.end_us())
+    }
+
+    /// The rows, by due time.
+    pub fn rows(self) -> impl Iterator<Item = Row> + Send {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
+        (0..self.end_us().div_ceil(SLICE_US)).flat_map(move |slice| {
+            let (from, to) = (slice * SLICE_US, self.end_us().min((slice + 1) * SLICE_US));
+            let numbers = self.due_before(from)..self.due_before(to);
+            let mut times: Vec<_> = numbers.clone().map(|_| random.random_range(from..to)).collect();
+            times.sort_unstable();
+            numbers.zip(times).map(|(number, at_us)| self.row(number, at_us, &mut random)).collect::<Vec<_>>()
+        })
+    }
+
+    fn end_us(&self) -> u64 {
+        (self.seconds * 1e6) as u64
+    }
+
+    fn due_before(&self, at_us: u64) -> u64 {
+        let (opening, silence_us) = match self.shape {
+            Shape::Burst => (u64::from(at_us > 0), self.end_us() / 2 / SLICE_US * SLICE_US),
+            _ => (0, 0),
+        };
+        opening + (self.rate * at_us.saturating_sub(silence_us) as f64 / 1e6).round() as u64
+    }
+
+    fn row(&self, number: u64, at_us: u64, random: &mut Xoshiro256PlusPlus) -> Row {
+        let hot = random.random_bool(self.hot_share).then_some(self.shape);
+        let payer = match hot {
+            _ if self.shape == Shape::NewPayers => number,
+            Some(Shape::HotPayer) => 0,
+            _ if random.random_bool(BUSY_PAYERS_SHARE) => zipf(self.wallets, random),
+            _ => random.random_range(0..self.wallets),
+        };
+        let merchant = if hot == Some(Shape::HotMerchant) { 0 } else { zipf(self.merchants, random) };
+        let mischief = random.random_bool(self.mischief_share);
+        Row {
+            at_us,
+            payer: self.merchants + payer,
+            payee: merchant,
+            amount: 1 + zipf(LARGEST_AMOUNT, random),
+            kind: if mischief { Kind::ALL[random.random_range(1..Kind::ALL.len())] } else { Kind::Pay },
+            gateway: (hot == Some(Shape::HotGateway)).then_some(0),
+        }
+    }
+}
+
+/// A number below `count`, where `k` is about `k + 1` times rarer than zero.
+fn zipf(count: u64, random: &mut Xoshiro256PlusPlus) -> u64 {
+    (((count + 1) as f64).powf(random.random()) as u64).clamp(1, count) - 1
+}
