@@ -110,6 +110,13 @@ pub enum State {
     Dead,
 }
 
+impl State {
+    /// Whether it can never change.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Confirmed | Self::Dead)
+    }
+}
+
 /// A payment and where it stands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PaymentStatus {

@@ -1,0 +1,35 @@
+//! Where things are in the journal.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Exclusions, MAX_BUNDLE_PAYMENTS};
+
+/// A set of positions in a bundle.
+pub(crate) type Bitmap = Exclusions;
+
+/// An entry's offset in the journal. Later entries have higher addresses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Address(pub u64);
+
+/// An entry and a position in the bundle that it concerns, packed so that they sort in that order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Spot(pub u64);
+
+impl Address {
+    pub fn spot(self, index: usize) -> Spot {
+        Spot(self.0 * MAX_BUNDLE_PAYMENTS as u64 + index as u64)
+    }
+}
+
+impl Spot {
+    pub fn address(self) -> Address {
+        Address(self.0 / MAX_BUNDLE_PAYMENTS as u64)
+    }
+
+    pub fn index(self) -> usize {
+        (self.0 % MAX_BUNDLE_PAYMENTS as u64) as usize
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}

@@ -1,0 +1,74 @@
+//! The desk at which clients' questions queue for the disk.
+//!
+//! Reads block, so each takes a thread. There are few, in separate lanes, so that no flood of one kind of
+//! question starves another kind, or the writer.
+
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use tallyline_service::Problem;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::error::Result;
+use crate::holdings::Holdings;
+use crate::vitals::Vitals;
+use crate::writer::Input;
+
+const THREADS_PER_LANE: usize = 2;
+const QUEUE_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    /// Where one payment stands.
+    Status,
+    /// Receipts, streams and histories.
+    Proofs,
+    /// Banks' feeds.
+    Feeds,
+    /// Logs and bodies.
+    Bulk,
+}
+
+#[derive(Clone)]
+pub(crate) struct Desk {
+    pub holdings: Arc<Holdings>,
+    pub vitals: Arc<Vitals>,
+    pub writer: SyncSender<Input>,
+    lanes: Arc<[Arc<Semaphore>; 4]>,
+}
+
+impl Desk {
+    pub fn new(holdings: Arc<Holdings>, vitals: Arc<Vitals>, writer: SyncSender<Input>) -> Self {
+        let lanes = Arc::new(std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_PER_LANE))));
+        Self { holdings, vitals, writer, lanes }
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        read: impl FnOnce(&Holdings) -> Result<T> + Send + 'static,
+    ) -> std::result::Result<T, Problem> {
+        let turn = timeout(QUEUE_PATIENCE, self.lanes[lane as usize].clone().acquire_owned()).await;
+        let (turn, holdings) = (turn.map_err(|_| Self::busy())?, self.holdings.clone());
+        let answer = tokio::task::spawn_blocking(move || {
+            // The turn goes with the thread, since a client that hangs up does not stop the read.
+            let _turn = turn;
+            read(&holdings)
+        });
+        answer.await.map_err(|_| Self::busy())?.map_err(|error| {
+            tracing::error!(%error, "cannot read the archive's own disk");
+            Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
+        })
+    }
+
+    /// Guards every answer that says what the archive has *not* seen.
+    pub fn require_ready(&self) -> std::result::Result<(), Problem> {
+        self.vitals.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
+    }
+
+    pub fn busy() -> Problem {
+        Problem::unavailable("busy", "the archive is at capacity; retry later")
+    }
+}

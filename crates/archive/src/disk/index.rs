@@ -1,0 +1,150 @@
+//! The index: every way from a question to an address in the journal.
+//!
+//! Ids and accounts are cut to 64-bit tags. That only narrows a search: whoever follows a row reads the payment
+//! and compares it in full, so a collision costs a read and never a wrong answer.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use fjall::Database;
+use tallyline_protocol::{
+    Account, Amount, BankIndex, BundleRoot, Domain, Payment, PaymentId, Record, Sequence, ValidatorIndex,
+};
+
+use super::table::{Layered, Table};
+use super::{Direction, Outcome};
+use crate::address::{Address, Spot};
+use crate::error::{Error, Result};
+use crate::tally::{Ballot, Tally};
+
+pub(crate) struct Index {
+    /// Root → the bundle.
+    roots: Table<4, Address>,
+    /// Bundle → its stamps so far.
+    tallies: Table<1, Tally>,
+    /// Validator, sequence number → the record.
+    logs: Table<2, Address>,
+    /// Id, spot in a bundle.
+    ids: Table<2, ()>,
+    /// Payer, end of the range, spot in a bundle → the range's length.
+    pub outgoing: Table<3, Amount>,
+    /// Payee, spot in the outcome that confirms the payment.
+    pub incoming: Table<2, ()>,
+    /// Outcome → the banks whose feeds show it.
+    pub outcomes: Table<1, Vec<BankIndex>>,
+    _database: Database,
+}
+
+pub(crate) fn account_tag(account: &Account) -> u64 {
+    words(&Domain::Account.hash(account).0)[0]
+}
+
+fn words(hash: &[u8; 32]) -> [u64; 4] {
+    std::array::from_fn(|word| u64::from_be_bytes(hash.as_chunks().0[word]))
+}
+
+impl Index {
+    pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self> {
+        let database = Database::builder(folder).cache_size(cache_bytes).worker_threads(2).open()?;
+        Ok(Self {
+            roots: Table::open(&database, "roots", true)?,
+            tallies: Table::open(&database, "tallies", false)?,
+            logs: Table::open(&database, "logs", false)?,
+            ids: Table::open(&database, "ids", false)?,
+            outgoing: Table::open(&database, "outgoing", false)?,
+            incoming: Table::open(&database, "incoming", false)?,
+            outcomes: Table::open(&database, "outcomes", false)?,
+            _database: database,
+        })
+    }
+
+    pub fn bundle(&self, root: &BundleRoot) -> Result<Option<Address>> {
+        self.roots.get(words(&root.0))
+    }
+
+    pub fn tally<T>(&self, bundle: Address, look: impl FnOnce(&Tally) -> T) -> Result<T> {
+        self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
+    }
+
+    /// Every spot that may hold the payment `id`.
+    pub fn spots(&self, id: &PaymentId) -> Result<Vec<Spot>> {
+        let tag = words(&id.0)[0];
+        let rows = self.ids.scan([tag, 0]..=[tag, u64::MAX], Direction::Ascending, usize::MAX)?;
+        Ok(rows.into_iter().map(|([_, spot], ())| Spot(spot)).collect())
+    }
+
+    /// Up to `limit` consecutive records of a validator.
+    pub fn log(&self, validator: ValidatorIndex, from: Sequence, limit: usize) -> Result<Vec<Address>> {
+        let validator = u64::from(validator.0);
+        let rows =
+            self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, limit)?;
+        Ok(rows.into_iter().map(|(_, address)| address).collect())
+    }
+
+    /// How many tallies are held in memory for the next checkpoint. A late stamp brings a whole one back.
+    pub fn changed_tallies(&self) -> usize {
+        self.tallies.changed()
+    }
+
+    pub fn add_root(&self, root: &BundleRoot, bundle: Address) {
+        self.roots.insert([(words(&root.0), bundle)]);
+    }
+
+    /// The tally goes in first, so that whoever finds a payment finds its tally.
+    pub fn add_payments(&self, bundle: Address, payments: &[Payment], ids: &[PaymentId], tally: Tally) {
+        self.tallies.insert([([bundle.0], tally)]);
+        let spots = || (0..).map(|index| bundle.spot(index).0);
+        self.ids.insert(ids.iter().zip(spots()).map(|(id, spot)| ([words(&id.0)[0], spot], ())));
+        self.outgoing.insert(payments.iter().zip(spots()).map(|(Payment { terms, .. }, spot)| {
+            ([account_tag(&terms.payer), terms.range().end.0, spot], terms.amount)
+        }));
+    }
+
+    /// `bundles` has the address of each stamp's bundle.
+    pub fn add_record(&self, address: Address, record: &Record, bundles: &[Address]) -> Result<()> {
+        let seal = &record.seal.header;
+        for (stamp, bundle) in record.stamps.iter().zip(bundles) {
+            let exclusions = stamp.exclusions.clone();
+            let ballot =
+                Ballot { validator: seal.validator, source: address, timestamp: seal.timestamp, exclusions };
+            self.tallies.update([bundle.0], |tally| tally.add(ballot))?;
+        }
+        self.logs.insert([([u64::from(seal.validator.0), seal.sequence.0], address)]);
+        Ok(())
+    }
+
+    /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.
+    pub fn add_outcome(&self, address: Address, outcome: &Outcome, payments: &[Payment]) -> Result<Vec<u64>> {
+        self.tallies.update([outcome.bundle.0], |tally| {
+            tally.announced.unite(&outcome.confirmed);
+            tally.announced.unite(&outcome.dead);
+            tally.invalid.unite(&outcome.invalid);
+        })?;
+        for copy in &outcome.copies {
+            self.tallies.update([copy.address().0], |tally| tally.announced.insert(copy.index()))?;
+        }
+        let payees = || outcome.confirmed.iter().map(|index| payments[index].terms.payee);
+        let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();
+        let rows =
+            outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.spot(index).0], ()));
+        self.incoming.insert(rows);
+        let payers = outcome.dead.iter().map(|index| payments[index].terms.payer);
+        let banks: BTreeSet<_> = payees().chain(payers).map(|account| account.bank).collect();
+        self.outcomes.insert((!banks.is_empty()).then(|| ([address.0], banks.into_iter().collect())));
+        Ok(tags)
+    }
+
+    /// See [`Layered::freeze`].
+    pub fn freeze(&self) {
+        self.tables().into_iter().for_each(Layered::freeze);
+    }
+
+    /// See [`Layered::ingest`].
+    pub fn ingest(&self) -> Result<()> {
+        self.tables().into_iter().try_for_each(Layered::ingest)
+    }
+
+    fn tables(&self) -> [&dyn Layered; 7] {
+        [&self.tallies, &self.roots, &self.logs, &self.ids, &self.outgoing, &self.incoming, &self.outcomes]
+    }
+}

@@ -1,0 +1,172 @@
+//! The journal: checksummed entries, end to end, in files named after their first address.
+//!
+//! Any entry is two reads away given its address, however old it is, with no table in memory. An entry's
+//! checksum covers its address, so nothing stale or misplaced passes for it. A file is synced before the next
+//! is begun, so only the last can be torn, and recovery keeps the whole entries at its start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyline_protocol::wire;
+use tallyline_store::{Disk, File};
+
+use super::Entry;
+use crate::address::Address;
+use crate::error::{Error, Result};
+
+const HEADER_BYTES: usize = 8;
+const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
+const MAX_OPEN_FILES: usize = 64;
+const SUFFIX: &str = ".journal";
+
+/// Reads and syncs the journal from any thread.
+pub(crate) struct Journal {
+    disk: Arc<dyn Disk>,
+    files: Mutex<Files>,
+    /// After a failed sync the kernel may call the lost pages clean, so a second one must not be believed.
+    sync_failed: Mutex<bool>,
+}
+
+struct Files {
+    starts: BTreeSet<u64>,
+    open: BTreeMap<u64, Arc<dyn File>>,
+}
+
+/// The journal's one writer.
+pub(crate) struct Appender {
+    journal: Arc<Journal>,
+    file_bytes: u64,
+    written: u64,
+    buffer: Vec<u8>,
+}
+
+impl Journal {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let start = |name: &String| u64::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok();
+        let starts: BTreeSet<_> = disk.list()?.iter().filter_map(start).collect();
+        let is_new = starts.is_empty();
+        let files = Mutex::new(Files { starts, open: BTreeMap::new() });
+        let journal = Self { disk, files, sync_failed: Mutex::new(false) };
+        if is_new {
+            journal.begin_file(0)?;
+        }
+        Ok(journal)
+    }
+
+    /// The entry at an address that the index gave.
+    pub fn read(&self, address: Address) -> Result<Entry<'static>> {
+        self.read_if_whole(address)?.map(|(entry, _)| entry).ok_or(Error::DamagedJournal(address.0))
+    }
+
+    /// The entry at `address` and the address after it, or `None` where the journal ends or is torn.
+    pub fn read_if_whole(&self, address: Address) -> Result<Option<(Entry<'static>, Address)>> {
+        let (start, file) = self.file_of(address.0)?;
+        let read = |offset, buffer: &mut [u8]| match file.read_at(offset, buffer) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            other => other.map(|()| true),
+        };
+        let mut header = [0; HEADER_BYTES];
+        let present = read(address.0 - start, &mut header)?;
+        let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
+        if !present || !(1..=MAX_ENTRY_BYTES).contains(&length) {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; length];
+        if !read(address.0 - start + HEADER_BYTES as u64, &mut bytes)? || header != header_of(address, &bytes)
+        {
+            return Ok(None);
+        }
+        let entry = wire::decode(&bytes).map_err(|_| Error::DamagedJournal(address.0))?;
+        Ok(Some((entry, Address(address.0 + (HEADER_BYTES + length) as u64))))
+    }
+
+    /// The address after the last byte on disk, torn or not.
+    pub fn length(&self) -> Result<u64> {
+        let (start, file) = self.file_of(u64::MAX)?;
+        Ok(start + file.len()?)
+    }
+
+    /// Makes all that has been written durable.
+    pub fn sync(&self) -> Result<()> {
+        let mut failed = self.sync_failed.lock();
+        if std::mem::replace(&mut *failed, true) {
+            return Err(std::io::Error::other("an earlier sync of the journal failed").into());
+        }
+        self.file_of(u64::MAX)?.1.sync()?;
+        *failed = false;
+        Ok(())
+    }
+
+    /// Drops the torn tail that begins at `end`, and starts writing there.
+    pub fn append_from(self: &Arc<Self>, end: Address, file_bytes: u64) -> Result<Appender> {
+        let (start, file) = self.file_of(u64::MAX)?;
+        file.truncate(end.0.checked_sub(start).ok_or(Error::DamagedJournal(end.0))?)?;
+        self.sync()?;
+        self.disk.sync()?;
+        Ok(Appender { journal: self.clone(), file_bytes, written: end.0, buffer: Vec::new() })
+    }
+
+    fn file_of(&self, address: u64) -> Result<(u64, Arc<dyn File>)> {
+        let mut files = self.files.lock();
+        let start = *files.starts.range(..=address).next_back().ok_or(Error::DamagedJournal(address))?;
+        if !files.open.contains_key(&start) {
+            if files.open.len() == MAX_OPEN_FILES {
+                files.open.pop_first();
+            }
+            files.open.insert(start, self.disk.open(&name(start))?);
+        }
+        Ok((start, files.open[&start].clone()))
+    }
+
+    fn begin_file(&self, start: u64) -> Result<()> {
+        self.disk.create(&name(start))?;
+        self.disk.sync()?;
+        self.files.lock().starts.insert(start);
+        Ok(())
+    }
+}
+
+impl Appender {
+    /// The address that the next entry will get.
+    pub fn end(&self) -> Address {
+        Address(self.written + self.buffer.len() as u64)
+    }
+
+    /// Adds an entry. It cannot be read until the next [`Self::write`].
+    pub fn append(&mut self, entry: &Entry) -> Address {
+        let (address, bytes) = (self.end(), wire::encode(entry));
+        assert!(bytes.len() <= MAX_ENTRY_BYTES, "whatever is journalled came in one frame");
+        self.buffer.extend_from_slice(&header_of(address, &bytes));
+        self.buffer.extend_from_slice(&bytes);
+        address
+    }
+
+    /// Makes every appended entry readable, though not yet durable.
+    pub fn write(&mut self) -> Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let (start, file) = self.journal.file_of(self.written)?;
+        file.write_at(self.written - start, &self.buffer)?;
+        self.written = self.end().0;
+        self.buffer.clear();
+        if self.written - start >= self.file_bytes {
+            self.journal.sync()?;
+            self.journal.begin_file(self.written)?;
+        }
+        Ok(())
+    }
+}
+
+fn name(start: u64) -> String {
+    format!("{start:016x}{SUFFIX}")
+}
+
+fn header_of(address: Address, entry: &[u8]) -> [u8; HEADER_BYTES] {
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(&address.0.to_le_bytes());
+    checksum.update(entry);
+    (entry.len() as u64 | u64::from(checksum.finalize()) << 32).to_le_bytes()
+}

@@ -1,0 +1,28 @@
+//! What can go wrong with an archive.
+
+use std::io;
+
+use tallyline_protocol::NetworkId;
+use tallyline_service::ConfigError;
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+/// Why an archive stopped, or could not read its own disk. Each needs the operator; retrying does not help.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("cannot listen for links: {0}")]
+    Link(#[from] tallyline_link::Error),
+    #[error("the index failed: {0}; remove the `index` folder, and the archive rebuilds it")]
+    Index(#[from] fjall::Error),
+    #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
+    DamagedIndex,
+    #[error("the journal is damaged at byte {0}; empty the data folder, and the archive refills it")]
+    DamagedJournal(u64),
+    #[error("the data folder belongs to another network, {0}")]
+    WrongNetwork(NetworkId),
+}

@@ -1,0 +1,202 @@
+//! Driving the follower: validators' logs in, batches to the writer, and acknowledgements and stuck payments out.
+//!
+//! This runs on a thread of its own. When the writer is behind, the thread blocks, and so the links back up.
+
+mod peers;
+mod refill;
+
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use tallyline_protocol::wire::ToValidator;
+use tallyline_protocol::{Evidence, Seal, SecretKey, Sequence, Timestamp, Utterance};
+use tallyline_reader::{ArchiveSeals, Begin, Followed, Follower, Links, Options};
+use tallyline_service::{Clock, SystemClock};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use self::refill::Refill;
+use crate::error::Result;
+use crate::holdings::Holdings;
+use crate::vitals::{Contact, Vitals};
+use crate::writer::{Input, Resend};
+
+const UPKEEP: Duration = Duration::from_millis(50);
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The most stuck payments sent between two syncs, so that an archive cannot feed an overload.
+const RESENT_PAYMENTS: usize = 4096;
+
+pub(crate) struct Following {
+    holdings: Arc<Holdings>,
+    vitals: Arc<Vitals>,
+    writer: SyncSender<Input>,
+    resends: mpsc::Receiver<Resend>,
+    links: Links,
+    follower: Follower,
+    refill: Refill,
+    other_archives: ArchiveSeals,
+    contacts: Vec<Contact>,
+    started: Timestamp,
+    resent: usize,
+    /// Gives each log's first sequence number that was not yet written when the sync began.
+    syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
+}
+
+impl Following {
+    /// Needs a Tokio runtime.
+    pub fn start(
+        holdings: Arc<Holdings>,
+        vitals: Arc<Vitals>,
+        identity: &SecretKey,
+        (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
+    ) -> Self {
+        let network = holdings.network.clone();
+        let links = Links::start(&network, Some(identity));
+        let begin = Begin::After(holdings.summary.read().heads());
+        let options = Options { begin, skip_holes: false, ..Options::default() };
+        vitals.sample(&holdings, links.now(), None);
+        Self {
+            follower: Follower::new(network.clone(), &options, links.now()),
+            refill: Refill::start(&network, identity),
+            other_archives: ArchiveSeals::start(&network, Some(identity)),
+            contacts: vec![Contact::default(); network.quorum().validators()],
+            started: links.now(),
+            resent: 0,
+            syncing: None,
+            holdings,
+            vitals,
+            writer,
+            resends,
+            links,
+        }
+    }
+
+    /// Runs until the writer stops or the disk fails.
+    pub async fn run(mut self) -> Result<()> {
+        let (mut upkept, mut synced) = (Instant::now(), Instant::now());
+        loop {
+            let now = self.links.turn(&mut self.follower).await;
+            self.refill.feed(&mut self.follower, now);
+            self.follower.handle_timeout(now);
+            let mut batch = self.drain(now);
+            if upkept.elapsed() >= UPKEEP {
+                upkept = Instant::now();
+                self.find_bodies(now)?;
+                self.compare_seals(&mut batch)?;
+                self.resend();
+                self.report();
+            }
+            if synced.elapsed() >= SYNC_INTERVAL {
+                let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
+                self.vitals.sample(&self.holdings, SystemClock.now(), Some(elapsed));
+                self.resent = 0;
+                self.acknowledge().await?;
+            }
+            if !batch.is_empty() && self.writer.send(Input::Followed(batch)).is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn drain(&mut self, now: Timestamp) -> Vec<Followed> {
+        let (mut batch, arrived) = (Vec::new(), Instant::now());
+        while let Some(followed) = self.follower.poll_followed() {
+            match &followed {
+                &Followed::Pruned(validator, first) => self.refill.handle_pruned(validator, first),
+                Followed::Record(record) => {
+                    let ahead = record.header().timestamp.0.wrapping_sub(now.0).cast_signed();
+                    self.contacts[record.header().validator.as_usize()].last = Some((arrived, ahead));
+                }
+                _ => {}
+            }
+            batch.push(followed);
+        }
+        batch
+    }
+
+    /// A body that is slow to come may be on our own disk, from before a restart, or on another archive's.
+    fn find_bodies(&mut self, now: Timestamp) -> Result<()> {
+        let mut missing = Vec::new();
+        for root in self.follower.overdue() {
+            match self.holdings.index.bundle(&root)? {
+                Some(_) => self.follower.hold(root),
+                None => missing.push(root),
+            }
+        }
+        self.refill.ask(&self.follower, missing, now);
+        Ok(())
+    }
+
+    /// Finds a fork whose other side went to another archive.
+    fn compare_seals(&mut self, batch: &mut Vec<Followed>) -> Result<()> {
+        while let Some(theirs @ Seal { header, .. }) = self.other_archives.poll() {
+            let ours = self.holdings.records(header.validator, header.sequence, 1)?.pop();
+            if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
+                let fork = Evidence::Fork(Utterance::Seal(ours.seal), Utterance::Seal(theirs));
+                batch.push(Followed::Evidence(Box::new(fork)));
+            }
+        }
+        Ok(())
+    }
+
+    fn resend(&mut self) {
+        while self.resent < RESENT_PAYMENTS
+            && let Ok(Resend { bundle, validators }) = self.resends.try_recv()
+        {
+            // A log that is still being read may yet show the vote.
+            let is_current = |&validator: &_| {
+                let progress = self.follower.progress(validator);
+                progress.connected && !progress.behind
+            };
+            let current: Vec<_> = validators.into_iter().filter(is_current).collect();
+            if !current.is_empty() {
+                self.resent += bundle.ids().len();
+                self.vitals.resent.inc();
+            }
+            for validator in current {
+                self.follower.send(validator, ToValidator::Submit(bundle.root(), bundle.body().clone()));
+            }
+        }
+    }
+
+    /// The archive is ready once a quorum of its logs reach past its own start. An old disk then hides nothing.
+    fn report(&mut self) {
+        for ((validator, _), contact) in self.holdings.network.validators().zip(&mut self.contacts) {
+            contact.connected = self.follower.progress(validator).connected;
+        }
+        self.vitals.contacts.lock().clone_from(&self.contacts);
+        if self.vitals.is_ready() {
+            return;
+        }
+        if self.holdings.caught_up_to() >= self.started && !self.follower.is_catching_up() {
+            self.vitals.monitor.set_ready();
+        } else {
+            let connected = self.contacts.iter().filter(|contact| contact.connected).count();
+            let (needed, pruned) = (self.holdings.network.quorum().size(), self.refill.logs());
+            self.vitals.monitor.set_not_ready(format!(
+                "catching up: {connected} validators are connected and {needed} are needed; \
+                 {pruned} logs are pruned and must come from another archive"
+            ));
+        }
+    }
+
+    /// Tells the validators what the last sync made durable, and starts the next.
+    async fn acknowledge(&mut self) -> Result<()> {
+        if let Some(finished) = self.syncing.take_if(|syncing| syncing.is_finished()) {
+            let durable = finished.await.expect("a sync does not panic")?;
+            for ((validator, _), next) in self.holdings.network.validators().zip(durable) {
+                self.follower.send(validator, ToValidator::Archived(next));
+            }
+        }
+        let holdings = self.holdings.clone();
+        self.syncing.get_or_insert_with(|| {
+            tokio::task::spawn_blocking(move || {
+                let written =
+                    holdings.summary.read().validators.iter().map(|standing| standing.next()).collect();
+                holdings.journal.sync().map(|()| written)
+            })
+        });
+        Ok(())
+    }
+}

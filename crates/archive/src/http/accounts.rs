@@ -1,0 +1,91 @@
+//! One account: its history, and the live stream of what it is paid.
+
+use std::collections::VecDeque;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures_util::{Stream, stream};
+use tallyline_protocol::Account;
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming};
+
+use super::{Answer, parse, parse_cursor};
+use crate::cursor::Cursor;
+use crate::desk::{Desk, Lane};
+use crate::holdings::Bell;
+use crate::query::Inquiry;
+
+const DEFAULT_PAGE: u32 = 50;
+const MAX_PAGE: u32 = 500;
+
+/// A page of an account's payments.
+#[utoipa::path(get, path = "/v1/accounts/{account}/payments",
+    params(("account" = String, Path, pattern = "^[0-9]{1,4}:[0-9a-f]{64}$"), HistoryQuery),
+    responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn history(
+    State(desk): State<Desk>,
+    Path(account): Path<String>,
+    Query(query): Query<HistoryQuery>,
+) -> Answer<Json<History>> {
+    let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize;
+    desk.require_ready()?;
+    let page = desk.read(Lane::Proofs, move |holdings| match query.direction.unwrap_or_default() {
+        Direction::Outgoing => Inquiry::new(holdings).outgoing(&account, from, limit),
+        Direction::Incoming => Inquiry::new(holdings).incoming(&account, from, limit),
+    });
+    page.await.map(Json)
+}
+
+/// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that
+/// the client missed, then each as it is confirmed.
+#[utoipa::path(get, path = "/v1/accounts/{account}/incoming",
+    params(("account" = String, Path, pattern = "^[0-9]{1,4}:[0-9a-f]{64}$"), CursorQuery),
+    responses((status = 200, body = Incoming, content_type = "text/event-stream"),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn incoming(
+    State(desk): State<Desk>,
+    Path(account): Path<String>,
+    Query(query): Query<CursorQuery>,
+    headers: HeaderMap,
+) -> Answer<Sse<impl Stream<Item = Result<Event, axum::Error>>>> {
+    let account = parse("account", &account)?;
+    let last_event = headers.get("last-event-id").and_then(|id| id.to_str().ok());
+    let cursor = match last_event.or(query.cursor.as_deref()) {
+        Some("now") => desk.holdings.newest_cursor(),
+        other => parse_cursor(other)?,
+    };
+    let till = Till { bell: desk.holdings.bell(&account), desk, account, cursor, unsent: VecDeque::new() };
+    let events = stream::unfold(till, async |mut till| {
+        let payment = till.next().await?;
+        Some((Event::default().event("payment").id(&payment.cursor).json_data(&payment), till))
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+/// A stream reads from the disk at its client's pace, so a slow client makes nothing pile up.
+struct Till {
+    desk: Desk,
+    account: Account,
+    bell: Bell,
+    cursor: Cursor,
+    unsent: VecDeque<Incoming>,
+}
+
+impl Till {
+    /// `None` ends the stream, and the client resumes it, here or elsewhere.
+    async fn next(&mut self) -> Option<Incoming> {
+        while self.unsent.is_empty() {
+            let (account, cursor) = (self.account, self.cursor);
+            let read =
+                self.desk.read(Lane::Proofs, move |holdings| Inquiry::new(holdings).stream(&account, cursor));
+            match read.await.ok()? {
+                (payments, Some(cursor)) => (self.unsent, self.cursor) = (payments.into(), cursor),
+                (_, None) => self.bell.wait().await,
+            }
+        }
+        self.unsent.pop_front()
+    }
+}

@@ -1,0 +1,96 @@
+//! The public API. Its JSON is in `tallyline_service::api::archive`.
+
+mod accounts;
+mod banks;
+mod logs;
+mod payments;
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use axum::extract::State;
+use axum::response::Html;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use tallyline_service::api::archive::Status;
+use tallyline_service::api::gateway::NetworkDescription;
+use tallyline_service::{Clock, Problem, SystemClock};
+use utoipa::OpenApi;
+
+use crate::desk::Desk;
+
+type Answer<T> = Result<T, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tallyline archive",
+        description = "An archive is untrusted. Check the proofs that it serves."
+    ),
+    paths(
+        status,
+        network,
+        payments::status,
+        payments::receipt,
+        payments::death,
+        payments::votes,
+        payments::lookup,
+        payments::import,
+        accounts::history,
+        accounts::incoming,
+        banks::feed,
+        banks::positions,
+        logs::bundle,
+        logs::log,
+        logs::evidence,
+    )
+)]
+struct Api;
+
+pub(crate) fn routes(desk: Desk) -> Router {
+    let monitor = desk.vitals.monitor.router();
+    Router::new()
+        .route("/", get(async || Html(include_str!("explorer.html"))))
+        .route("/v1/status", get(status))
+        .route("/v1/network", get(network))
+        .route("/v1/payments/lookup", post(payments::lookup))
+        .route("/v1/payments/{id}", get(payments::status))
+        .route("/v1/payments/{id}/receipt", get(payments::receipt))
+        .route("/v1/payments/{id}/death", get(payments::death))
+        .route("/v1/payments/{id}/votes", get(payments::votes))
+        .route("/v1/receipts", post(payments::import))
+        .route("/v1/accounts/{account}/payments", get(accounts::history))
+        .route("/v1/accounts/{account}/incoming", get(accounts::incoming))
+        .route("/v1/banks/{bank}/feed", get(banks::feed))
+        .route("/v1/positions", get(banks::positions))
+        .route("/v1/bundles/{root}", get(logs::bundle))
+        .route("/v1/validators/{index}/log", get(logs::log))
+        .route("/v1/evidence", get(logs::evidence))
+        .with_state(desk)
+        .merge(monitor)
+        .merge(tallyline_service::http::openapi(Api::openapi()))
+}
+
+/// How far the archive has caught up, and how each validator is doing.
+#[utoipa::path(get, path = "/v1/status", operation_id = "archive_status",
+    responses((status = 200, body = Status), (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn status(State(desk): State<Desk>) -> Json<Status> {
+    Json(desk.vitals.status(&desk.holdings, SystemClock.now()))
+}
+
+/// The network file. A client that has no copy of its own is trusting this archive.
+#[utoipa::path(get, path = "/v1/network",
+    responses((status = 200, body = NetworkDescription), (status = "default", body = Problem, content_type = "application/problem+json")))]
+async fn network(State(desk): State<Desk>) -> Json<NetworkDescription> {
+    Json(NetworkDescription::from(&*desk.holdings.network))
+}
+
+fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Answer<T> {
+    text.parse()
+        .map_err(|error| Problem::bad_request("malformed", format!("the {what} is malformed: {error}")))
+}
+
+/// No cursor is the beginning.
+fn parse_cursor<T: FromStr<Err: Display> + Default>(text: Option<&str>) -> Answer<T> {
+    text.filter(|text| !text.is_empty()).map_or_else(|| Ok(T::default()), |text| parse("cursor", text))
+}

@@ -1,0 +1,184 @@
+//! One payment: where it stands, its votes, and its proof.
+
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::{Path, State as Shared};
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tallyline_protocol::{Payment, ProofFile, Retry, wire};
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, State, Votes};
+use tallyline_service::api::text::Base64;
+use tokio::sync::oneshot;
+
+use super::{Answer, parse};
+use crate::desk::{Desk, Lane};
+use crate::dossier::Dossier;
+use crate::error::Result;
+use crate::query::Inquiry;
+use crate::writer::Input;
+
+const OCTET_STREAM: &str = "application/octet-stream";
+
+/// Where a payment stands.
+#[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "payment_status",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn status(
+    Shared(desk): Shared<Desk>,
+    Path(id): Path<String>,
+) -> Answer<Json<PaymentStatus>> {
+    let began = Instant::now();
+    let found =
+        find(&desk, Lane::Status, &id, |inquiry, dossier, state, _| Ok(inquiry.status(dossier, state))).await;
+    desk.vitals.query_seconds.observe(began.elapsed().as_secs_f64());
+    found.map(Json)
+}
+
+/// Each validator's first vote for a payment.
+#[utoipa::path(get, path = "/v1/payments/{id}/votes",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) -> Answer<Json<Votes>> {
+    let found = find(&desk, Lane::Proofs, &id, |inquiry, dossier, state, _| {
+        Ok(Votes { status: inquiry.status(dossier, state), votes: inquiry.votes(dossier)? })
+    });
+    found.await.map(Json)
+}
+
+/// A confirmed payment's receipt.
+#[utoipa::path(get, path = "/v1/payments/{id}/receipt",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn receipt(
+    Shared(desk): Shared<Desk>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Answer<Response> {
+    proof(&desk, &id, &headers, State::Confirmed, "not_confirmed").await
+}
+
+/// A dead payment's proof of death.
+#[utoipa::path(get, path = "/v1/payments/{id}/death",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
+        (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn death(
+    Shared(desk): Shared<Desk>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Answer<Response> {
+    proof(&desk, &id, &headers, State::Dead, "not_dead").await
+}
+
+/// Where a payment stands, with its proof. A payment that every validator refused is in no log, so only its
+/// bytes can show that it is dead.
+#[utoipa::path(post, path = "/v1/payments/lookup", request_body = Lookup,
+    responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn lookup(
+    Shared(desk): Shared<Desk>,
+    Json(lookup): Json<Lookup>,
+) -> Answer<Json<PaymentStatus>> {
+    let payment = wire::decode(&lookup.payment.0)
+        .map_err(|error| Problem::bad_request("malformed", format!("this is not a payment: {error}")))?;
+    look_up(&desk, payment).await.map(Json)
+}
+
+/// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive.
+#[utoipa::path(post, path = "/v1/receipts", operation_id = "import_receipt", request_body = Proof,
+    responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn import(
+    Shared(desk): Shared<Desk>,
+    Json(offered): Json<Proof>,
+) -> Answer<Json<PaymentStatus>> {
+    let verified = desk.read(Lane::Proofs, move |holdings| {
+        Ok(match ProofFile::decode(&holdings.network, &offered.proof.0) {
+            Ok(ProofFile::Receipt(receipt)) => {
+                receipt.verify(&holdings.network).map(|_| receipt).map_err(|error| error.to_string())
+            }
+            Ok(_) => Err("this proof is not a receipt".to_owned()),
+            Err(error) => Err(error.to_string()),
+        })
+    });
+    let receipt = verified.await?.map_err(|why| unprocessable("invalid_receipt", why))?;
+    let (payment, (reply, imported)) = (*receipt.payment(), oneshot::channel());
+    desk.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Desk::busy())?;
+    if imported.await != Ok(true) {
+        return Err(Problem::unavailable("catching_up", "the logs have not brought this payment yet"));
+    }
+    look_up(&desk, payment).await.map(Json)
+}
+
+async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
+    let readiness = desk.require_ready();
+    let status = desk.read(Lane::Proofs, move |holdings| {
+        if let Err(invalid) = payment.verify(&holdings.network) {
+            return Ok(Err(unprocessable("invalid_payment", invalid)));
+        }
+        let mut inquiry = Inquiry::new(holdings);
+        let dossier = inquiry.dossier_of(payment)?;
+        let (state, rivals) = inquiry.judge(&dossier)?;
+        Ok(Ok(PaymentStatus {
+            proof: inquiry.proof(&dossier, state, &rivals)?,
+            ..inquiry.status(&dossier, state)
+        }))
+    });
+    let status = status.await??;
+    if status.state.is_final() { Ok(status) } else { readiness.map(|()| status) }
+}
+
+async fn proof(
+    desk: &Desk,
+    id: &str,
+    headers: &HeaderMap,
+    wanted: State,
+    otherwise: &'static str,
+) -> Answer<Response> {
+    let found = find(desk, Lane::Proofs, id, move |inquiry, dossier, state, rivals| {
+        Ok((state, if state == wanted { inquiry.proof(dossier, state, rivals)? } else { None }))
+    });
+    match found.await? {
+        (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
+            Ok(([(CONTENT_TYPE, OCTET_STREAM)], file).into_response())
+        }
+        (_, Some(proof)) => Ok(Json(Proof { proof }).into_response()),
+        (state, None) => {
+            let retry = if state.is_final() { Retry::No } else { Retry::Later };
+            let detail = format!("the payment is {state:?}").to_lowercase();
+            Err(Problem::new(StatusCode::NOT_FOUND, otherwise, retry, detail).with("state", state))
+        }
+    }
+}
+
+/// What is final is told at any time. Anything less might be only what an old disk thinks.
+async fn find<T: Send + 'static>(
+    desk: &Desk,
+    lane: Lane,
+    id: &str,
+    answer: impl FnOnce(&mut Inquiry, &Dossier, State, &[Dossier]) -> Result<T> + Send + 'static,
+) -> Answer<T> {
+    let (id, readiness) = (parse("id", id)?, desk.require_ready());
+    let found = desk.read(lane, move |holdings| {
+        let mut inquiry = Inquiry::new(holdings);
+        let Some(dossier) = inquiry.dossier(id)? else { return Ok(Err(inquiry.caught_up_to)) };
+        let (state, rivals) = inquiry.judge(&dossier)?;
+        Ok(Ok((state, answer(&mut inquiry, &dossier, state, &rivals)?)))
+    });
+    match found.await? {
+        Ok((state, answer)) if state.is_final() => Ok(answer),
+        Ok((_, answer)) => readiness.map(|()| answer),
+        Err(caught_up_to) => {
+            readiness?;
+            let detail = "this archive has seen no valid payment with that id so far";
+            let unknown = Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
+            Err(unknown.with("caught_up_to", caught_up_to))
+        }
+    }
+}
+
+fn unprocessable(code: &str, detail: impl std::fmt::Display) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, Retry::No, detail)
+}

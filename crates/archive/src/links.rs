@@ -1,0 +1,76 @@
+//! Serving heads, records and bodies on links. A client that does not read holds up only its own answers.
+
+use std::time::Duration;
+
+use tallyline_link::{Link, Listener, Sender};
+use tallyline_protocol::BundleRoot;
+use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
+use tallyline_service::Problem;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::desk::{Desk, Lane};
+
+/// The longest request is a list of roots.
+pub(crate) const MAX_REQUEST_BYTES: usize = 16 + MAX_BODY_REQUESTS * size_of::<BundleRoot>();
+const BODIES_PER_READ: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+enum Hangup {
+    #[error(transparent)]
+    Link(#[from] tallyline_link::Error),
+    #[error(transparent)]
+    Desk(#[from] Problem),
+    #[error("the client is not reading")]
+    Stalled(#[from] tokio::time::error::Elapsed),
+}
+
+pub(crate) async fn serve(listener: Listener, desk: Desk) {
+    let mut clients = JoinSet::new();
+    loop {
+        let (link, desk) = (listener.accept().await, desk.clone());
+        while clients.try_join_next().is_some() {}
+        clients.spawn(async move {
+            let Err(error) = converse(link, desk).await;
+            tracing::debug!(%error, "a client's link ended");
+        });
+    }
+}
+
+async fn converse(link: Link, desk: Desk) -> Result<std::convert::Infallible, Hangup> {
+    let (mut requests, mut answers) = link.split();
+    loop {
+        timeout(PATIENCE, answer(requests.next().await?, &desk, &mut answers)).await??;
+    }
+}
+
+async fn answer(request: ToArchive, desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
+    let answer = match request {
+        ToArchive::NewestSeal(validator) => {
+            FromArchive::NewestSeal(desk.holdings.summary.read().head(validator).map(Box::new))
+        }
+        ToArchive::Heads => FromArchive::Heads(desk.holdings.summary.read().heads()),
+        ToArchive::Records(validator, from) => FromArchive::Records(
+            desk.read(Lane::Bulk, move |held| held.records(validator, from, usize::MAX)).await?,
+        ),
+        ToArchive::Bodies(roots) => return send_bodies(&roots, desk, answers).await,
+    };
+    Ok(answers.send(&answer).await?)
+}
+
+async fn send_bodies(roots: &[BundleRoot], desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
+    for roots in roots.chunks(BODIES_PER_READ).map(<[_]>::to_vec) {
+        let read = desk.read(Lane::Bulk, move |held| {
+            roots
+                .into_iter()
+                .map(|root| Ok(wire::encode(&FromArchive::Body(root, held.body(&root)?))))
+                .collect()
+        });
+        let frames: Vec<_> = read.await?;
+        for frame in frames {
+            answers.feed(&frame).await?;
+        }
+    }
+    Ok(answers.flush().await?)
+}

@@ -1,0 +1,101 @@
+//! One account's payments: pages of its history, and the stream of what it is paid.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tallyline_protocol::{Account, Payment};
+use tallyline_service::api::archive::{History, Incoming, State};
+
+use super::Inquiry;
+use crate::address::Spot;
+use crate::cursor::{BadCursor, Cursor, parse_pair};
+use crate::disk::{Direction, account_tag};
+use crate::error::Result;
+
+/// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
+const STREAM_PAYMENTS: usize = 32;
+
+/// The last two words of the highest key that a page of history may have.
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryCursor(u64, u64);
+
+impl Inquiry<'_> {
+    /// The valid payments seen from an account, highest range first.
+    pub fn outgoing(&mut self, payer: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
+        let tag = account_tag(payer);
+        let range = [tag, 0, 0]..=[tag, from.0, from.1];
+        let rows = self.holdings.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
+        let mut payments = Vec::new();
+        for &([_, _, spot], _) in rows.iter().take(limit) {
+            let terms = self.payment(Spot(spot))?.terms;
+            let dossier = self.dossier(terms.id(&self.holdings.network))?;
+            // A payment is listed at its first copy, which a copy that arrives between two pages cannot change.
+            if let Some(dossier) =
+                dossier.filter(|it| terms.payer == *payer && it.sightings[0].spot.0 == spot)
+            {
+                let (state, _) = self.judge(&dossier)?;
+                payments.push(self.status(&dossier, state));
+            }
+        }
+        let next = rows.get(limit).map(|&([_, end, spot], _)| HistoryCursor(end, spot).to_string());
+        Ok(History { payments, next, caught_up_to: self.caught_up_to })
+    }
+
+    /// The confirmed payments to an account, newest first.
+    pub fn incoming(&mut self, payee: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
+        let tag = account_tag(payee);
+        let rows =
+            self.holdings.index.incoming.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
+        let mut payments = Vec::new();
+        for &([_, spot], ()) in rows.iter().take(limit) {
+            if let Some(payment) = self.announced_to(payee, Spot(spot))? {
+                let dossier = self.dossier_of(payment)?;
+                payments.push(self.status(&dossier, State::Confirmed));
+            }
+        }
+        let next = rows.get(limit).map(|&([_, spot], ())| HistoryCursor(0, spot).to_string());
+        Ok(History { payments, next, caught_up_to: self.caught_up_to })
+    }
+
+    /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more.
+    pub fn stream(&mut self, payee: &Account, cursor: Cursor) -> Result<(Vec<Incoming>, Option<Cursor>)> {
+        let (tag, (from, end)) = (account_tag(payee), self.holdings.unread(cursor));
+        let range = [tag, from.0]..=[tag, end.0 - 1];
+        let rows = self.holdings.index.incoming.scan(range, Direction::Ascending, STREAM_PAYMENTS)?;
+        let (mut payments, mut last) = (Vec::new(), None);
+        for ([_, spot], ()) in rows {
+            let cursor = *last.insert(self.holdings.cursor(Spot(spot).next()));
+            if let Some(payment) = self.announced_to(payee, Spot(spot))? {
+                let dossier = self.dossier_of(payment)?;
+                let proof = self.receipt(&dossier)?;
+                payments.push(Incoming { id: dossier.id, cursor: cursor.to_string(), proof });
+            }
+        }
+        Ok((payments, last))
+    }
+
+    /// The payment at a spot of an outcome, unless its payee only shares this account's tag.
+    fn announced_to(&mut self, payee: &Account, spot: Spot) -> Result<Option<Payment>> {
+        let payment = self.payment(self.holdings.outcome(spot.address())?.bundle.spot(spot.index()))?;
+        Ok((payment.terms.payee == *payee).then_some(payment))
+    }
+}
+
+impl Default for HistoryCursor {
+    fn default() -> Self {
+        Self(u64::MAX, u64::MAX)
+    }
+}
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{:x}", self.0, self.1)
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = BadCursor;
+    fn from_str(text: &str) -> std::result::Result<Self, BadCursor> {
+        parse_pair(text).map(|(first, second)| Self(first, second))
+    }
+}

@@ -1,0 +1,90 @@
+//! Building receipts, proofs of death and evidence from the records in the journal.
+
+use std::sync::Arc;
+
+use tallyline_protocol::{Bundle, DeathProof, Endorsement, Part, PaymentVote, ProofFile, Receipt, Vote};
+use tallyline_service::api::archive::{State, VoteEntry};
+use tallyline_service::api::text::Base64;
+
+use super::Inquiry;
+use crate::address::Address;
+use crate::disk::Entry;
+use crate::dossier::{Cast, Dossier};
+use crate::error::{Error, Result};
+
+impl Inquiry<'_> {
+    pub fn bundle(&mut self, address: Address) -> Result<Arc<Bundle>> {
+        self.bundles.get(address, || {
+            let Entry::Bundle(body) = self.holdings.journal.read(address)? else {
+                return Err(Error::DamagedIndex);
+            };
+            Bundle::decode(&self.holdings.network, body).or(Err(Error::DamagedJournal(address.0)))
+        })
+    }
+
+    /// The proof file of a payment whose state is final.
+    pub fn proof(&mut self, dossier: &Dossier, state: State, rivals: &[Dossier]) -> Result<Option<Base64>> {
+        match state {
+            State::Confirmed => self.receipt(dossier).map(Some),
+            State::Dead => self.death(dossier, rivals).map(Some),
+            State::Pending | State::Contested => Ok(None),
+        }
+    }
+
+    /// The receipt of a confirmed payment, with no more votes than it needs.
+    pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
+        let receipt = Receipt(self.endorsement(dossier, self.quorum.size())?);
+        Ok(Base64(ProofFile::Receipt(receipt).encode(&self.holdings.network)))
+    }
+
+    /// The proof for a dead payment. It has every vote for a rival, because a refund may need them all.
+    pub fn death(&mut self, dossier: &Dossier, rivals: &[Dossier]) -> Result<Base64> {
+        let rivals = rivals.iter().map(|rival| self.endorsement(rival, usize::MAX)).collect::<Result<_>>()?;
+        let proof = DeathProof { payment: dossier.payment, rivals };
+        Ok(Base64(ProofFile::Death(proof).encode(&self.holdings.network)))
+    }
+
+    pub fn votes(&mut self, dossier: &Dossier) -> Result<Vec<VoteEntry>> {
+        let first_votes = dossier.first_votes(self.quorum);
+        let entry = |cast: Cast| {
+            let bundle = self.part(cast)?.place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
+            Ok(VoteEntry { validator: cast.ballot.validator, timestamp: cast.ballot.timestamp, bundle })
+        };
+        first_votes.into_iter().flatten().map(entry).collect()
+    }
+
+    /// One vote, as evidence quotes it.
+    pub fn payment_vote(&mut self, cast: Cast) -> Result<PaymentVote> {
+        let (Part { place, mut votes }, mut payment) = (self.part(cast)?, self.payment(cast.spot)?);
+        payment.signature = place.signature;
+        Ok(PaymentVote { payment, path: place.path, vote: votes.remove(0) })
+    }
+
+    fn endorsement(&mut self, dossier: &Dossier, most_votes: usize) -> Result<Endorsement> {
+        let mut parts: Vec<Part> = Vec::new();
+        for cast in dossier.first_votes(self.quorum).into_iter().flatten().take(most_votes) {
+            let single = self.part(cast)?;
+            match parts.iter_mut().find(|part| part.place == single.place) {
+                Some(part) => part.votes.extend(single.votes),
+                None => parts.push(single),
+            }
+        }
+        Ok(Endorsement { payment: dossier.payment, parts })
+    }
+
+    /// One vote and the place that it was cast on.
+    fn part(&mut self, Cast { spot, ballot }: Cast) -> Result<Part> {
+        if let Some(Receipt(imported)) = &self.parcel(spot.address())?.receipt {
+            let single = |part: &Part| {
+                let vote: &Vote = part.votes.iter().find(|vote| vote.validator == ballot.validator)?;
+                Some(Part { place: part.place.clone(), votes: vec![vote.clone()] })
+            };
+            return imported.parts.iter().find_map(single).ok_or(Error::DamagedIndex);
+        }
+        let (bundle, record) = (self.bundle(spot.address())?, self.holdings.record(ballot.source)?);
+        let stamp = (record.stamps.iter())
+            .position(|stamp| stamp.bundle == bundle.root() && !stamp.exclusions.contains(spot.index()))
+            .ok_or(Error::DamagedIndex)?;
+        Ok(Part { place: bundle.place(spot.index()), votes: vec![record.vote(stamp)] })
+    }
+}

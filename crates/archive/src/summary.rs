@@ -1,0 +1,114 @@
+//! The part of an archive's state that is small: heads, gaps, evidence, totals and runs.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{
+    Evidence, Gap, Network, Payment, Quorum, Seal, Sequence, Timestamp, ValidatorIndex,
+};
+
+use crate::address::Address;
+use crate::cursor::Runs;
+use crate::disk::Outcome;
+
+const MAX_GAPS_SHOWN: usize = 16;
+
+/// A function of the journal up to `end`. The index holds all of that, and perhaps more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub end: Address,
+    pub runs: Runs,
+    pub validators: Vec<Standing>,
+    pub banks: Vec<Totals>,
+    pub confirmed: u64,
+    pub dead: u64,
+}
+
+/// What is known of one validator.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub head: Option<Seal>,
+    pub gap_count: u64,
+    pub gaps: VecDeque<Gap>,
+    /// The first evidence of each kind.
+    pub evidence: Vec<(String, Address)>,
+}
+
+/// What one bank's accounts have paid to other banks', and received from them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub paid: u128,
+    pub received: u128,
+}
+
+impl Standing {
+    /// The first record that the archive lacks.
+    pub fn next(&self) -> Sequence {
+        self.head.map_or(Sequence(0), |seal| seal.header.sequence.next())
+    }
+
+    pub fn time(&self) -> Timestamp {
+        self.head.map_or(Timestamp::ZERO, |seal| seal.header.timestamp)
+    }
+}
+
+impl Summary {
+    pub fn new(network: &Network) -> Self {
+        Self {
+            end: Address(0),
+            runs: Runs::default(),
+            validators: vec![Standing::default(); network.quorum().validators()],
+            banks: vec![Totals::default(); network.file().banks.len()],
+            confirmed: 0,
+            dead: 0,
+        }
+    }
+
+    pub fn head(&self, validator: ValidatorIndex) -> Option<Seal> {
+        self.validators.get(validator.as_usize())?.head
+    }
+
+    pub fn heads(&self) -> Vec<Option<Seal>> {
+        self.validators.iter().map(|standing| standing.head).collect()
+    }
+
+    pub fn head_times(&self) -> Vec<Timestamp> {
+        self.validators.iter().map(Standing::time).collect()
+    }
+
+    /// The time up to which a quorum of the logs is held.
+    pub fn caught_up_to(&self, quorum: Quorum) -> Timestamp {
+        *self.head_times().select_nth_unstable(quorum.validators() - quorum.size()).1
+    }
+
+    pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {
+        let standing = self.validators.get(validator.as_usize());
+        standing.is_some_and(|standing| standing.evidence.iter().any(|(held, _)| held == kind))
+    }
+
+    pub fn add_seal(&mut self, seal: &Seal) {
+        let standing = &mut self.validators[seal.header.validator.as_usize()];
+        standing.head = Some(*seal);
+        if let Some(gap) = seal.header.gap {
+            standing.gap_count += 1;
+            standing.gaps.push_back(gap);
+            standing.gaps.drain(..standing.gaps.len().saturating_sub(MAX_GAPS_SHOWN));
+        }
+    }
+
+    pub fn add_evidence(&mut self, address: Address, evidence: &Evidence) {
+        self.validators[evidence.accused().as_usize()].evidence.push((evidence.kind().to_owned(), address));
+    }
+
+    /// `payments` are those of the outcome's bundle.
+    pub fn add_outcome(&mut self, outcome: &Outcome, payments: &[Payment]) {
+        self.dead += outcome.dead.iter().count() as u64;
+        for terms in outcome.confirmed.iter().map(|index| &payments[index].terms) {
+            self.confirmed += 1;
+            if terms.payer.bank != terms.payee.bank {
+                self.banks[terms.payer.bank.as_usize()].paid += u128::from(terms.amount.0);
+                self.banks[terms.payee.bank.as_usize()].received += u128::from(terms.amount.0);
+            }
+        }
+    }
+}

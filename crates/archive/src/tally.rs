@@ -1,0 +1,126 @@
+//! A bundle's tally: who has stamped it, where the proof is, and which of its payments need no more thought.
+//!
+//! Votes are kept for each bundle and not for each payment, which is what makes 18 million a second affordable.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Quorum, Timestamp, ValidatorIndex};
+
+use crate::address::{Address, Bitmap};
+
+/// One stamp.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Ballot {
+    pub validator: ValidatorIndex,
+    /// The record or the imported receipt that proves it.
+    pub source: Address,
+    pub timestamp: Timestamp,
+    /// What the stamp leaves out, and what this validator had already voted for in this bundle.
+    pub exclusions: Bitmap,
+}
+
+/// No two of its ballots have a vote of one validator for one payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
+pub(crate) struct Tally {
+    size: usize,
+    ballots: Vec<Ballot>,
+    /// The validators that have a ballot.
+    voters: Bitmap,
+    /// Payments whose fate an outcome has announced, through this bundle or another.
+    pub announced: Bitmap,
+    pub invalid: Bitmap,
+}
+
+impl Ballot {
+    pub fn covers(&self, index: usize) -> bool {
+        !self.exclusions.contains(index)
+    }
+}
+
+impl Tally {
+    /// For a bundle of `size` payments.
+    pub fn new(size: usize) -> Self {
+        let none = Bitmap::default;
+        Self { size, ballots: Vec::new(), voters: none(), announced: none(), invalid: none() }
+    }
+
+    /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
+    pub fn add(&mut self, mut ballot: Ballot) {
+        if self.voters.contains(ballot.validator.as_usize()) {
+            for earlier in self.ballots.iter().filter(|earlier| earlier.validator == ballot.validator) {
+                ballot.exclusions.unite(&(0..self.size).filter(|&index| earlier.covers(index)).collect());
+            }
+        }
+        if (0..self.size).any(|index| ballot.covers(index)) {
+            self.voters.insert(ballot.validator.as_usize());
+            self.ballots.push(ballot);
+        }
+    }
+
+    pub fn ballots(&self) -> &[Ballot] {
+        &self.ballots
+    }
+
+    /// The votes for one payment, from different validators.
+    pub fn votes(&self, index: usize) -> impl Iterator<Item = &Ballot> {
+        self.ballots.iter().filter(move |ballot| ballot.covers(index))
+    }
+
+    /// Whether an honest validator has stamped the bundle, so that all its payments are valid.
+    pub fn is_vouched_for(&self, quorum: Quorum) -> bool {
+        self.voters.iter().count() > quorum.byzantine()
+    }
+
+    /// The payments whose fate is still to be announced.
+    pub fn open(&self) -> impl Iterator<Item = usize> {
+        (0..self.size).filter(|&index| !self.announced.contains(index) && !self.invalid.contains(index))
+    }
+
+    /// The open payments that have a quorum in this bundle alone.
+    pub fn newly_confirmed(&self, quorum: Quorum) -> Bitmap {
+        let Some(spare) = self.ballots.len().checked_sub(quorum.size()) else { return Bitmap::default() };
+        let choosy: Vec<_> = self.ballots.iter().filter(|ballot| !ballot.exclusions.is_empty()).collect();
+        self.open()
+            .filter(|&index| choosy.iter().filter(|ballot| !ballot.covers(index)).count() <= spare)
+            .collect()
+    }
+}
+
+/// On disk, each ballot's address and time are the difference from the last's, which halves a tally's size.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    size: usize,
+    ballots: Vec<(ValidatorIndex, i64, i64, Bitmap)>,
+    announced: Bitmap,
+    invalid: Bitmap,
+}
+
+impl From<Tally> for Packed {
+    fn from(Tally { size, ballots, announced, invalid, .. }: Tally) -> Self {
+        let step =
+            |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
+        let (mut source, mut time) = (0, 0);
+        let pack = |ballot: Ballot| {
+            (
+                ballot.validator,
+                step(&mut source, ballot.source.0),
+                step(&mut time, ballot.timestamp.0),
+                ballot.exclusions,
+            )
+        };
+        Self { size, ballots: ballots.into_iter().map(pack).collect(), announced, invalid }
+    }
+}
+
+impl From<Packed> for Tally {
+    fn from(Packed { size, ballots, announced, invalid }: Packed) -> Self {
+        let (mut source, mut time) = (0u64, 0u64);
+        let unpack = |(validator, source_step, time_step, exclusions)| {
+            (source, time) = (source.wrapping_add_signed(source_step), time.wrapping_add_signed(time_step));
+            Ballot { validator, source: Address(source), timestamp: Timestamp(time), exclusions }
+        };
+        let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
+        let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
+        Self { size, ballots, voters, announced, invalid }
+    }
+}

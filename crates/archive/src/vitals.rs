@@ -1,0 +1,109 @@
+//! How the archive is doing just now: its readiness, its metrics, and its contact with each validator.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use tallyline_protocol::{Network, Timestamp};
+use tallyline_service::Monitor;
+use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
+
+use crate::holdings::Holdings;
+
+/// How records have been arriving from one validator.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Contact {
+    pub connected: bool,
+    /// When its last record was taken, and how far that record's timestamp was ahead of our clock, in µs.
+    pub last: Option<(Instant, i64)>,
+}
+
+pub(crate) struct Vitals {
+    pub monitor: Monitor,
+    pub contacts: Mutex<Vec<Contact>>,
+    pub examinations: Counter,
+    pub resent: Counter,
+    pub open_bundles: Gauge,
+    pub query_seconds: Histogram,
+    confirmed: Counter,
+    rate: Gauge,
+    journal_bytes: Gauge,
+    lag_ms: Gauge,
+    past_perfect_lag_ms: Gauge,
+    connected: Gauge,
+    accused: Gauge,
+}
+
+impl Vitals {
+    pub fn new(network: &Network) -> Self {
+        let monitor = Monitor::new();
+        let gauge = |name: &str, help| monitor.gauge(&format!("archive_{name}"), help);
+        let counter = |name: &str, help| monitor.counter(&format!("archive_{name}"), help);
+        Self {
+            contacts: Mutex::new(vec![Contact::default(); network.quorum().validators()]),
+            examinations: counter("examinations", "Looks at bundles that did not simply get their quorum"),
+            resent: counter("resent_bundles", "Stuck bundles sent to validators again"),
+            open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
+            query_seconds: monitor.histogram("archive_query_seconds", "Time to answer about one payment"),
+            confirmed: counter("confirmed_payments", "Payments confirmed, ever"),
+            rate: gauge("payments_per_second", "Payments confirmed in the last second"),
+            journal_bytes: gauge("journal_bytes", "The size of the journal"),
+            lag_ms: gauge("lag_ms", "The age of the time up to which a quorum of logs is held"),
+            past_perfect_lag_ms: gauge("past_perfect_lag_ms", "The age of the past-perfect point"),
+            connected: gauge("connected_validators", "Validators that the archive has a link to"),
+            accused: gauge("accused_validators", "Validators that the archive holds evidence against"),
+            monitor,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.monitor.readiness().is_ok()
+    }
+
+    /// Updates the metrics that follow from the holdings, `elapsed` after the last call if there was one.
+    pub fn sample(&self, holdings: &Holdings, now: Timestamp, elapsed: Option<Duration>) {
+        let status = self.status(holdings, now);
+        let confirmed = status.confirmed - self.confirmed.get();
+        self.confirmed.inc_by(confirmed);
+        self.rate.set(elapsed.map_or(0, |elapsed| (confirmed as f64 / elapsed.as_secs_f64()) as i64));
+        self.journal_bytes.set(holdings.summary.read().end.0 as i64);
+        self.lag_ms.set(now.since(status.caught_up_to).as_millis() as i64);
+        self.past_perfect_lag_ms.set(now.since(status.past_perfect).as_millis() as i64);
+        self.connected.set(status.validators.iter().filter(|it| it.connected).count() as i64);
+        self.accused.set(status.validators.iter().filter(|it| !it.evidence.is_empty()).count() as i64);
+    }
+
+    pub fn status(&self, holdings: &Holdings, now: Timestamp) -> Status {
+        let (quorum, contacts) = (holdings.network.quorum(), self.contacts.lock().clone());
+        let mut offsets: Vec<_> = contacts.iter().filter_map(|contact| Some(contact.last?.1)).collect();
+        offsets.sort_unstable();
+        let median = offsets.get(offsets.len() / 2).copied().unwrap_or(0);
+        let summary = holdings.summary.read();
+        let validators = holdings.network.validators().zip(&summary.validators).zip(contacts);
+        let validators = validators.map(|(((index, info), standing), contact)| ValidatorStatus {
+            index,
+            name: info.name.clone(),
+            connected: contact.connected,
+            next: standing.next(),
+            head: standing.time(),
+            lag_ms: contact.last.map(|(at, _)| at.elapsed().as_millis() as u64),
+            skew_ms: contact.last.map(|(_, offset)| offset.saturating_sub(median) / 1000),
+            gap_count: standing.gap_count,
+            gaps: standing.gaps.iter().map(|gap| Gap { from: gap.from, to: gap.to }).collect(),
+            evidence: standing.evidence.iter().map(|(kind, _)| kind.clone()).collect(),
+        });
+        Status {
+            ready: self.is_ready(),
+            now,
+            caught_up_to: summary.caught_up_to(quorum),
+            past_perfect: quorum.past_perfect(&summary.head_times()),
+            confirmed: summary.confirmed,
+            dead: summary.dead,
+            payments_per_second: self.rate.get() as u64,
+            open_bundles: self.open_bundles.get() as u64,
+            validators: validators.collect(),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Examining a bundle that did not simply get its quorum.
+//!
+//! Each of its open payments is looked up by id, so its votes are counted over every bundle ever journalled, and
+//! by payer, so its rivals are. All that a validator can do wrong with a vote ends here too, since an invalid
+//! payment, a second copy or the weaker of two rivals never gets a quorum.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Bundle, Evidence, Payment, PaymentVote, Receipt, ValidatorIndex};
+use tallyline_service::api::archive::State;
+
+use super::Writer;
+use crate::address::{Address, Bitmap};
+use crate::disk::{Entry, Outcome};
+use crate::dossier::{Cast, Dossier};
+use crate::error::Result;
+use crate::query::Inquiry;
+
+/// A validator is sent a payment only if its log shows this much time without a vote for it.
+const MISSED_AFTER: Duration = Duration::from_secs(1);
+
+/// Stuck payments, and the validators that could still vote for some of them.
+pub(crate) struct Resend {
+    pub bundle: Arc<Bundle>,
+    pub validators: BTreeSet<ValidatorIndex>,
+}
+
+struct Examination<'a> {
+    inquiry: Inquiry<'a>,
+    outcome: Outcome,
+    evidence: Vec<Evidence>,
+    stuck: Vec<Payment>,
+    silent: BTreeSet<ValidatorIndex>,
+}
+
+impl Writer {
+    /// The next bundle that is due, if any.
+    pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
+        self.indexer.docket.poll_due(now)
+    }
+
+    /// Announces whatever fates can now be told among a bundle's open payments.
+    pub fn examine(&mut self, bundle: Address) -> Result<Option<Resend>> {
+        let holdings = self.holdings.clone();
+        let mut examination = Examination {
+            inquiry: Inquiry::new(&holdings),
+            outcome: Outcome::of(bundle),
+            evidence: Vec::new(),
+            stuck: Vec::new(),
+            silent: BTreeSet::new(),
+        };
+        examination.run()?;
+        let resend = examination.resend()?;
+        // Evidence goes first, because once the outcome is in, nothing would look for it again.
+        examination.evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
+        if !examination.outcome.is_empty() {
+            self.commit(&[Entry::Outcome(Cow::Owned(examination.outcome))])?;
+        }
+        for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
+            if holdings.index.tally(bundle, |tally| tally.open().next().is_none())? {
+                self.indexer.docket.close(bundle);
+            }
+        }
+        Ok(resend)
+    }
+
+    /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
+    ///
+    /// It waits for any bundle on which the receipt has more than β votes. Only such a bundle could later reach a
+    /// quorum alone and announce the payment again, and an honest validator's log is about to bring it.
+    pub fn import(&mut self, receipt: &Receipt) -> Result<bool> {
+        let holdings = self.holdings.clone();
+        let (quorum, dossier) =
+            (holdings.network.quorum(), Inquiry::new(&holdings).dossier_of(*receipt.payment())?);
+        if dossier.is_confirmed(quorum) {
+            return Ok(true);
+        }
+        for part in receipt.0.parts.iter().filter(|part| part.votes.len() > quorum.byzantine()) {
+            let root = part.place.bundle(&dossier.id).expect("the receipt was verified");
+            if holdings.index.bundle(&root)?.is_none() {
+                return Ok(false);
+            }
+        }
+        let address = self.appender.end();
+        self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
+        self.examine(address).map(|_| true)
+    }
+}
+
+impl Examination<'_> {
+    fn run(&mut self) -> Result<()> {
+        let bundle = self.outcome.bundle;
+        let (parcel, tally) = (self.inquiry.parcel(bundle)?, self.inquiry.tally(bundle)?);
+        if !tally.is_vouched_for(self.inquiry.quorum) {
+            self.outcome.invalid = self.find_invalid(&tally.open().collect(), &parcel.payments);
+        }
+        let mut seen = BTreeSet::new();
+        for index in tally.open() {
+            if self.outcome.invalid.contains(index) {
+                for ballot in tally.votes(index) {
+                    self.accuse_invalid(Cast { spot: bundle.spot(index), ballot })?;
+                }
+                continue;
+            }
+            let dossier = self.inquiry.dossier_of(parcel.payments[index])?;
+            // Liars can stamp a bundle that has one payment twice.
+            if seen.insert(dossier.id) {
+                self.decide(index, &dossier)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_invalid(&self, open: &Bitmap, payments: &[Payment]) -> Bitmap {
+        let unchecked: Vec<_> = open.iter().map(|index| payments[index]).collect();
+        let verdicts = Payment::verify_each(&self.inquiry.holdings.network, &unchecked);
+        open.iter().zip(verdicts).filter_map(|(index, verdict)| verdict.is_err().then_some(index)).collect()
+    }
+
+    fn decide(&mut self, index: usize, dossier: &Dossier) -> Result<()> {
+        self.accuse_pairs(dossier, dossier, "double_vote", Evidence::DoubleVote)?;
+        if !dossier.is_announced() {
+            let (state, rivals) = self.inquiry.judge(dossier)?;
+            for rival in &rivals {
+                self.accuse_pairs(dossier, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
+            }
+            match state {
+                State::Confirmed => self.outcome.confirmed.insert(index),
+                State::Dead => self.outcome.dead.insert(index),
+                State::Pending | State::Contested => {
+                    self.note_stuck(dossier, &rivals);
+                    return Ok(());
+                }
+            }
+        }
+        let unmarked =
+            dossier.sightings.iter().filter(|copy| !copy.tally.announced.contains(copy.spot.index()));
+        self.outcome.copies.extend(unmarked.map(|copy| copy.spot));
+        Ok(())
+    }
+
+    /// A payment may be confirmed for its payer by votes that liars hide from us. Honest votes make up for them.
+    fn note_stuck(&mut self, dossier: &Dossier, rivals: &[Dossier]) {
+        let Some(first_vote) = dossier.casts().map(|cast| cast.ballot.timestamp).min() else { return };
+        let heads = &self.inquiry.heads;
+        let mut silent = (dossier.undecided(rivals, self.inquiry.quorum))
+            .filter(|validator| heads[validator.as_usize()] > first_vote + MISSED_AFTER)
+            .peekable();
+        if silent.peek().is_some() {
+            self.stuck.push(dossier.payment);
+            self.silent.extend(silent);
+        }
+    }
+
+    /// The bundle as it is, if it is valid, so that the logs get no new body. Otherwise its stuck payments.
+    fn resend(&mut self) -> Result<Option<Resend>> {
+        if self.stuck.is_empty() {
+            return Ok(None);
+        }
+        let bundle = if self.inquiry.tally(self.outcome.bundle)?.is_vouched_for(self.inquiry.quorum) {
+            self.inquiry.bundle(self.outcome.bundle)?
+        } else {
+            Arc::new(Bundle::new(&self.inquiry.holdings.network, std::mem::take(&mut self.stuck)))
+        };
+        Ok(Some(Resend { bundle, validators: std::mem::take(&mut self.silent) }))
+    }
+
+    fn accuse_invalid(&mut self, cast: Cast) -> Result<()> {
+        if self.wants(cast.ballot.validator, "invalid_vote") {
+            self.evidence.push(Evidence::InvalidVote(self.inquiry.payment_vote(cast)?));
+        }
+        Ok(())
+    }
+
+    /// Accuses each validator whose first vote for `first` is joined by another for `second`.
+    fn accuse_pairs(
+        &mut self,
+        first: &Dossier,
+        second: &Dossier,
+        kind: &str,
+        evidence: fn(PaymentVote, PaymentVote) -> Evidence,
+    ) -> Result<()> {
+        let first_votes = first.first_votes(self.inquiry.quorum);
+        for later in second.casts() {
+            let validator = later.ballot.validator;
+            let Some(earlier) = first_votes[validator.as_usize()] else { continue };
+            // An imported receipt shows the same votes that the logs do.
+            let repeated = first.id == second.id && (earlier.is_imported() || later.is_imported());
+            if earlier.spot != later.spot && !repeated && self.wants(validator, kind) {
+                let pair = evidence(self.inquiry.payment_vote(earlier)?, self.inquiry.payment_vote(later)?);
+                self.evidence.push(pair);
+            }
+        }
+        Ok(())
+    }
+
+    fn wants(&self, validator: ValidatorIndex, kind: &str) -> bool {
+        !self.inquiry.holdings.summary.read().has_evidence(validator, kind)
+            && !self.evidence.iter().any(|found| found.accused() == validator && found.kind() == kind)
+    }
+}

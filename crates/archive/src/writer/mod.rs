@@ -1,0 +1,242 @@
+//! The one writer: it journals what the follower brings, indexes it, and announces each payment's fate once.
+//!
+//! Almost every payment gets its quorum inside one bundle, and is announced from that bundle's tally with no lookup.
+//! That cannot announce it twice. Once a payment has α votes anywhere, α − β of them honest, no bundle without
+//! those votes can reach α; and a payment that is announced any other way is marked in every bundle that is
+//! held, by the same journal entry. The rest are left to [`Writer::examine`].
+
+mod examine;
+mod recover;
+mod thread;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+pub(crate) use examine::Resend;
+use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
+use tallyline_reader::Followed;
+pub(crate) use thread::Input;
+
+use crate::address::{Address, Bitmap};
+use crate::disk::{Appender, Checkpoint, Entry, Outcome};
+use crate::docket::Docket;
+use crate::error::{Error, Result};
+use crate::holdings::Holdings;
+use crate::tally::{Ballot, Tally};
+
+/// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
+const MAX_CHANGED_BALLOTS: usize = 4 << 20;
+
+pub(crate) struct Writer {
+    pub holdings: Arc<Holdings>,
+    appender: Appender,
+    indexer: Indexer,
+}
+
+/// The part of the writer that a replay needs: it applies entries that are already in the journal.
+struct Indexer {
+    holdings: Arc<Holdings>,
+    docket: Docket,
+    /// Bundles whose tally has changed since the docket was last told.
+    touched: BTreeSet<Address>,
+    folder: PathBuf,
+    checkpoint_bytes: u64,
+    checkpointed: Address,
+    checkpointing: Option<JoinHandle<Result<()>>>,
+}
+
+impl Writer {
+    /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
+    pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
+        let (mut appended, mut roots) = (Vec::with_capacity(batch.len()), BTreeSet::new());
+        for followed in batch {
+            let entry = match followed {
+                Followed::Bundle(bundle)
+                    if self.holdings.index.bundle(&bundle.root())?.is_none()
+                        && roots.insert(bundle.root()) =>
+                {
+                    Entry::Bundle(bundle.body().clone())
+                }
+                Followed::Record(record) => Entry::Record(Cow::Borrowed(record)),
+                _ => continue,
+            };
+            appended.push((followed, self.appender.append(&entry), entry, self.appender.end()));
+        }
+        self.appender.write()?;
+        for (followed, address, entry, end) in appended {
+            match followed {
+                Followed::Bundle(bundle) => self.indexer.apply_bundle(address, bundle, end),
+                _ => self.indexer.apply(address, &entry, end)?,
+            }
+        }
+        for followed in batch {
+            if let Followed::Evidence(evidence) = followed {
+                self.accuse(evidence)?;
+            }
+        }
+        self.announce_quorums(now)
+    }
+
+    /// Starts a checkpoint if one is due. If the last is still running, it waits, and so the follower does.
+    pub fn checkpoint_if_due(&mut self) -> Result<()> {
+        self.indexer.checkpoint_if_due()
+    }
+
+    /// Makes everything durable, so that the next start has nothing to replay.
+    pub fn close(mut self) -> Result<()> {
+        self.indexer.start_checkpoint()?;
+        self.indexer.finish_checkpoint()
+    }
+
+    fn announce_quorums(&mut self, now: Duration) -> Result<()> {
+        let (quorum, mut entries) = (self.holdings.network.quorum(), Vec::new());
+        for &bundle in &self.indexer.touched {
+            let confirmed = self.holdings.index.tally(bundle, |tally| tally.newly_confirmed(quorum))?;
+            if !confirmed.is_empty() {
+                entries.push(Entry::Outcome(Cow::Owned(Outcome { confirmed, ..Outcome::of(bundle) })));
+            }
+        }
+        self.commit(&entries)?;
+        self.indexer.update_docket(now)
+    }
+
+    /// Keeps evidence that holds, unless there already is some of its kind against that validator.
+    fn accuse(&mut self, evidence: &Evidence) -> Result<()> {
+        if self.holdings.summary.read().has_evidence(evidence.accused(), evidence.kind())
+            || evidence.verify(&self.holdings.network).is_err()
+        {
+            return Ok(());
+        }
+        tracing::warn!(validator = %evidence.accused(), kind = evidence.kind(), "found evidence");
+        self.commit(&[Entry::Evidence(Box::new(evidence.clone()))])
+    }
+
+    /// Entries are readable before the index points at them.
+    fn commit(&mut self, entries: &[Entry]) -> Result<()> {
+        let spans: Vec<_> =
+            entries.iter().map(|entry| (self.appender.append(entry), self.appender.end())).collect();
+        self.appender.write()?;
+        entries
+            .iter()
+            .zip(spans)
+            .try_for_each(|(entry, (address, end))| self.indexer.apply(address, entry, end))
+    }
+}
+
+impl Indexer {
+    /// Brings the index, and then the summary, up to `end`, where the entry at `address` ends.
+    fn apply(&mut self, address: Address, entry: &Entry, end: Address) -> Result<()> {
+        let mut paid = Vec::new();
+        match entry {
+            &Entry::Opened { network, .. } if network != self.holdings.network.id() => {
+                return Err(Error::WrongNetwork(network));
+            }
+            Entry::Opened { run, .. } => self.holdings.summary.write().runs.begin(*run, address),
+            Entry::Bundle(body) => {
+                let bundle = Bundle::decode(&self.holdings.network, body.clone());
+                self.apply_bundle(address, &bundle.or(Err(Error::DamagedJournal(address.0)))?, end);
+            }
+            Entry::Record(record) => self.apply_record(address, record)?,
+            Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
+            Entry::Outcome(outcome) => {
+                let payments = self.holdings.parcel(outcome.bundle)?.payments;
+                paid = self.holdings.index.add_outcome(address, outcome, &payments)?;
+                self.holdings.summary.write().add_outcome(outcome, &payments);
+                self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
+            }
+            Entry::Evidence(evidence) => self.holdings.summary.write().add_evidence(address, evidence),
+        }
+        self.holdings.summary.write().end = end;
+        self.holdings.ring(&paid);
+        Ok(())
+    }
+
+    fn apply_bundle(&mut self, address: Address, bundle: &Bundle, end: Address) {
+        let index = &self.holdings.index;
+        index.add_payments(address, bundle.payments(), bundle.ids(), Tally::new(bundle.ids().len()));
+        index.add_root(&bundle.root(), address);
+        self.holdings.summary.write().end = end;
+    }
+
+    fn apply_record(&mut self, address: Address, record: &Record) -> Result<()> {
+        let (index, header) = (&self.holdings.index, &record.seal.header);
+        let next = self.holdings.summary.read().validators[header.validator.as_usize()].next();
+        assert_eq!(header.sequence, next, "the follower yields each log in sequence");
+        let bundles =
+            record.stamps.iter().map(|stamp| index.bundle(&stamp.bundle)?.ok_or(Error::DamagedIndex));
+        let bundles: Vec<_> = bundles.collect::<Result<_>>()?;
+        index.add_record(address, record, &bundles)?;
+        self.touched.extend(bundles);
+        self.holdings.summary.write().add_seal(&record.seal);
+        Ok(())
+    }
+
+    /// It goes straight to the docket, since it is never the only copy of its payment.
+    fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
+        let mut tally = Tally::new(1);
+        for vote in receipt.0.votes() {
+            let exclusions = Bitmap::default();
+            tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
+        }
+        let id = receipt.payment().id(&self.holdings.network);
+        self.holdings.index.add_payments(source, &[*receipt.payment()], &[id], tally);
+        self.docket.handle_stamp(source, Duration::ZERO);
+    }
+
+    fn update_docket(&mut self, now: Duration) -> Result<()> {
+        for bundle in std::mem::take(&mut self.touched) {
+            if self.holdings.index.tally(bundle, |tally| tally.open().next().is_some())? {
+                self.docket.handle_stamp(bundle, now);
+            } else {
+                self.docket.close(bundle);
+            }
+        }
+        Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self) -> Result<()> {
+        if self.checkpointing.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_checkpoint()?;
+        }
+        let grown = self.holdings.summary.read().end.0 - self.checkpointed.0;
+        let ballots = self.holdings.index.changed_tallies() * self.holdings.network.quorum().validators();
+        if grown >= self.checkpoint_bytes || ballots >= MAX_CHANGED_BALLOTS {
+            self.start_checkpoint()?;
+        }
+        Ok(())
+    }
+
+    fn start_checkpoint(&mut self) -> Result<()> {
+        self.finish_checkpoint()?;
+        self.update_docket(Duration::ZERO)?;
+        let (holdings, folder) = (self.holdings.clone(), self.folder.clone());
+        let summary = holdings.summary.read().clone();
+        self.checkpointed = summary.end;
+        let checkpoint = Checkpoint { network: holdings.network.id(), summary, open: self.docket.bundles() };
+        holdings.index.freeze();
+        let save = move || {
+            // First the journal, so that no row on disk ever points at an entry that a crash could take away.
+            holdings.journal.sync()?;
+            // A crash from here on leaves tables that are ahead of the checkpoint file. Replay writes them again.
+            holdings.index.ingest()?;
+            checkpoint.save(&folder)
+        };
+        self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);
+        Ok(())
+    }
+
+    fn finish_checkpoint(&mut self) -> Result<()> {
+        self.checkpointing.take().map_or(Ok(()), |thread| thread.join().expect("a checkpoint does not panic"))
+    }
+}
+
+impl Drop for Indexer {
+    fn drop(&mut self) {
+        // Whoever opens the folder next must not find this still writing to it.
+        _ = self.finish_checkpoint();
+    }
+}

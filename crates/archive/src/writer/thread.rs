@@ -1,0 +1,60 @@
+//! The writer's thread, and how it shares its time between new records and the docket.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use tallyline_protocol::Receipt;
+use tallyline_reader::Followed;
+use tallyline_service::Shutdown;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Resend, Writer};
+use crate::error::Result;
+use crate::vitals::Vitals;
+
+const IDLE_TICK: Duration = Duration::from_millis(20);
+/// How long examining goes on before new records are looked at again.
+const SLICE: Duration = Duration::from_millis(5);
+
+/// Work for the writer.
+pub(crate) enum Input {
+    Followed(Vec<Followed>),
+    /// A verified receipt. The reply is that of [`Writer::import`].
+    Receipt(Box<Receipt>, oneshot::Sender<bool>),
+}
+
+impl Writer {
+    /// Works until `shutdown`, and then checkpoints.
+    pub fn run(
+        mut self,
+        inputs: &Receiver<Input>,
+        resends: &mpsc::Sender<Resend>,
+        vitals: &Vitals,
+        shutdown: &Shutdown,
+    ) -> Result<()> {
+        let (started, mut rest_until) = (Instant::now(), Instant::now());
+        while !shutdown.is_triggered() {
+            match inputs.recv_timeout(IDLE_TICK) {
+                Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
+                Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            // Examining gets at most half the time, so that no flood of stuck payments holds up the others.
+            let began = Instant::now();
+            if began >= rest_until || self.indexer.docket.is_full() {
+                while (began.elapsed() < SLICE || self.indexer.docket.is_full())
+                    && let Some(bundle) = self.poll_due(started.elapsed())
+                {
+                    vitals.examinations.inc();
+                    // If the queue is full, the next examination tries again.
+                    _ = self.examine(bundle)?.map(|resend| resends.try_send(resend));
+                }
+                rest_until = Instant::now() + began.elapsed();
+            }
+            vitals.open_bundles.set(self.indexer.docket.len() as i64);
+            self.checkpoint_if_due()?;
+        }
+        self.close()
+    }
+}
