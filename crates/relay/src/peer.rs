@@ -108,15 +108,15 @@ impl Peer {
     }
 
     /// With no later answer to show a loss, a long silence has to. One bundle is enough to send again, since its
-/// answer will show the rest.
-pub fn presume_lost(&mut self, now: Timestamp, pace: Timestamp) -> Option<BundleRoot> {
-let silent = now.since(self.unanswered.back()?.at) >= PROBE_INTERVAL;
-let lost = self.unanswered.pop_front_if(|oldest| silent && pace.since(oldest.at) < self.patience)?;
-self.unanswered_bytes -= lost.bytes;
-Some(lost.root)
-}
+    /// answer will show the rest.
+    pub fn presume_lost(&mut self, now: Timestamp, pace: Timestamp) -> Option<BundleRoot> {
+        let silent = now.since(self.unanswered.back()?.at) >= PROBE_INTERVAL;
+        let lost = self.unanswered.pop_front_if(|oldest| silent && pace.since(oldest.at) < self.patience)?;
+        self.unanswered_bytes -= lost.bytes;
+        Some(lost.root)
+    }
 
-pub fn was_busy(&mut self, now: Timestamp) {
+    pub fn was_busy(&mut self, now: Timestamp) {
         // Not extended while it runs, or a validator that is often busy would never be sent anything again.
         self.busy_until.get_or_insert(now + BUSY_PAUSE);
     }

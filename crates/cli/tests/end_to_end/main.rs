@@ -7,6 +7,7 @@ mod client;
 mod crashes;
 mod devnet;
 mod forming;
+mod gateway;
 mod paying;
 mod program;
 mod rig;

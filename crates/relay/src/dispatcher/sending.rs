@@ -66,9 +66,11 @@ impl Dispatcher {
     }
 
     pub(super) fn send_owed(&mut self, now: Timestamp) {
-for validator in (0..self.peers.len() as u16).map(ValidatorIndex) {
-if let Some(lost) = self.peers[validator.as_usize()].presume_lost(now, self.pace) { self.owe(validator, &lost); }
-}
+        for validator in (0..self.peers.len() as u16).map(ValidatorIndex) {
+            if let Some(lost) = self.peers[validator.as_usize()].presume_lost(now, self.pace) {
+                self.owe(validator, &lost);
+            }
+        }
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
             let is_owed = |flight: &&mut Flight| flight.delivery[validator.as_usize()] == Delivery::Owed;
             let mut owed = self.flights.values_mut().rev().filter(is_owed);

@@ -77,12 +77,12 @@ fn what_a_broken_link_swallowed_is_sent_again() {
 
 #[test]
 fn answers_lost_on_a_live_link_are_asked_for_again() {
-let mut world = World::new(6);
-world.corrupt_nearest(2, &Conduct::Silent);
-world.stream(1, 100);
-world.run(100);
-world.corrupt_nearest(2, &Conduct::Honest);
-world.expect_confirmed(100, 1300);
+    let mut world = World::new(6);
+    world.corrupt_nearest(2, &Conduct::Silent);
+    world.stream(1, 100);
+    world.run(100);
+    world.corrupt_nearest(2, &Conduct::Honest);
+    world.expect_confirmed(100, 1300);
 }
 
 #[test]

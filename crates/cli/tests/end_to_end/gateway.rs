@@ -1,0 +1,119 @@
+//! A gateway's two doors, and a relay with no gateway, against real validators.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tallyline_devnet::Role;
+use tallyline_link::{Receiver, Sender, connect};
+use tallyline_protocol::wire::{Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::{Invalid, Payment, ProofFile, Verdict};
+use tallyline_relay::{Options, Relay};
+use tallyline_service::Problem;
+use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
+use tokio::time::timeout;
+
+use crate::program::{PATIENCE, eventually};
+use crate::rig::Rig;
+
+async fn link(rig: &Rig, gateway: usize) -> (Receiver, Sender) {
+    let info = &rig.devnet.network().file().gateways[gateway];
+    connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await.unwrap().split()
+}
+
+/// Submits over a link, retrying as a wallet would, and returns the failures that are final.
+async fn deliver(rig: &Rig, gateway: usize, payments: &[Payment]) -> Vec<Failure> {
+    let network = rig.devnet.network();
+    let (mut receiver, mut sender) = link(rig, gateway).await;
+    let mut open: BTreeSet<_> = payments.iter().map(|payment| payment.id(network)).collect();
+    let mut failures = Vec::new();
+    sender.send(&ToGateway::Submit(payments.to_vec())).await.unwrap();
+    while !open.is_empty() {
+        match receiver.next().await.unwrap() {
+            FromGateway::Receipts(batch) => {
+                let batch = batch.verify(network).unwrap();
+                batch.confirmations().iter().for_each(|confirmed| assert!(open.remove(&confirmed.id())));
+            }
+            FromGateway::Failed(failed) => {
+                for (id, failure) in failed {
+                    if let Failure::Busy | Failure::NoQuorum = failure {
+                        let again = payments.iter().filter(|payment| payment.id(network) == id);
+                        sender.send(&ToGateway::Submit(again.copied().collect())).await.unwrap();
+                    } else {
+                        assert!(open.remove(&id));
+                        failures.push(failure);
+                    }
+                }
+            }
+        }
+    }
+    failures
+}
+
+#[test]
+fn links_to_two_gateways_racing_with_the_same_payments_both_get_every_receipt() {
+    let rig = Rig::bare();
+    let mut payments: Vec<_> = (0..600).map(|offset| rig.payment(offset, 1)).collect();
+    payments[300].signature.0[0] ^= 1;
+    let reversed: Vec<_> = payments.iter().rev().copied().collect();
+    let race = async {
+        timeout(PATIENCE, async { tokio::join!(deliver(&rig, 0, &payments), deliver(&rig, 1, &reversed)) })
+            .await
+    };
+    let forged = vec![Failure::Invalid(Invalid::ForgedPayment)];
+    assert_eq!(rig.runtime.block_on(race).unwrap(), (forged.clone(), forged));
+    rig.assert_audit(599);
+}
+
+#[test]
+fn a_relay_with_no_gateway_reconnects_by_itself() {
+    let mut rig = Rig::bare();
+    rig.kill(Role::Gateway, 0..2);
+    let network = rig.devnet.network().clone();
+    let relay = rig.runtime.block_on(async { Relay::start(network.clone(), None, Options::default()) });
+    for offset in 0..2 {
+        let payment = rig.payment(offset, 1);
+        let receipt =
+            eventually("the relay has a receipt", || rig.runtime.block_on(relay.confirm(payment)).ok());
+        assert_eq!(receipt.verify(&network).unwrap().id(), payment.id(&network));
+        rig.kill(Role::Validator, 0..3);
+        rig.restart(Role::Validator, 0..3);
+    }
+}
+
+#[test]
+fn the_http_api_speaks_json_and_describes_itself() {
+    let rig = Rig::bare();
+    let (network, base) = (rig.devnet.network(), &rig.node(Role::Gateway.node(0)).http);
+    let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
+    let payment = rig.payment(0, 1);
+    rig.submit(0, &payment).unwrap();
+    let post = |body: Value| {
+        rig.runtime.block_on(async {
+            let response = client.post(format!("{base}/v1/payments")).json(&body).send().await.unwrap();
+            response.json::<Value>().await.unwrap()
+        })
+    };
+    let get = |path: &str| {
+        rig.runtime.block_on(async {
+            client.get(format!("{base}{path}")).send().await.unwrap().json::<Value>().await.unwrap()
+        })
+    };
+
+    let confirmed: Confirmed = eventually("the retry is answered", || {
+        serde_json::from_value(post(json!(Submission::from(&payment)))).ok()
+    });
+    let verdict = ProofFile::decode(network, &confirmed.receipt.0).unwrap().verify(network).unwrap();
+    assert!(
+        matches!(verdict, Verdict::Confirmed(it) if it.id() == confirmed.id && it.id() == payment.id(network))
+    );
+
+    for (body, code) in
+        [(json!({"payment": "AAAA"}), "malformed_payment"), (json!({"payment": 1}), "malformed")]
+    {
+        let problem: Problem = serde_json::from_value(post(body)).unwrap();
+        assert_eq!((problem.code.as_str(), problem.retry), (code, false));
+    }
+    let described: NetworkDescription = serde_json::from_value(get("/v1/network")).unwrap();
+    assert_eq!((described.id, &described.file), (network.id(), network.file()));
+    assert!(get("/openapi.json")["paths"]["/v1/payments"]["post"]["responses"]["409"].is_object());
+}
