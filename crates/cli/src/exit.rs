@@ -3,7 +3,7 @@
 use std::fmt;
 use std::process::ExitCode;
 
-use tallyline_service::ConfigError;
+use tallyline_service::config::Unusable;
 
 /// The command cannot be carried out as it was given. Exits with 2, as clap's own errors do.
 #[derive(Debug)]
@@ -27,6 +27,6 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         }
     }
     eprintln!("error{message}");
-    let bad_usage = error.chain().any(|cause| cause.is::<Usage>() || cause.is::<ConfigError>());
+    let bad_usage = error.chain().any(|cause| cause.is::<Usage>() || cause.is::<Unusable>());
     ExitCode::from(if bad_usage { 2 } else { 1 })
 }

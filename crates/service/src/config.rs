@@ -13,13 +13,20 @@ pub struct ConfigError {
     /// The file.
     pub path: PathBuf,
     /// What is wrong with it.
-    pub reason: String,
+    #[source]
+    pub reason: Unusable,
 }
+
+/// Why a file cannot be used. As a [`ConfigError`]'s source it shows through any error that wraps that one,
+/// which is how a program knows to blame its set-up.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unusable(String);
 
 impl ConfigError {
     /// Blames `path` for `reason`.
     pub fn new(path: impl AsRef<Path>, reason: impl Display) -> Self {
-        Self { path: path.as_ref().to_owned(), reason: reason.to_string() }
+        Self { path: path.as_ref().to_owned(), reason: Unusable(reason.to_string()) }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The subcommands. Each file has its `Args`, and a `run` that takes them.
 
 mod audit;
+mod demo;
 mod devnet;
 mod follow;
 mod keygen;
@@ -19,6 +20,8 @@ use crate::runtime::block_on;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Start a local network, pay, verify, kill a validator, pay again, audit, settle and clean up
+    Demo(demo::Args),
     /// Run a funded local network until Ctrl-C
     Devnet(devnet::Args),
     /// Pay from a wallet, and verify the receipt
@@ -39,7 +42,7 @@ pub enum Command {
     /// Make a node's secret keys, and print the public part to share
     Keygen(keygen::Args),
     /// Assemble or inspect a network file
-    #[command(subcommand)]
+    #[command(subcommand, after_help = network::EXAMPLES)]
     Network(network::Args),
     /// Run a validator, which stamps payments and seals its log
     Validator(node::LogArgs),
@@ -56,6 +59,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Demo(args) => block_on(1, demo::run(args)),
             Self::Devnet(args) => block_on(1, devnet::run(args)),
             Self::Pay(args) => block_on(1, pay::run(args)),
             Self::Wallet(args) => block_on(1, wallet::run(args)),

@@ -8,12 +8,15 @@ use serde_json::json;
 use tallyline_protocol::{BankInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
 use tallyline_service::{config, load_network, write_atomic};
 
+pub const EXAMPLES: &str = "Examples:
+  tallyline network assemble --name nordic --out network.toml parts/*.toml
+  tallyline network show --network network.toml";
+
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Join the parts that `tallyline keygen` printed into a network file
     Assemble(Assemble),
     /// Check a network file, and print its id, fault limits and members' indexes
-    #[command(after_help = "Example:\n  tallyline network show --network network.toml")]
     Show {
         /// The network file
         #[arg(long)]

@@ -1,0 +1,70 @@
+# docs/operations.md says what to do about each.
+groups:
+  - name: tallyline
+    rules:
+      - alert: NodeDown
+        expr: up{job=~"tallyline-.*"} == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer" }
+      - alert: NodeNotReady
+        expr: tallyline_ready == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.job }} on {{ $labels.instance }} is not ready; its /ready says why" }
+      - alert: ValidatorNotSealing
+        # Even an idle validator seals heartbeats.
+        expr: rate(tallyline_validator_seals_total[1m]) == 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has sealed nothing for a minute" }
+      - alert: WitnessUnreachable
+        expr: tallyline_validator_witness_connected == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot vote without its witness" }
+      - alert: ClockLeap
+        expr: tallyline_validator_clock_alarm == 1
+        labels: { severity: page }
+        annotations: { summary: "The clock of {{ $labels.instance }} has leapt, and its witness disagrees" }
+      - alert: DiskFilling
+        expr: predict_linear(tallyline_validator_disk_free_bytes[15m], 3600) < 1e9
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} will stop stamping within an hour; is an archive holding up pruning?" }
+      - alert: SlowCommit
+        expr: >
+          histogram_quantile(0.99, rate(tallyline_validator_sync_seconds_bucket[5m])) > 0.064
+          or histogram_quantile(0.99, rate(tallyline_validator_witness_seconds_bucket[5m])) > 0.064
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk or the witness of {{ $labels.instance }} is slow" }
+      - alert: Shedding
+        expr: rate(tallyline_validator_shed_bundles_total[1m]) > 0 or rate(tallyline_gateway_shed_payments_total[1m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.job }} on {{ $labels.instance }} is telling clients to retry later" }
+      - alert: SlowPayments
+        expr: histogram_quantile(0.99, rate(tallyline_gateway_bundle_seconds_bucket[5m])) > 0.256
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Payments through {{ $labels.instance }} take over 256 ms" }
+      - alert: ValidatorsMissing
+        # A tenth, which is half of the fifth that the default fault limits can do without.
+        expr: tallyline_gateway_connected_validators < 0.9 * max_over_time(tallyline_gateway_connected_validators[7d])
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} reaches only {{ $value }} validators" }
+      - alert: ArchiveBehind
+        expr: tallyline_archive_past_perfect_lag_ms > 5000
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The past-perfect point of {{ $labels.instance }} is over 5 s old" }
+      - alert: BankBehind
+        expr: time() - tallyline_bank_caught_up_to_seconds > 60
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is not crediting incoming payments" }
+      - alert: Evidence
+        expr: tallyline_archive_accused_validators > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} holds evidence against a validator" }
