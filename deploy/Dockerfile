@@ -9,7 +9,7 @@ RUN apt-get update \
     && apt-get install --yes --no-install-recommends ca-certificates curl \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 710 tallyline \
-    && install --directory --owner tallyline --mode 700 /var/lib/tallyline
+    && install --directory --owner tallyline --mode 700 /var/lib/tallyline /var/lib/tallyline/bank-mirror
 COPY --from=build /source/target/release/tallyline /usr/local/bin/
 USER 710
 ENTRYPOINT ["tallyline"]

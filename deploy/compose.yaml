@@ -50,7 +50,7 @@ services:
     <<: *node
     profiles: [services]
     command: [bank, --config, /etc/tallyline/bank.toml]
-    volumes: ["/etc/tallyline:/etc/tallyline:ro", "bank:/var/lib/tallyline"]
+    volumes: ["/etc/tallyline:/etc/tallyline:ro", "bank:/var/lib/tallyline", "bank-mirror:/var/lib/tallyline/bank-mirror"]
     healthcheck: { test: [CMD, curl, --fail, --silent, "http://127.0.0.1:7501/ready"] }
 
   prometheus:
@@ -70,4 +70,4 @@ services:
       - ./grafana/provider.yml:/etc/grafana/provisioning/dashboards/tallyline.yml:ro
       - ./grafana/dashboard.json:/var/lib/grafana/dashboards/tallyline.json:ro
 
-volumes: { validator: {}, witness: {}, archive: {}, bank: {}, prometheus: {} }
+volumes: { validator: {}, witness: {}, archive: {}, bank: {}, bank-mirror: {}, prometheus: {} }

@@ -46,8 +46,9 @@ struct Row {
 
 pub async fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
-    let validators = join_all(network.validators().map(|(index, info)| validator(&network, index, info)));
-    let (mut rows, services) = tokio::join!(validators, services(&network));
+    let probe = Probe::new();
+    let validators = join_all(network.validators().map(|(index, info)| validator(&network, &probe, index, info)));
+    let (mut rows, services) = tokio::join!(validators, services(&network, &probe));
     let (sealing, quorum) = (rows.iter().filter(|row| row.ready).count(), network.quorum());
     rows.extend(services);
     if args.json {
@@ -68,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn validator(network: &Network, index: ValidatorIndex, info: &ValidatorInfo) -> Row {
+async fn validator(network: &Network, probe: &Probe, index: ValidatorIndex, info: &ValidatorInfo) -> Row {
     let mut row =
         Row { role: "validator", index: index.as_usize(), name: info.name.clone(), ..Row::default() };
     let asked = timeout(PATIENCE, next_seal(network, index, info)).await;
@@ -82,7 +83,7 @@ async fn validator(network: &Network, index: ValidatorIndex, info: &ValidatorInf
         Err(error) => {
             // A validator that publishes its readiness can say why, such as that it is waiting for its witness.
             let own_word = match &info.http {
-                Some(http) => Probe::new().ready(http).await.err(),
+                Some(http) => probe.ready(http).await.err(),
                 None => None,
             };
             row.reason = Some(own_word.unwrap_or_else(|| error.to_string()));
@@ -113,8 +114,8 @@ async fn next_seal(
     Ok((record.seal.header, round_trip))
 }
 
-async fn services(network: &Network) -> Vec<Row> {
-    let (file, probe) = (network.file(), &Probe::new());
+async fn services(network: &Network, probe: &Probe) -> Vec<Row> {
+    let file = network.file();
     let listed =
         [("gateway", &file.gateways), ("archive", &file.archives)].into_iter().flat_map(|(role, all)| {
             all.iter().enumerate().map(move |(index, service)| (role, index, &service.name, &service.http))

@@ -1,5 +1,8 @@
 //! Nodes that die, and come back with or without their disks.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::Duration;
 
 use tallyline_devnet::Role::{Gateway, Validator, Witness};
@@ -26,14 +29,16 @@ fn payments_confirm_without_f_validators_and_wait_without_more() {
 }
 
 #[test]
-fn a_wallet_fails_over_between_gateways() {
+fn a_wallet_fails_over_between_gateways_or_does_without() {
     let mut rig = Rig::whole();
     rig.kill(Gateway, 0..1);
     rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
     rig.restart(Gateway, 0..1);
     rig.processes.pause(Gateway.node(1)).unwrap();
     rig.run("pay --dir . --from alice --to bob --amount 2").expect(0);
-    rig.assert_audit(2);
+    rig.kill(Gateway, 0..2);
+    rig.run("pay --dir . --from alice --to bob --amount 3 --direct").expect(0);
+    rig.assert_audit(3);
 }
 
 #[test]
@@ -52,6 +57,29 @@ fn everything_killed_at_once_forgets_nothing() {
     assert!(first.sway().contains(again.timestamp()), "{first:?} became {again:?}");
     rig.submit(0, &rig.payment(10, 10)).unwrap();
     rig.assert_audit(2);
+}
+
+/// Garbles the end of a log's last entry and what follows it, as a write cut short by a power failure would.
+fn tear_last_write(data: &Path) {
+    let files = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    let segment = files.filter(|path| path.extension().is_some_and(|it| it == "log")).max().unwrap();
+    let end = fs::read(&segment).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    File::options().write(true).open(segment).unwrap().write_all_at(&[0xa5; 64], end as u64 - 8).unwrap();
+}
+
+#[test]
+fn a_torn_last_write_is_mended_from_the_other_copy() {
+    let mut rig = Rig::bare();
+    for (role, offset) in [(Validator, 0), (Witness, 10)] {
+        rig.stamp_at(0..6, rig.payment(offset, 10));
+        rig.kill(role, 0..6);
+        (0..6).for_each(|index| tear_last_write(&rig.node(role.node(index)).data));
+        rig.restart(role, 0..6);
+        rig.wait_ready();
+        rig.assert_taken(offset, 1);
+    }
+    rig.submit(0, &rig.payment(20, 10)).unwrap();
+    rig.assert_audit(3);
 }
 
 #[test]

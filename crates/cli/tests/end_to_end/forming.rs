@@ -54,6 +54,7 @@ impl Member<'_> {
         config["http"]["listen"] = node.http_listen.to_string().into();
         let local = [
             ("data", Value::from(role.name())),
+            ("mirror", "mirror".into()),
             ("listen", node.listen.to_string().into()),
             ("validator", (self.index as i64).into()),
         ];
