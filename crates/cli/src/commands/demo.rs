@@ -72,7 +72,8 @@ async fn story(stage: &Stage<'_>, devnet: &Devnet, processes: &mut Processes) ->
     stage.wait_for("wallet balance --dir . --name bob", "spendable", amount).await?;
     stage.show(&format!("pay --dir . --from bob --to alice --amount {amount}")).await?;
 
-    stage.say("An auditor rebuilds the log from signed output. The archives still have the dead validator's.");
+    stage
+        .say("An auditor rebuilds the log from signed output. The archives still have the dead validator's.");
     let audit = stage.wait_for("audit --network network.toml", "confirmed", PAYMENTS).await?;
     ensure!(audit["confirmed"] == PAYMENTS && audit["evidence"] == 0, "the audit is not clean: {audit}");
     stage.show("audit --network network.toml").await?;
@@ -119,7 +120,8 @@ impl Stage<'_> {
     async fn run(&self, line: &str) -> Result<String> {
         let mut command = Command::new(self.program);
         command.args(line.split(' ')).current_dir(self.dir).stdin(Stdio::null()).kill_on_drop(true);
-        let output = timeout(PATIENCE, command.output()).await.with_context(|| format!("`tallyline {line}`"))??;
+        let output =
+            timeout(PATIENCE, command.output()).await.with_context(|| format!("`tallyline {line}`"))??;
         ensure!(output.status.success(), "`tallyline {line}`: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }

@@ -47,7 +47,8 @@ struct Row {
 pub async fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let probe = Probe::new();
-    let validators = join_all(network.validators().map(|(index, info)| validator(&network, &probe, index, info)));
+    let validators =
+        join_all(network.validators().map(|(index, info)| validator(&network, &probe, index, info)));
     let (mut rows, services) = tokio::join!(validators, services(&network, &probe));
     let (sealing, quorum) = (rows.iter().filter(|row| row.ready).count(), network.quorum());
     rows.extend(services);

@@ -4,15 +4,18 @@ use tallyline_devnet::Probe;
 
 use crate::rig::Rig;
 
-const QUERIES: [&str; 2] =
-    [include_str!("../../../../deploy/prometheus/alerts.yml"), include_str!("../../../../deploy/grafana/dashboard.json")];
+const QUERIES: [&str; 2] = [
+    include_str!("../../../../deploy/prometheus/alerts.yml"),
+    include_str!("../../../../deploy/grafana/dashboard.json"),
+];
 
 #[test]
 fn every_metric_that_is_queried_is_served() {
     let rig = Rig::whole();
     rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
     rig.submit(0, &rig.payment(0, 0)).unwrap_err();
-    let scrape = |node: &tallyline_devnet::Node| rig.runtime.block_on(Probe::new().metrics(&node.http)).unwrap();
+    let scrape =
+        |node: &tallyline_devnet::Node| rig.runtime.block_on(Probe::new().metrics(&node.http)).unwrap();
     let served: String = rig.devnet.nodes().iter().map(scrape).collect();
 
     let names = |text: &str| -> Vec<String> {
