@@ -1,9 +1,10 @@
 //! Exported folders: made from sources that fail or lie, and then damaged.
 
 use std::path::Path;
+use std::time::Duration;
 
 use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, State, Wanted};
-use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, Network, Record, Sequence, ValidatorIndex};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named};
@@ -38,6 +39,24 @@ impl Source for Withholding<'_> {
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         let rubbish = vec![Some(Body("rubbish".into())); wanted.len()];
         if wanted[0].validator.0 == self.1 { self.0.bodies(wanted) } else { Ok(rubbish) }
+    }
+}
+
+/// A source for which one validator's log never ends.
+struct Endless<'a>(&'a Transcript, u16);
+
+impl Source for Endless<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        if validator.0 != self.1 {
+            return self.0.records(validator, from);
+        }
+        let heartbeat = |last: Option<&Record>| self.0.sample.record(self.1, last, self.0.clock, Vec::new());
+        let log = std::iter::successors(Some(heartbeat(None)), move |last| Some(heartbeat(Some(last))));
+        Ok(Box::new(log.inspect(|_| std::thread::sleep(Duration::from_millis(500))).map(Ok)))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.0.bodies(wanted)
     }
 }
 
@@ -98,6 +117,15 @@ fn one_validator_that_gives_true_bodies_is_enough() {
     let flaws = extend(transcript.network(), folder.path(), &[&Withholding(&transcript, 5)], Goal::Newest);
     assert_eq!(flaws.unwrap(), []);
     assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+}
+
+#[test]
+fn an_endless_log_does_not_hold_up_the_others() {
+    let (transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let flaws =
+        extend(transcript.network(), folder.path(), &[&Endless(&transcript, 3)], Goal::Newest).unwrap();
+    assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(3), fault: Fault::Unavailable(_), .. }]));
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(State::Confirmed), 4);
 }
 
 #[test]
