@@ -12,7 +12,7 @@ use tallyline_protocol::{Offset, Quorum};
 use super::offence::{Ballot, Offence, Offences};
 use super::sightings::Sighting;
 use super::tally::{Counter, Tally};
-use super::{Entry, State};
+use super::{Entry, State, concatenate};
 
 #[derive(Default)]
 pub(super) struct Findings<'a> {
@@ -25,13 +25,12 @@ pub(super) fn judge_all<'a>(counter: &Counter<'a>, sightings: &'a [Sighting]) ->
     let lines = sightings.par_chunk_by(|a, b| a.payer == b.payer);
     let parts: Vec<_> =
         lines.fold(Findings::default, |findings, line| findings.with(counter, line)).collect();
-    let mut all = Findings::default();
-    all.entries.reserve_exact(parts.iter().map(|part| part.entries.len()).sum());
+    let (mut entries, mut offences) = (Vec::new(), Offences::default());
     for part in parts {
-        all.entries.extend(part.entries);
-        all.offences.absorb(part.offences);
+        entries.push(part.entries);
+        offences.absorb(part.offences);
     }
-    all
+    Findings { entries: concatenate(entries), offences }
 }
 
 impl<'a> Findings<'a> {

@@ -157,3 +157,14 @@ impl Log {
         &self.evidence
     }
 }
+
+/// Joins what the threads made. Touching fresh memory is slow, so they all share in it.
+fn concatenate<T: Clone + Send + Sync>(parts: Vec<Vec<T>>) -> Vec<T> {
+    let mut starts = vec![0];
+    parts.iter().for_each(|part| starts.push(starts[starts.len() - 1] + part.len()));
+    let item = |position| {
+        let part = starts.partition_point(|&start| start <= position) - 1;
+        parts[part][position - starts[part]].clone()
+    };
+    (0..starts[parts.len()]).into_par_iter().map(item).collect()
+}

@@ -5,6 +5,7 @@
 use rayon::prelude::*;
 use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, Range};
 
+use super::concatenate;
 use super::stamps::Cast;
 use crate::error::Flaw;
 use crate::progress::Progress;
@@ -48,8 +49,7 @@ pub(super) fn read(
         return Err(flaw.clone());
     }
 
-    let mut sightings = Vec::with_capacity(batches.iter().flatten().map(Vec::len).sum());
-    batches.into_iter().flatten().for_each(|batch| sightings.extend(batch));
+    let mut sightings = concatenate(batches.into_iter().flatten().collect());
     sightings.par_sort_unstable_by(|a, b| {
         (&a.payer, a.range, &a.id, a.bundle, a.index).cmp(&(&b.payer, b.range, &b.id, b.bundle, b.index))
     });

@@ -6,6 +6,7 @@ use tallyline_protocol::{
     ValidatorIndex,
 };
 
+use super::concatenate;
 use crate::chain::Chain;
 use crate::cut::Cut;
 use crate::error::{Error, Flaw};
@@ -13,7 +14,7 @@ use crate::progress::Progress;
 use crate::source::{Source, Wanted};
 
 /// A stamp, and where it stands in its validator's log.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Cast {
     pub bundle: BundleRoot,
     pub validator: ValidatorIndex,
@@ -53,14 +54,15 @@ pub(super) fn read(
     }
 
     let read_log = |&validator| read_log(network, validator, cuts, source, progress);
-    let mut all = Stamps::default();
+    let (mut all, mut parts) = (Stamps::default(), Vec::new());
     // All the logs are read before any flaw is reported, so that it is the same flaw every time.
     for log in validators.par_iter().map(read_log).collect::<Vec<_>>() {
         let Stamps { casts, gaps, reversals } = log?;
-        all.casts.extend(casts);
+        parts.push(casts);
         all.gaps.extend(gaps);
         all.reversals.extend(reversals);
     }
+    all.casts = concatenate(parts);
     all.casts.par_sort_unstable_by(|a, b| {
         (&a.bundle, a.validator, a.place()).cmp(&(&b.bundle, b.validator, b.place()))
     });

@@ -1,0 +1,81 @@
+//! Audits and statements, from validators, from archives and from a folder.
+
+use std::fs;
+
+use serde_json::Value;
+use tallyline_devnet::Role;
+
+use crate::program::{Ran, eventually};
+use crate::rig::Rig;
+
+fn audit(rig: &Rig, options: &str) -> Ran {
+    rig.run(&format!("audit --network network.toml --json {options}"))
+}
+
+fn settle(rig: &Rig, options: &str) -> Ran {
+    rig.run(&format!("settle --network network.toml --statements books --json {options}"))
+}
+
+/// An archive that is behind cannot give a cut yet, and says so.
+fn once_caught_up(attempt: impl Fn() -> Ran) -> Value {
+    eventually("the archive has caught up", || Some(attempt()).filter(|ran| !ran.stderr.contains("missing")))
+        .json()
+}
+
+#[test]
+fn one_cut_gives_one_digest_from_every_source() {
+    let mut rig = Rig::whole();
+    let [first, second] = [rig.payment(0, 10), rig.payment(10, 10)];
+    rig.stamp_at(0..6, first);
+    rig.stamp_at(0..6, second);
+    let [first, second] = [first, second].map(|payment| payment.id(rig.devnet.network()));
+
+    let live = audit(&rig, "--from validators --save-cut cut.json --export exported").json();
+    assert_eq!((&live["confirmed"], &live["evidence"]), (&2.into(), &0.into()));
+    rig.stamp_at(0..6, rig.payment(20, 10));
+    for source in ["validators", "archive-0", "archive-1"] {
+        assert_eq!(once_caught_up(|| audit(&rig, &format!("--cut cut.json --from {source}"))), live);
+    }
+
+    rig.kill(Role::Validator, 0..2);
+    assert!(
+        audit(&rig, "--cut cut.json --from validators").expect(1).stderr.contains("validator 0, sequence 0")
+    );
+    assert_eq!(audit(&rig, "--cut cut.json").json(), live, "the archives stand in");
+
+    rig.runtime.block_on(rig.processes.stop());
+    assert!(audit(&rig, "").expect(1).stderr.contains("quorum"));
+    assert_eq!(audit(&rig, "--from exported --csv log.csv").json(), live);
+    assert_eq!(fs::read_to_string(rig.devnet.dir().join("log.csv")).unwrap().lines().count(), 3);
+    assert_eq!(audit(&rig, &format!("--from exported --order {second} {first}")).json()["order"], "after");
+
+    let path = rig.devnet.dir().join("exported/logs/3.bin");
+    let mut log = fs::read(&path).unwrap();
+    log[30] ^= 1;
+    fs::write(path, log).unwrap();
+    assert!(audit(&rig, "--from exported").expect(1).stderr.contains("validator 3, sequence 0"));
+}
+
+#[test]
+fn statements_chain_while_a_validator_is_away_and_anyone_rechecks_them() {
+    let mut rig = Rig::whole();
+    rig.stamp_at(0..6, rig.payment(0, 10));
+    let first = settle(&rig, "").json();
+    rig.kill(Role::Validator, 5..6);
+    rig.stamp_at(0..5, rig.payment(10, 7));
+    let second = settle(&rig, "--from validators").json();
+    assert_eq!(second["previous"], first["hash"]);
+    for (statement, owed) in [(&first, 10), (&second, 7)] {
+        let positions = &statement["positions"];
+        assert_eq!(statement["payments"], 1);
+        assert_eq!((&positions[0]["net"], &positions[1]["net"]), (&(-owed).into(), &owed.into()));
+    }
+    rig.restart(Role::Validator, 5..6);
+    assert_eq!(once_caught_up(|| settle(&rig, "--check --from archive-0")), second);
+
+    rig.runtime.block_on(rig.processes.stop());
+    assert_eq!(settle(&rig, "--check").json(), second);
+    let path = rig.devnet.dir().join("books/statement-000000.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"net\": -10", "\"net\": -9")).unwrap();
+    assert!(settle(&rig, "--check").expect(1).stderr.contains("statement 0 is wrong: `positions`"));
+}
