@@ -89,10 +89,15 @@ impl Summary {
     pub fn add_seal(&mut self, seal: &Seal) {
         let standing = &mut self.validators[seal.header.validator.as_usize()];
         standing.head = Some(*seal);
-        if let Some(gap) = seal.header.gap {
-            standing.gap_count += 1;
-            standing.gaps.push_back(gap);
-            standing.gaps.drain(..standing.gaps.len().saturating_sub(MAX_GAPS_SHOWN));
+        match (seal.header.gap, standing.gaps.back_mut()) {
+            (None, _) => {}
+            // A validator with no clients declares a gap in every heartbeat.
+            (Some(gap), Some(last)) if last.to == gap.from => last.to = gap.to,
+            (Some(gap), _) => {
+                standing.gap_count += 1;
+                standing.gaps.push_back(gap);
+                standing.gaps.drain(..standing.gaps.len().saturating_sub(MAX_GAPS_SHOWN));
+            }
         }
     }
 

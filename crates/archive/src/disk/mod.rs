@@ -10,6 +10,8 @@ mod entry;
 mod index;
 mod journal;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome};

@@ -7,6 +7,8 @@
 
 mod examine;
 mod recover;
+#[cfg(test)]
+mod tests;
 mod thread;
 
 use std::borrow::Cow;

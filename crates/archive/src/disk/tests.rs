@@ -1,0 +1,81 @@
+//! The journal across its files, and a table across its layers.
+
+use std::sync::Arc;
+
+use tallyline_protocol::NetworkId;
+use tallyline_store::{Disk, MemoryDisk};
+
+use super::table::{Layered, Table};
+use super::{Direction, Entry, Journal};
+use crate::address::Address;
+use crate::error::Error;
+
+const FILE_BYTES: u64 = 700;
+
+fn replay(disk: &MemoryDisk) -> (Arc<Journal>, Vec<u64>, Address) {
+    let (journal, mut runs, mut end) =
+        (Arc::new(Journal::open(Arc::new(disk.clone())).unwrap()), Vec::new(), Address(0));
+    while let Some((Entry::Opened { run, .. }, next)) = journal.read_if_whole(end).unwrap() {
+        runs.push(run);
+        end = next;
+    }
+    (journal, runs, end)
+}
+
+/// Appends 55 more numbered entries, and syncs after the 30th.
+fn extend(disk: &MemoryDisk) -> u64 {
+    let (journal, runs, end) = replay(disk);
+    let (mut appender, first) = (journal.append_from(end, FILE_BYTES).unwrap(), runs.len() as u64);
+    for run in first..first + 55 {
+        if run == first + 30 {
+            journal.sync().unwrap();
+        }
+        appender.append(&Entry::Opened { network: NetworkId([1; 32]), run });
+        appender.write().unwrap();
+    }
+    first + 30
+}
+
+#[test]
+fn a_crash_leaves_a_prefix_with_all_that_was_synced() {
+    for seed in 0..100 {
+        let disk = MemoryDisk::new();
+        for life in 0..3 {
+            let synced = extend(&disk);
+            disk.crash(3 * seed + life);
+            let runs = replay(&disk).1;
+            assert!(
+                runs.len() as u64 >= synced && runs.iter().copied().eq(0..runs.len() as u64),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn damage_in_an_old_file_is_an_error_and_not_a_torn_tail() {
+    let disk = MemoryDisk::new();
+    extend(&disk);
+    disk.open("0000000000000000.journal").unwrap().write_at(20, &[0xff]).unwrap();
+    let (journal, _, end) = replay(&disk);
+    assert!(matches!(journal.read(Address(0)), Err(Error::DamagedJournal(0))));
+    assert!(matches!(journal.append_from(end, FILE_BYTES), Err(Error::DamagedJournal(0))));
+}
+
+#[test]
+fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
+    let folder = tempfile::tempdir().unwrap();
+    let database = fjall::Database::builder(folder.path()).open().unwrap();
+    let table: Table<1, char> = Table::open(&database, "letters", false).unwrap();
+    table.insert([([1], 'd'), ([2], 'd'), ([256], 'd')]);
+    table.freeze();
+    table.ingest().unwrap();
+    table.insert([([2], 'f'), ([3], 'f'), ([4], 'f')]);
+    table.freeze();
+    table.update([3], |letter| *letter = 'o').unwrap();
+
+    let scan = |direction, limit| table.scan([0]..=[999], direction, limit).unwrap();
+    assert_eq!(scan(Direction::Ascending, 3), [([1], 'd'), ([2], 'f'), ([3], 'o')]);
+    assert_eq!(scan(Direction::Descending, 2), [([256], 'd'), ([4], 'f')]);
+    assert_eq!([1, 2, 3, 5].map(|key| table.get([key]).unwrap()), [Some('d'), Some('f'), Some('o'), None]);
+}

@@ -1,0 +1,154 @@
+//! The writer against a plain count of votes, through power losses that tear the journal and checkpoints that stop
+//! half way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{BankIndex, Bundle, Payment, PaymentId, Record, Sequence, Stamp, Timestamp};
+use tallyline_reader::Followed;
+use tallyline_store::MemoryDisk;
+
+use super::Writer;
+use crate::config::Tuning;
+use crate::cursor::Cursor;
+use crate::error::Error;
+use crate::query::Inquiry;
+
+const VALIDATORS: u16 = 6;
+const PAYERS: u64 = 40;
+
+/// What honest validators log when each payer races two payments, and gateways bundle and deliver at random.
+struct Script {
+    steps: Vec<(Arc<Bundle>, Record)>,
+    confirmed: BTreeSet<PaymentId>,
+    dead: BTreeSet<PaymentId>,
+}
+
+/// A bank that keeps its cursor whatever happens to the archive.
+#[derive(Default)]
+struct Bank {
+    cursor: Cursor,
+    confirmed: Vec<PaymentId>,
+    dead: Vec<PaymentId>,
+}
+
+fn script(sample: &Sample, rng: &mut StdRng) -> Script {
+    let (network, quorum) = (&sample.network, sample.network.quorum());
+    let pairs: Vec<[Payment; 2]> =
+        (0..PAYERS).map(|payer| [1, 2].map(|amount| sample.payment(3 * payer, 999, 0, amount))).collect();
+    let (mut steps, mut seen, mut chosen) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+    let mut last: Vec<Option<Record>> = vec![None; VALIDATORS.into()];
+    for time in 0..60 {
+        let payments: Vec<_> = pairs.sample(rng, 4).collect();
+        let payments = payments.into_iter().map(|pair| pair[usize::from(rng.random_ratio(1, 4))]).collect();
+        let bundle = Arc::new(Bundle::new(network, payments));
+        for validator in (0..VALIDATORS).filter(|_| rng.random_ratio(3, 5)) {
+            let mut stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+            for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
+                seen.insert((payment.terms.payer, *id));
+                if chosen.contains_key(&(payment.terms.payer, validator)) {
+                    stamp.exclusions.insert(index);
+                }
+                chosen.entry((payment.terms.payer, validator)).or_insert(*id);
+            }
+            let last = &mut last[usize::from(validator)];
+            let record = sample.record(validator, last.as_ref(), Timestamp(time), vec![stamp]);
+            steps.push((bundle.clone(), last.insert(record).clone()));
+        }
+    }
+    let with = |needed, in_favour| {
+        let votes = |payer, id| {
+            chosen.range((payer, 0)..(payer, VALIDATORS)).filter(|vote| (*vote.1 == id) == in_favour).count()
+        };
+        seen.iter().filter(|&&(payer, id)| votes(payer, id) >= needed).map(|&(_, id)| id).collect()
+    };
+    Script { steps, confirmed: with(quorum.size(), true), dead: with(quorum.fatal(), false) }
+}
+
+fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
+    let tuning = Tuning { checkpoint_kib: 24, cache_mib: 1 };
+    Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
+}
+
+/// Gives the writer up to `most` of the records that it lacks, with a second between each.
+fn feed(writer: &mut Writer, script: &Script, most: usize) {
+    let next: Vec<Sequence> = writer.holdings.summary.read().validators.iter().map(|it| it.next()).collect();
+    let lacks = |(_, Record { seal, .. }): &&(_, Record)| {
+        seal.header.sequence >= next[seal.header.validator.as_usize()]
+    };
+    for (second, (bundle, record)) in (0..).zip(script.steps.iter().filter(lacks).take(most)) {
+        let record = Arc::new(record.clone().verify(&writer.holdings.network).unwrap());
+        let now = Duration::from_secs(second);
+        writer.take(&[Followed::Bundle(bundle.clone()), Followed::Record(record)], now).unwrap();
+        examine_all(writer, now);
+        writer.checkpoint_if_due().unwrap();
+    }
+}
+
+fn examine_all(writer: &mut Writer, now: Duration) {
+    while let Some(bundle) = writer.poll_due(now) {
+        writer.examine(bundle).unwrap();
+    }
+}
+
+impl Bank {
+    fn read(&mut self, writer: &Writer) {
+        let (page, _) = Inquiry::new(&writer.holdings).feed(BankIndex(0), self.cursor).unwrap();
+        let network = &writer.holdings.network;
+        let feed = page.verify(network).unwrap();
+        self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
+        self.dead.extend(feed.dead.iter().map(|proof| proof.payment.id(network)));
+        self.cursor = page.cursor.parse().unwrap();
+        assert!(!page.more);
+    }
+}
+
+#[test]
+fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
+    let sample = Sample::new(1, VALIDATORS.into());
+    for seed in 0..8 {
+        let (rng, disk, folder) =
+            (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(), tempfile::tempdir().unwrap());
+        let (script, mut bank, checkpoint) =
+            (script(&sample, rng), Bank::default(), folder.path().join("checkpoint"));
+        assert!(script.confirmed.len() > 5 && script.dead.len() > 5, "seed {seed} tests too little");
+        for _ in 0..6 {
+            let mut writer = open(&sample, &disk, folder.path()).unwrap();
+            let older = std::fs::read(&checkpoint).ok().filter(|_| rng.random());
+            feed(&mut writer, &script, rng.random_range(10..80));
+            bank.read(&writer);
+            drop(writer);
+            disk.crash(rng.random());
+            // As if the tables had reached the disk, and the checkpoint file had not.
+            older.into_iter().for_each(|older| std::fs::write(&checkpoint, older).unwrap());
+        }
+        let mut writer = open(&sample, &disk, folder.path()).unwrap();
+        feed(&mut writer, &script, usize::MAX);
+        examine_all(&mut writer, Duration::from_secs(3600));
+        bank.read(&writer);
+        assert_eq!(BTreeSet::from_iter(bank.confirmed), script.confirmed, "seed {seed}");
+        assert_eq!(BTreeSet::from_iter(bank.dead), script.dead, "seed {seed}");
+
+        let mut newcomer = Bank::default();
+        newcomer.read(&writer);
+        let counts = (script.confirmed.len(), script.dead.len());
+        assert_eq!((newcomer.confirmed.len(), newcomer.dead.len()), counts, "seed {seed}");
+        assert_eq!(writer.holdings.summary.read().confirmed, counts.0 as u64, "seed {seed}");
+    }
+}
+
+#[test]
+fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
+    let (ours, theirs) = (Sample::new(1, 6), Sample::new(2, 6));
+    let (disk, folder) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
+    drop(open(&theirs, &disk, folder.path()).unwrap());
+    assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
+    open(&theirs, &disk, folder.path()).unwrap().close().unwrap();
+    assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
+}

@@ -1,0 +1,166 @@
+//! Each way in which a payment's fate is decided.
+
+use tallyline_protocol::wire::encode;
+use tallyline_protocol::{Endorsement, Payment, ProofFile, Receipt, Signature, Verdict};
+use tallyline_service::api::archive::{
+    Accusation, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
+};
+use tallyline_service::api::text::Base64;
+
+use crate::rig::{Bank, Rig, eventually};
+
+async fn accusations(rig: &Rig, count: usize) -> Vec<(u16, String)> {
+    let found = eventually("the evidence is found", async || {
+        rig.get::<Vec<Accusation>>("/v1/evidence").await.ok().filter(|found| found.len() >= count)
+    });
+    let verified = |found: Accusation| {
+        assert!(
+            matches!(rig.verify(&found.proof), Verdict::Convicted(it) if it.validator() == found.validator)
+        );
+        (found.validator.0, found.kind)
+    };
+    found.await.into_iter().map(verified).collect()
+}
+
+#[tokio::test]
+async fn votes_add_up_over_bundles_and_restarts_and_are_announced_once() {
+    let rig = Rig::new().await;
+    let (payment, filler) = (rig.payment(0, 1, 0, 70), |number| rig.payment(number, 2, 0, 1));
+    let mut archive = rig.start(0).await;
+    for (voters, other) in [(0..3, 10), (3..4, 11)] {
+        rig.stamp(&[filler(other), payment], voters, &[]);
+        assert_eq!(rig.state(&payment).await, State::Pending);
+        // Enough other traffic to push it out of memory.
+        rig.stamp(&(0..100).map(|number| filler(100 * other + number)).collect::<Vec<_>>(), 0..6, &[]);
+        rig.catch_up(0).await;
+        drop(archive);
+        archive = rig.start(0).await;
+    }
+    rig.stamp(&[payment, filler(12)], 0..4, &[0]);
+    assert_eq!(rig.state(&payment).await, State::Pending, "a stamp that leaves it out is no vote");
+    rig.stamp(&[payment, filler(12)], [4], &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    let votes: Votes = rig.get(&format!("/v1/payments/{}/votes", rig.id(&payment))).await.unwrap();
+    assert_eq!(votes.votes.iter().map(|vote| vote.validator.0).collect::<Vec<_>>(), [0, 1, 2, 3, 4]);
+
+    let mut bank = Bank { index: 1, ..Bank::default() };
+    rig.follow_feed(&mut bank, |bank| !bank.confirmed.is_empty()).await;
+    let last = rig.payment(0, 1, 70, 5);
+    rig.stamp(&[payment, filler(13)], [5], &[]);
+    rig.stamp(&[last], 0..5, &[]);
+    eventually("only three fillers are open", async || {
+        (rig.catch_up(0).await.open_bundles == 3).then_some(())
+    })
+    .await;
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.len() > 1).await;
+    assert_eq!(bank.confirmed, [rig.id(&payment), rig.id(&last)]);
+    let outgoing: History = rig.get(&format!("/v1/accounts/{}/payments", rig.account(0))).await.unwrap();
+    assert_eq!(outgoing.payments.iter().map(|listed| listed.offset).collect::<Vec<_>>(), [70, 0]);
+    assert!(accusations(&rig, 0).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_bundle_that_reaches_a_quorum_late_does_not_announce_again() {
+    let rig = Rig::new().await;
+    let (payment, _archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
+    rig.stamp(&[rig.payment(5, 2, 0, 1), payment], [5], &[]);
+    rig.catch_up(0).await;
+    rig.stamp(&[payment], 0..4, &[]);
+    rig.follow_feed(&mut Bank { index: 1, ..Bank::default() }, |bank| !bank.confirmed.is_empty()).await;
+    rig.stamp(&[payment], [4], &[]);
+    rig.stamp(&[rig.payment(0, 1, 70, 1)], 0..5, &[]);
+    rig.follow_feed(&mut Bank { index: 1, ..Bank::default() }, |bank| bank.confirmed.len() > 1).await;
+    let positions: Positions = rig.get("/v1/positions").await.unwrap();
+    assert_eq!(positions.banks.iter().map(|bank| bank.net).collect::<Vec<_>>(), [-71, 71, 0]);
+}
+
+#[tokio::test]
+async fn a_payment_dies_when_its_rivals_gain_votes_even_after_a_restart() {
+    let rig = Rig::new().await;
+    // The cancel starts far below the payment, with many of the payer's payments in between.
+    let (payment, cancel) = (rig.payment(0, 1, 5000, 10), rig.payment(0, 0, 0, 5001));
+    let archive = rig.start(0).await;
+    rig.stamp(&[payment, rig.payment(0, 1, 5010, 1)], [5], &[]);
+    rig.stamp(&(0..50).map(|offset| rig.payment(0, 2, offset, 1)).collect::<Vec<_>>(), [5], &[]);
+    rig.stamp(&[cancel], [0], &[]);
+    assert_eq!(rig.state(&payment).await, State::Pending);
+    rig.stamp(&[cancel], [1], &[]);
+    assert_eq!(rig.state(&payment).await, State::Contested);
+    archive.stop();
+
+    let _archive = rig.start(0).await;
+    rig.stamp(&[cancel], 2..5, &[]);
+    assert_eq!((rig.state(&payment).await, rig.state(&cancel).await), (State::Dead, State::Confirmed));
+    assert_eq!(rig.state(&rig.payment(0, 1, 5010, 1)).await, State::Pending, "it only touches a dead one");
+    let mut bank = Bank::default();
+    rig.follow_feed(&mut bank, |bank| bank.dead.len() == 51).await;
+    assert!(bank.dead.contains(&rig.id(&payment)));
+    assert_eq!(bank.cancels, [rig.id(&cancel)]);
+
+    let unseen = rig.payment(0, 4, 100, 1);
+    let found: PaymentStatus =
+        rig.post("/v1/payments/lookup", &Lookup { payment: Base64(encode(&unseen)) }).await.unwrap();
+    assert!(matches!(rig.verify(&found.proof.unwrap()), Verdict::Dead(it) if it.id() == rig.id(&unseen)));
+}
+
+#[tokio::test]
+async fn a_forged_copy_is_not_reported_and_does_not_hide_the_real_payment() {
+    let rig = Rig::new().await;
+    let (payment, _archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
+    rig.stamp(&[Payment { signature: Signature([9; 64]), ..payment }], [5], &[]);
+    rig.catch_up(0).await;
+    let unknown = rig.get::<PaymentStatus>(&format!("/v1/payments/{}", rig.id(&payment))).await.unwrap_err();
+    assert_eq!(unknown.code, "unknown_payment");
+    assert_eq!(accusations(&rig, 1).await, [(5, "invalid_vote".to_owned())]);
+    let history: History = rig.get(&format!("/v1/accounts/{}/payments", rig.account(0))).await.unwrap();
+    assert!(history.payments.is_empty());
+
+    rig.stamp(&[payment], 0..2, &[]);
+    rig.stamp(&[payment, rig.payment(5, 2, 0, 1)], 2..4, &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    rig.follow_feed(&mut Bank { index: 1, ..Bank::default() }, |bank| bank.confirmed == [rig.id(&payment)])
+        .await;
+}
+
+#[tokio::test]
+async fn a_liar_counts_once_and_is_accused() {
+    let rig = Rig::new().await;
+    let (payment, _archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
+    rig.stamp(&[payment], [0, 1, 2, 5, 5], &[]);
+    rig.stamp(&[payment, payment], [5], &[]);
+    rig.stamp(&[rig.payment(0, 2, 69, 70)], [5], &[]);
+    assert_eq!(rig.state(&payment).await, State::Pending);
+    let mut found = accusations(&rig, 2).await;
+    found.sort();
+    assert_eq!(found, [(5, "double_vote".to_owned()), (5, "overlapping_votes".to_owned())]);
+    assert_eq!(rig.catch_up(0).await.confirmed, 0);
+}
+
+#[tokio::test]
+async fn a_hidden_vote_is_made_up_for_by_a_resend_or_a_receipt() {
+    let rig = Rig::new().await;
+    let (payment, archive) = (rig.payment(0, 1, 0, 70), rig.start(0).await);
+    let bundle = rig.committee.bundle(vec![payment]);
+    let Endorsement { payment, parts } = rig.committee.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]);
+    let receipt = Proof {
+        proof: Base64(ProofFile::Receipt(Receipt(Endorsement { payment, parts })).encode(rig.network())),
+    };
+    assert!(rig.post::<PaymentStatus>("/v1/receipts", &receipt).await.unwrap_err().retry);
+
+    rig.stamp(&[payment], 0..4, &[]);
+    let sent =
+        |validator: usize| rig.committee.logs[validator].state.lock().submitted.contains(&bundle.root());
+    eventually("it is re-sent", async || (sent(4) && sent(5)).then_some(())).await;
+    assert!(!(0..4).any(sent));
+
+    assert_eq!(rig.post::<PaymentStatus>("/v1/receipts", &receipt).await.unwrap().state, State::Confirmed);
+    drop(archive);
+    let _archive = rig.start(0).await;
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    rig.stamp(&[payment], [4], &[]);
+    let last = rig.payment(0, 1, 70, 1);
+    rig.stamp(&[last], 0..5, &[]);
+    let mut bank = Bank { index: 1, ..Bank::default() };
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.contains(&rig.id(&last))).await;
+    assert_eq!(bank.confirmed.len(), 2);
+}

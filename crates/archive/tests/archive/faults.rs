@@ -1,0 +1,133 @@
+//! Kills, and disks that come back old, damaged or empty.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use tallyline_protocol::{Payment, PaymentId};
+use tallyline_service::api::archive::{History, PaymentStatus, State};
+
+use crate::rig::{Bank, Rig, eventually};
+
+/// Confirms twenty payments to account 1, half of them with their votes split between two bundles.
+fn pay(rig: &Rig, round: u64) -> Vec<Payment> {
+    let payments: Vec<_> = (0..20).map(|payer| rig.payment(10 + payer, 1, round, 1)).collect();
+    rig.stamp(&payments[..10], 0..3, &[]);
+    rig.stamp(&payments, 0..3, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    rig.stamp(&payments, 3..5, &[]);
+    payments
+}
+
+/// The bank, from wherever it had got to, and a new stream both get every payment, and each is counted once.
+async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
+    let expected: BTreeSet<PaymentId> = payments.iter().map(|payment| rig.id(payment)).collect();
+    rig.follow_feed(bank, |bank| bank.confirmed.iter().copied().collect::<BTreeSet<_>>() == expected).await;
+    let (mut stream, mut streamed) = (rig.stream(1, "").await, BTreeSet::new());
+    for _ in payments {
+        streamed.insert(stream.next().await.id);
+    }
+    assert_eq!(streamed, expected);
+    eventually("nothing is open", async || (rig.catch_up(0).await.open_bundles == 0).then_some(())).await;
+    assert_eq!(rig.catch_up(0).await.confirmed, payments.len() as u64);
+    for payment in payments.iter().step_by(payments.len() / 10 + 1) {
+        assert_eq!(rig.state(payment).await, State::Confirmed);
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    _ = std::fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+async fn acknowledged_and_pruned(rig: &Rig) {
+    for log in &rig.committee.logs {
+        let sealed = log.state.lock().next();
+        eventually("it is acknowledged", async || (log.state.lock().archived >= sealed).then_some(())).await;
+        log.state.lock().prune();
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_lost_or_doubled_by_kills_under_load() {
+    let rig = Rig::new().await;
+    let (mut bank, mut payments, mut round) = (Bank { index: 1, ..Bank::default() }, Vec::new(), 0);
+    // The lives run from before the files are open to well after the archive has caught up.
+    for life in 0..24 {
+        let _archive = rig.spawn(0);
+        for _ in 0..life {
+            payments.extend(pay(&rig, round));
+            round += 1;
+            rig.poll_feed(&mut bank).await;
+            tokio::time::sleep(Duration::from_millis(3 * life)).await;
+        }
+        // Whatever the archive has acknowledged, nobody else has.
+        rig.committee.logs.iter().for_each(|log| log.state.lock().prune());
+    }
+    let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut bank, &payments).await;
+}
+
+#[tokio::test]
+async fn a_cursor_from_before_a_rollback_skips_nothing() {
+    let rig = Rig::new().await;
+    let (mut bank, snapshot) = (Bank { index: 1, ..Bank::default() }, rig.data(9));
+    let archive = rig.start(0).await;
+    let mut payments = pay(&rig, 0);
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.len() == 20).await;
+    // A snapshot from the middle of this run, so that the cursor's run is still known afterwards.
+    copy(&rig.data(0).join("journal"), &snapshot);
+    payments.extend((1..5).flat_map(|round| pay(&rig, round)));
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.len() == 100).await;
+    archive.stop();
+
+    copy(&snapshot, &rig.data(0).join("journal"));
+    let _archive = rig.start(0).await;
+    let mut again = Bank { confirmed: bank.confirmed[..20].to_vec(), ..bank };
+    assert_has_all(&rig, &mut again, &payments).await;
+}
+
+#[tokio::test]
+async fn a_lost_index_is_rebuilt_from_the_journal_alone() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    let payments: Vec<_> = (0..10).flat_map(|round| pay(&rig, round)).collect();
+    acknowledged_and_pruned(&rig).await;
+    rig.committee.forget_bodies();
+    drop(archive);
+    std::fs::remove_dir_all(rig.data(0).join("index")).unwrap();
+    let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_waits_for_another_archive_to_refill_what_was_pruned() {
+    let rig = Rig::new().await;
+    let (archive, other) = (rig.start(0).await, rig.start(1).await);
+    let mut payments: Vec<_> = (0..10).flat_map(|round| pay(&rig, round)).collect();
+    let mut bank = Bank { index: 1, ..Bank::default() };
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.len() == 200).await;
+    drop(archive);
+    // Only the other archive can acknowledge from here on.
+    payments.extend(pay(&rig, 10));
+    acknowledged_and_pruned(&rig).await;
+    rig.committee.forget_bodies();
+    drop(other);
+    std::fs::remove_dir_all(rig.data(0)).unwrap();
+    payments.extend(pay(&rig, 11));
+
+    let _archive = rig.spawn(0);
+    eventually("it says why it waits", async || {
+        let reason = rig.request("/ready").send().await.ok()?.text().await.ok()?;
+        reason.contains("6 logs are pruned").then_some(())
+    })
+    .await;
+    let status = rig.get::<PaymentStatus>(&format!("/v1/payments/{}", rig.id(&payments[0]))).await;
+    let history = rig.get::<History>(&format!("/v1/accounts/{}/payments", rig.account(10))).await;
+    assert_eq!([status.unwrap_err().code, history.unwrap_err().code], ["catching_up"; 2]);
+    assert_eq!(rig.poll_feed(&mut bank).await, None);
+
+    let _other = rig.start(1).await;
+    rig.catch_up(0).await;
+    assert_has_all(&rig, &mut bank, &payments).await;
+}

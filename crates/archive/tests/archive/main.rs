@@ -1,0 +1,8 @@
+//! Real archive processes, following scripted validators over real links.
+
+mod committee;
+mod fates;
+mod faults;
+mod process;
+mod rig;
+mod serving;

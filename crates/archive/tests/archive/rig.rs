@@ -1,0 +1,243 @@
+//! Six scripted validators, real archives, and a client that verifies all that it is served.
+//!
+//! With six, β is 1, a quorum is 5, and 3 votes for rivals kill.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyline_archive::Tuning;
+use tallyline_protocol::{Account, Bundle, Network, Payment, PaymentId, ProofFile, Stamp, Verdict};
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
+use tallyline_service::api::text::Base64;
+use tempfile::TempDir;
+
+use crate::committee::Committee;
+use crate::process::{Process, become_archive_if_asked};
+
+pub const VALIDATORS: u16 = 6;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Not a test: the way into the child process.
+#[test]
+fn archive_process() {
+    become_archive_if_asked();
+}
+
+pub struct Rig {
+    pub committee: Arc<Committee>,
+    http: reqwest::Client,
+    folder: TempDir,
+}
+
+/// One bank's place in its feed, and all that the feed has proved to it.
+#[derive(Clone, Default)]
+pub struct Bank {
+    pub index: u16,
+    pub cursor: String,
+    pub confirmed: Vec<PaymentId>,
+    pub cancels: Vec<PaymentId>,
+    pub dead: Vec<PaymentId>,
+}
+
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(result) = attempt().await {
+            return result;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Rig {
+    /// Checkpoints are tiny, so that most answers come from the tables on disk.
+    pub async fn new() -> Self {
+        let rig = Self::silent().await;
+        rig.start_heartbeats();
+        rig
+    }
+
+    pub async fn silent() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let tuning = Tuning { checkpoint_kib: 16, ..Tuning::default() };
+        let committee = Committee::start(folder.path(), VALIDATORS.into(), 2, tuning).await;
+        Self { committee, http: reqwest::Client::builder().no_proxy().build().unwrap(), folder }
+    }
+
+    pub fn start_heartbeats(&self) {
+        let committee = self.committee.clone();
+        tokio::spawn(async move {
+            loop {
+                (0..VALIDATORS).for_each(|validator| committee.seal(validator, Vec::new()));
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.committee.sample.network
+    }
+
+    pub fn payment(&self, payer: u64, payee: u64, offset: u64, amount: u64) -> Payment {
+        self.committee.sample.payment(payer, payee, offset, amount)
+    }
+
+    pub fn account(&self, number: u64) -> Account {
+        self.committee.sample.account(number)
+    }
+
+    pub fn id(&self, payment: &Payment) -> PaymentId {
+        payment.id(self.network())
+    }
+
+    pub fn stamp(
+        &self,
+        payments: &[Payment],
+        voters: impl IntoIterator<Item = u16>,
+        excluded: &[usize],
+    ) -> Bundle {
+        let bundle = self.committee.bundle(payments.to_vec());
+        let stamp = Stamp { bundle: bundle.root(), exclusions: excluded.iter().copied().collect() };
+        voters.into_iter().for_each(|voter| self.committee.seal(voter, vec![stamp.clone()]));
+        bundle
+    }
+
+    pub fn data(&self, archive: usize) -> PathBuf {
+        self.folder.path().join(format!("archive-{archive}"))
+    }
+
+    pub fn spawn(&self, archive: usize) -> Process {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "rig::archive_process", "--nocapture"]);
+        Process::start(&mut command, &self.committee.configs[archive])
+    }
+
+    pub async fn start(&self, archive: usize) -> Process {
+        let process = self.spawn(archive);
+        self.catch_up(archive).await;
+        process
+    }
+
+    /// Waits until the archive is ready and holds all that has been sealed so far.
+    pub async fn catch_up(&self, archive: usize) -> Status {
+        let sealed: Vec<_> = self.committee.logs.iter().map(|log| log.state.lock().next()).collect();
+        eventually("the archive has caught up", async || {
+            let response = self.http.get(format!("{}/v1/status", self.committee.url(archive))).send().await;
+            let status: Status = response.ok()?.json().await.ok()?;
+            let whole = status.validators.iter().zip(&sealed).all(|(held, &sealed)| held.next.0 >= sealed);
+            (status.ready && whole).then_some(status)
+        })
+        .await
+    }
+
+    pub fn request(&self, path: &str) -> reqwest::RequestBuilder {
+        self.http.get(format!("{}{path}", self.committee.url(0)))
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
+        read(self.request(path).send().await.unwrap()).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Problem> {
+        read(self.http.post(format!("{}{path}", self.committee.url(0))).json(body).send().await.unwrap())
+            .await
+    }
+
+    pub fn verify(&self, proof: &Base64) -> Verdict {
+        ProofFile::decode(self.network(), &proof.0).unwrap().verify(self.network()).unwrap()
+    }
+
+    /// A payment's state once the archive has caught up. If that is final, its proof has been checked.
+    pub async fn state(&self, payment: &Payment) -> State {
+        self.catch_up(0).await;
+        let id = self.id(payment);
+        let status: PaymentStatus = self.get(&format!("/v1/payments/{id}")).await.unwrap();
+        let proof = async |kind| {
+            self.get::<Proof>(&format!("/v1/payments/{id}/{kind}")).await.map(|it| self.verify(&it.proof))
+        };
+        match (status.state, proof("receipt").await, proof("death").await) {
+            (State::Confirmed, Ok(Verdict::Confirmed(confirmation)), Err(_)) => {
+                assert_eq!(confirmation.id(), id);
+                assert!((status.min..=status.max.unwrap()).contains(&confirmation.timestamp()));
+            }
+            (State::Dead, Err(_), Ok(Verdict::Dead(death))) => assert_eq!(death.id(), id),
+            (State::Pending | State::Contested, Err(receipt), Err(death)) => {
+                assert!(receipt.retry && death.retry)
+            }
+            other => panic!("the status and the proofs disagree: {other:?}"),
+        }
+        status.state
+    }
+
+    /// Takes one page, if the archive gives one.
+    pub async fn poll_feed(&self, bank: &mut Bank) -> Option<bool> {
+        let request =
+            self.request(&format!("/v1/banks/{}/feed?wait_ms=0&cursor={}", bank.index, bank.cursor));
+        let page: FeedPage = request.send().await.ok()?.error_for_status().ok()?.json().await.ok()?;
+        let feed = page.verify(self.network()).unwrap();
+        assert!(feed.confirmed.iter().all(|(_, payment)| payment.terms.payee.bank.0 == bank.index));
+        assert!(feed.dead.iter().all(|proof| proof.payment.terms.payer.bank.0 == bank.index));
+        bank.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
+        bank.cancels.extend(feed.cancels.iter().map(|receipt| self.id(receipt.payment())));
+        bank.dead.extend(feed.dead.iter().map(|proof| self.id(&proof.payment)));
+        bank.cursor = page.cursor;
+        Some(page.more)
+    }
+
+    /// Reads on until `done` and the feed's end.
+    pub async fn follow_feed(&self, bank: &mut Bank, done: impl Fn(&Bank) -> bool) {
+        eventually("the feed has it all", async || {
+            (!self.poll_feed(bank).await? && done(bank)).then_some(())
+        })
+        .await;
+    }
+
+    pub async fn stream(&self, payee: u64, cursor: &str) -> Stream<'_> {
+        let request = self.request(&format!("/v1/accounts/{}/incoming", self.account(payee)));
+        let response =
+            request.header("last-event-id", cursor).send().await.unwrap().error_for_status().unwrap();
+        Stream { rig: self, response, unread: String::new() }
+    }
+}
+
+pub struct Stream<'a> {
+    rig: &'a Rig,
+    response: reqwest::Response,
+    unread: String,
+}
+
+impl Stream<'_> {
+    pub async fn next(&mut self) -> Incoming {
+        let began = Instant::now();
+        loop {
+            while let Some((line, rest)) = self.unread.split_once('\n') {
+                let incoming =
+                    line.strip_prefix("data: ").map(|json| serde_json::from_str::<Incoming>(json).unwrap());
+                self.unread = rest.to_owned();
+                if let Some(incoming) = incoming {
+                    assert!(
+                        matches!(self.rig.verify(&incoming.proof), Verdict::Confirmed(it) if it.id() == incoming.id)
+                    );
+                    return incoming;
+                }
+            }
+            // Keep-alives bring the loop round.
+            assert!(began.elapsed() < PATIENCE, "gave up waiting for a payment");
+            self.unread += std::str::from_utf8(&self.response.chunk().await.unwrap().unwrap()).unwrap();
+        }
+    }
+}
+
+async fn read<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, Problem> {
+    if response.status().is_success() {
+        Ok(response.json().await.unwrap())
+    } else {
+        Err(response.json().await.unwrap())
+    }
+}

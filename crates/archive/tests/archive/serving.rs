@@ -1,0 +1,118 @@
+//! Paging, streaming, links and bad input.
+
+use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{BundleRoot, Record, Sequence, ValidatorIndex};
+use tallyline_service::api::archive::{BundleBody, History, LogPage, PaymentStatus};
+
+use crate::rig::{Bank, Rig};
+
+#[tokio::test]
+async fn histories_page_and_a_stream_resumes_where_it_stopped() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    let payments: Vec<_> = (0..101).map(|offset| rig.payment(0, 1, offset, 1)).collect();
+    payments[..100].chunks(25).for_each(|chunk| _ = rig.stamp(chunk, 0..6, &[]));
+    let (mut stream, mut seen, mut cursor) = (rig.stream(1, "").await, Vec::new(), String::new());
+    for _ in 0..40 {
+        let incoming = stream.next().await;
+        seen.push(incoming.id);
+        cursor = incoming.cursor;
+    }
+    drop(archive);
+
+    let _archive = rig.start(0).await;
+    let mut stream = rig.stream(1, &cursor).await;
+    for _ in 40..100 {
+        seen.push(stream.next().await.id);
+    }
+    let mut live = rig.stream(1, "now").await;
+    rig.stamp(&payments[100..], 0..5, &[]);
+    seen.push(stream.next().await.id);
+    assert_eq!(live.next().await.id, seen[100]);
+    assert_eq!(seen, payments.iter().map(|payment| rig.id(payment)).collect::<Vec<_>>());
+
+    for (account, direction) in [(0, "outgoing"), (1, "incoming")] {
+        let path = format!("/v1/accounts/{}/payments?limit=30&direction={direction}", rig.account(account));
+        let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = next {
+            let page: History = rig.get(&format!("{path}&cursor={cursor}")).await.unwrap();
+            listed.extend(page.payments.iter().map(|payment| payment.id));
+            next = page.next;
+        }
+        assert!(listed.iter().rev().eq(&seen), "{direction}");
+    }
+}
+
+#[tokio::test]
+async fn a_feed_longer_than_a_page_has_each_payment_once() {
+    let rig = Rig::new().await;
+    let payments: Vec<_> = (0..5000).map(|offset| rig.payment(0, 1, offset, 1)).collect();
+    payments.chunks(1000).for_each(|chunk| _ = rig.stamp(chunk, 0..6, &[]));
+    let (mut bank, _archive) = (Bank { index: 1, ..Bank::default() }, rig.start(0).await);
+    rig.follow_feed(&mut bank, |bank| bank.confirmed.len() >= 5000).await;
+    let mut expected: Vec<_> = payments.iter().map(|payment| rig.id(payment)).collect();
+    expected.sort();
+    bank.confirmed.sort();
+    assert_eq!(bank.confirmed, expected);
+}
+
+#[tokio::test]
+async fn logs_and_bodies_come_back_as_they_were_signed() {
+    let rig = Rig::silent().await;
+    let bundle = rig.stamp(&[rig.payment(0, 1, 0, 1)], 0..6, &[]);
+    let first = rig.committee.logs[2].state.lock().last.clone().unwrap();
+    rig.start_heartbeats();
+    let _archive = rig.start(0).await;
+
+    let page: LogPage = rig.get("/v1/validators/2/log?limit=2").await.unwrap();
+    assert_eq!(
+        (wire::decode::<Record>(&page.records[0].0).unwrap(), page.next),
+        (first.clone(), Sequence(2))
+    );
+    assert_eq!(
+        rig.get::<BundleBody>(&format!("/v1/bundles/{}", bundle.root())).await.unwrap().body.0,
+        bundle.body().0
+    );
+
+    let info = &rig.network().file().archives[0];
+    let link = tallyline_link::connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await.unwrap();
+    let (mut answers, mut questions) = link.split();
+    let mut ask = async |question| {
+        questions.send(&question).await.unwrap();
+        answers.next::<FromArchive>().await.unwrap()
+    };
+    let (known, unknown, nothing) = (ValidatorIndex(2), ValidatorIndex(6), BundleRoot([0; 32]));
+    assert!(
+        matches!(ask(ToArchive::Records(known, Sequence(0))).await, FromArchive::Records(all) if all[0] == first)
+    );
+    assert_eq!(ask(ToArchive::Records(unknown, Sequence(0))).await, FromArchive::Records(Vec::new()));
+    assert_eq!(ask(ToArchive::NewestSeal(unknown)).await, FromArchive::NewestSeal(None));
+    assert_eq!(ask(ToArchive::Bodies(vec![nothing])).await, FromArchive::Body(nothing, None));
+    assert!(
+        matches!(ask(ToArchive::Heads).await, FromArchive::Heads(heads) if heads.iter().flatten().count() == 6)
+    );
+}
+
+#[tokio::test]
+async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
+    let rig = Rig::new().await;
+    let (_archive, zeros) = (rig.start(0).await, "0".repeat(64));
+    for (path, code, retry) in [
+        ("/v1/payments/xyz", "malformed", false),
+        (&format!("/v1/payments/{zeros}"), "unknown_payment", true),
+        (&format!("/v1/payments/{zeros}/receipt"), "unknown_payment", true),
+        (&format!("/v1/bundles/{zeros}"), "unknown_bundle", true),
+        ("/v1/accounts/alice/payments", "malformed", false),
+        ("/v1/banks/0/feed?cursor=tomorrow", "malformed", false),
+        ("/v1/banks/3/feed", "unknown_bank", false),
+        ("/v1/validators/6/log", "unknown_validator", false),
+    ] {
+        let problem = rig.get::<PaymentStatus>(path).await.unwrap_err();
+        assert_eq!((problem.code.as_str(), problem.retry), (code, retry), "{path}");
+    }
+    let junk = serde_json::json!({"proof": "AAAA", "payment": "AAAA"});
+    assert_eq!(rig.post::<PaymentStatus>("/v1/receipts", &junk).await.unwrap_err().code, "invalid_receipt");
+    assert_eq!(rig.post::<PaymentStatus>("/v1/payments/lookup", &junk).await.unwrap_err().code, "malformed");
+    let document: serde_json::Value = rig.get("/openapi.json").await.unwrap();
+    assert_eq!(document["paths"].as_object().unwrap().len(), 15);
+}
