@@ -44,6 +44,7 @@ enum Service {
 #[derive(Clone, Debug, Default)]
 struct Holder {
     service: Service,
+    occupied_until: Timestamp,
     budget_spent_until: Timestamp,
 }
 
@@ -84,7 +85,7 @@ impl Fetches {
             .filter(|&(validator, _)| reachable(validator) && affordable(&self.holders[validator.as_usize()]))
             .collect();
         chosen.dedup_by_key(|(validator, _)| *validator);
-        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].service);
+        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].rank(now));
         chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
         if !chosen.is_empty() {
             let fresh = Fetch { started: now, next_round: now, doubtful, asked: BTreeMap::new() };
@@ -92,7 +93,9 @@ impl Fetches {
             (fetch.next_round, fetch.doubtful) = (now + ROUND, doubtful);
             for &(validator, _) in &chosen {
                 fetch.asked.insert(validator, true);
-                self.holders[validator.as_usize()].charge(now, doubtful, REQUEST_COST);
+                let holder = &mut self.holders[validator.as_usize()];
+                holder.occupied_until = holder.occupied_until.max(now) + REQUEST_COST;
+                holder.charge(now, doubtful, REQUEST_COST);
             }
         }
         chosen
@@ -141,6 +144,12 @@ impl Fetches {
 }
 
 impl Holder {
+    /// Lowest first. A wave of requests is spread out, since bodies share a link with that validator's votes.
+    fn rank(&self, now: Timestamp) -> (bool, u128, Service) {
+        let backlog = self.occupied_until.since(now).as_micros() / (4 * REQUEST_COST.as_micros());
+        (self.service == Service::Failed, backlog, self.service)
+    }
+
     fn charge(&mut self, now: Timestamp, doubtful: bool, cost: Duration) {
         if doubtful {
             self.budget_spent_until = self.budget_spent_until.max(now) + cost;

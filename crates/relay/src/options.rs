@@ -36,7 +36,7 @@ pub struct Options {
     pub max_waiting: usize,
     /// When bundles take longer than this, new ones leave only as fast as old ones finish.
     pub target_delay_ms: u64,
-    /// The most payments held in bundles that have not finished.
+    /// The most payments held in bundles that have not finished. Each validator's vote counts as one too.
     pub max_in_flight: usize,
     /// A validator that is this far behind the quorum gets no more bundles until it catches up.
     pub straggler_ms: u64,

@@ -61,6 +61,12 @@ impl Peer {
         };
     }
 
+    /// Whether there is no reason to expect an answer soon.
+    pub fn is_away(&self, now: Timestamp) -> bool {
+        !self.connected
+            || self.unanswered.front().is_some_and(|oldest| now.since(oldest.at) >= PROBE_INTERVAL)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.connected
     }

@@ -54,30 +54,30 @@ impl Dispatcher {
         let had_quorum = flight.answered_at.is_some();
         let well_cited = flight.take_answer(now, from, answer, &self.shelf);
         let sent_at = (!had_quorum && flight.answered_at.is_some()).then_some(flight.sent_at);
-        let hopeless = flight.close_hopeless();
-        let hopeless: Vec<_> =
-            hopeless.into_iter().map(|(position, why)| (flight.key(position), why)).collect();
 
         if let Some(sent_at) = sent_at {
             self.pace = self.pace.max(sent_at);
             self.measure(Measure::Took(Stage::Answers, now.since(sent_at)));
         }
-        if !hopeless.is_empty() {
-            self.window.record(now, hopeless.len());
-            self.fail(hopeless);
-        }
+
         well_cited.into_iter().for_each(|root| self.fetch(now, id, root));
         self.advance(now, id);
     }
 
-    /// Ends a flight that has nothing open, or queues the checks that could confirm something in it.
+    /// Gives up on hopeless payments, and then ends the flight or queues the checks that could confirm something in it.
     pub(super) fn advance(&mut self, now: Timestamp, id: FlightId) {
         let flight = self.flights.get_mut(&id).expect("only live flights advance");
-        if flight.open().is_empty() {
-            return self.end_flight(now, id);
-        }
+        let hopeless = flight.close_hopeless(|validator| self.peers[validator].is_away(now));
         for source in flight.sources_to_check() {
             self.jobs.queue_check(SourceId { flight: id, source });
+        }
+        let finished = flight.open().is_empty();
+        if !hopeless.is_empty() {
+            self.window.record(now, hopeless.len());
+            self.fail(hopeless);
+        }
+        if finished {
+            self.end_flight(now, id);
         }
     }
 

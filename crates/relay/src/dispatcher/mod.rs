@@ -65,7 +65,7 @@ pub struct Dispatcher {
     flights: BTreeMap<FlightId, Flight>,
     flight_ids: HashMap<BundleRoot, FlightId>,
     next_flight: FlightId,
-    /// The payments in all flights' bundles, open or not.
+    /// The weight of all flights.
     held: usize,
     peers: Vec<Peer>,
     /// When the newest bundle that a quorum has answered was sent.
@@ -169,7 +169,7 @@ impl Dispatcher {
     fn end_flight(&mut self, now: Timestamp, id: FlightId) {
         let flight = self.flights.remove(&id).expect("only live flights end");
         self.flight_ids.remove(&flight.bundle().root());
-        self.held -= flight.len();
+        self.held -= flight.weight();
         if !flight.open().is_empty() {
             self.fail(flight.open().iter().map(|position| (flight.key(position), Failure::NoQuorum)));
             // Their retries will be answered with votes on this bundle.

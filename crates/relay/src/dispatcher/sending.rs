@@ -50,7 +50,7 @@ impl Dispatcher {
         }
         let id = self.next_flight;
         self.next_flight = FlightId(id.0 + 1);
-        self.held += flight.len();
+        self.held += flight.weight();
         self.measure(Measure::Bundled(flight.len()));
         let twin = self.flight_ids.insert(flight.bundle().root(), id);
         assert!(twin.is_none(), "a live flight has an open payment, which no other bundle can hold");

@@ -103,6 +103,11 @@ impl Flight {
         self.bundle().ids().len()
     }
 
+    /// The memory that it holds, in payments. A vote and its tallies take about as much as a payment does.
+    pub fn weight(&self) -> usize {
+        self.len() + self.quorum.validators()
+    }
+
     /// What tells one submitted payment from another.
     pub fn key(&self, position: usize) -> (PaymentId, Signature) {
         (self.bundle().ids()[position], self.bundle().payments()[position].signature)
@@ -219,10 +224,19 @@ impl Flight {
     }
 
     /// Closes and returns the payments that too many validators refuse.
-    pub fn close_hopeless(&mut self) -> Vec<(usize, Failure)> {
-        let hopeless = self.refusals.hopeless(self.quorum, self.answers, self.open);
+    pub fn close_hopeless(
+        &mut self,
+        is_away: impl Fn(usize) -> bool,
+    ) -> Vec<((PaymentId, Signature), Failure)> {
+        if self.refusals.is_empty() {
+            return Vec::new();
+        }
+        let awaited =
+            (0..self.delivery.len()).filter(|&validator| self.delivery[validator] != Delivery::Answered);
+        let away = awaited.filter(|&validator| is_away(validator)).count();
+        let hopeless = self.refusals.hopeless(self.quorum, self.answers, away, self.open);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();
-        hopeless
+        hopeless.into_iter().map(|(position, why)| (self.key(position), why)).collect()
     }
 
     /// Receipts for some of the payments that [`Self::end_check`] has returned.

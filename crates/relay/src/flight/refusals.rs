@@ -1,7 +1,7 @@
 //! Why validators leave payments out, and when that is reason enough to give up on one.
 //!
 //! Refusals are unsigned hints, and liars may send any. So nothing is given up until more than n − α validators
-//! have refused it, which leaves no quorum, and `Overlaps`, after which a wallet stops retrying, takes that many
+//! have refused it or are away, which leaves no quorum, and `Overlaps`, after which a wallet stops retrying, takes that many
 //! who all say so.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,25 +47,36 @@ impl Refusals {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn positions(&self) -> Positions {
         self.0.keys().copied().collect()
     }
 
-    /// The `open` payments that can no longer get a quorum, now that this many validators have answered.
-    pub fn hopeless(&self, quorum: Quorum, answers: usize, open: Positions) -> Vec<(usize, Failure)> {
+    /// The `open` payments that cannot get a quorum, now that this many validators have answered and this many of
+    /// the others are `away`.
+    pub fn hopeless(
+        &self,
+        quorum: Quorum,
+        answers: usize,
+        away: usize,
+        open: Positions,
+    ) -> Vec<(usize, Failure)> {
         let spare = quorum.validators() - quorum.size();
         let verdict = |reasons: &Reasons| {
+            let refused = reasons.overlaps + reasons.early + reasons.too_many_holes;
             if reasons.overlaps > spare {
                 Some(Failure::Overlaps)
-            // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
-            } else if answers < quorum.size()
-                || reasons.overlaps + reasons.early + reasons.too_many_holes <= spare
-            {
+            } else if answers < quorum.size() {
+                // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
                 None
-            } else if reasons.too_many_holes > 0 {
+            } else if reasons.too_many_holes > 0 && refused + away > spare {
+                // The wallet can mend holes now, and need not wait for anyone to come back.
                 Some(Failure::TooManyHoles(reasons.holes.iter().copied().collect()))
             } else {
-                Some(Failure::Early)
+                (refused > spare).then_some(Failure::Early)
             }
         };
         (self.0.iter().filter(|&(&position, _)| open.contains(position)))

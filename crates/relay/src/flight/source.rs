@@ -37,7 +37,7 @@ impl Source {
             bundle,
             translation: None,
             votes_taken: vec![0; validators],
-            unchecked: Vec::with_capacity(validators),
+            unchecked: Vec::new(),
             checking: false,
             good: Vec::new(),
         }

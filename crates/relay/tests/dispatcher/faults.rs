@@ -113,6 +113,21 @@ fn a_payment_that_timed_out_keeps_its_votes_for_the_retry() {
 }
 
 #[test]
+fn a_wallet_hears_of_holes_at_once_when_those_who_have_them_are_needed() {
+    let holes = vec![Range { start: Offset(1), end: Offset(2) }];
+    let mut world = World::new(150);
+    world.corrupt_nearest(31, &Conduct::Refuses(Refusal::TooManyHoles(holes.clone())));
+    world.corrupt_nearest(29, &Conduct::Honest);
+    world.stream(1, 1);
+    world.expect_confirmed(1, 81);
+
+    (0..29).for_each(|away| world.dispatcher.handle_disconnected(ValidatorIndex(3 * away)));
+    world.stream(1, 1);
+    world.run(100);
+    assert_eq!(world.failures(), [Failure::TooManyHoles(holes)]);
+}
+
+#[test]
 fn liars_cannot_turn_a_passing_refusal_into_a_final_one() {
     let hole = Range { start: Offset(1), end: Offset(2) };
     for (refusal, failure) in [
