@@ -81,6 +81,12 @@ impl Dispatcher {
         }
     }
 
+    /// A refused payment can become hopeless with no further answer, when those who might have saved it go away.
+    pub(super) fn review_refused(&mut self, now: Timestamp) {
+        let refused = self.flights.iter().filter(|(_, flight)| flight.load() < flight.open().len());
+        refused.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.advance(now, id));
+    }
+
     /// Makes an earlier bundle known to the flights that cite it now, and to those that will.
     pub(super) fn shelve(&mut self, now: Timestamp, bundle: Arc<Bundle>) {
         self.fetches.finish(&bundle.root());

@@ -146,6 +146,7 @@ impl Dispatcher {
         {
             self.end_flight(now, id);
         }
+        self.review_refused(now);
         self.send_owed(now);
         self.fetches.expire(now);
         self.fetch_what_is_missing(now);
