@@ -135,7 +135,9 @@ impl View {
         }
         // The horizon must be above zero for `issued_at` to be compared with it at all.
         self.heads.raise_horizon(Timestamp(1));
-        if issued_at > self.heads.clock() + 2 * MAX_ISSUED_AHEAD {
+        // The ids of payments from the far future never expire, so they must not crowd out the rest.
+        let is_far_ahead = issued_at > self.heads.clock() + 2 * MAX_ISSUED_AHEAD;
+        if is_far_ahead && self.forgetting.kept_ids.len() >= MAX_KEPT_IDS / 2 {
             for (voter, vote) in (0..).map(ValidatorIndex).zip(self.memory.votes(key)) {
                 vote.into_iter().for_each(|timestamp| self.heads.note_hole(voter, timestamp));
             }

@@ -1,0 +1,101 @@
+//! Payments that do not simply confirm: stuck, contested, dead and invalid ones.
+
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Answer, Refusal};
+use tallyline_protocol::{PaymentId, Signature, ValidatorIndex};
+use tallyline_reader::{Event, Followed};
+
+use crate::stage::{Stage, at, stamp};
+
+/// Runs for `seconds`, and returns what was re-sent to whom, and in which second.
+fn resends(stage: &mut Stage, seconds: u64) -> Vec<(u64, Vec<PaymentId>, Vec<u16>)> {
+    let mut sent = Vec::new();
+    for quarter in 1..=4 * seconds {
+        stage.turn(Duration::from_millis(250));
+        while let Some((bundle, validators)) = stage.view.poll_resend() {
+            sent.push((quarter / 4, bundle.ids().to_vec(), validators.iter().map(|to| to.0).collect()));
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_split_vote_is_contested_and_then_dead_with_a_proof() {
+    let mut stage = Stage::new();
+    let loser = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    let rivals = stage.bundle(&[stage.sample.payment(1, 3, 0, 5), stage.sample.payment(1, 3, 9, 5)]);
+    let id = loser.ids()[0];
+    stage.seal(0..4, at(1), &[stamp(&loser, &[])]);
+    stage.seal(4..6, at(1), &[stamp(&rivals, &[1])]);
+    stage.settle();
+    assert_eq!(stage.story(id), ["pending"]);
+    stage.seal(6..8, at(1), &[stamp(&rivals, &[0])]);
+    stage.settle();
+    assert_eq!((stage.story(id), stage.view.death_proof(&id)), (vec!["pending", "contested"], None));
+    stage.seal([10], at(1), &[stamp(&rivals, &[])]);
+    stage.settle();
+    let Some(Event::Dead(_, proof)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
+    else {
+        panic!("{:?}", stage.story(id));
+    };
+    assert_eq!(proof.verify(&stage.sample.network).unwrap().id(), id);
+    assert_eq!(stage.convictions(), []);
+}
+
+#[test]
+fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
+    let mut stage = Stage::new();
+    let bundle = stage.bundle(&[stage.sample.payment(5, 2, 0, 10), stage.sample.payment(1, 2, 0, 10)]);
+    let rival = stage.bundle(&[stage.sample.payment(1, 3, 0, 10)]);
+    stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
+    stage.seal([7, 8], at(1), &[stamp(&bundle, &[1])]);
+    stage.seal([8], at(1), &[stamp(&rival, &[])]);
+    let stuck = vec![bundle.ids()[1]];
+    let mut sent = resends(&mut stage, 24);
+    sent.retain(|(_, ids, _)| ids != rival.ids());
+    assert_eq!(sent, [1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
+
+    let resent = stage.bundle(&bundle.payments()[1..]);
+    stage.seal([9, 10], at(30), &[stamp(&resent, &[])]);
+    assert_eq!(stage.story(stuck[0]), ["pending", "confirmed"]);
+    assert_eq!(resends(&mut stage, 30), []);
+}
+
+#[test]
+fn refusals_make_a_payment_contested_only_if_liars_alone_cannot_have_made_them() {
+    let mut stage = Stage::new();
+    let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
+    assert_eq!(resends(&mut stage, 2).len(), 1);
+    let mut refuse = |validator, refusal| {
+        let answer =
+            Answer { bundle: bundle.root(), vote: None, earlier: vec![], refusals: vec![(0, refusal)] };
+        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
+        stage.settle();
+        stage.story(bundle.ids()[0])
+    };
+    for (validator, refusal) in
+        [(0, Refusal::Overlaps), (7, Refusal::Overlaps), (8, Refusal::Overlaps), (9, Refusal::Early)]
+    {
+        assert_eq!(refuse(validator, refusal), ["pending"]);
+    }
+    assert_eq!(refuse(10, Refusal::Overlaps), ["pending", "contested"]);
+    assert_eq!(resends(&mut stage, 10).last().unwrap().2, [9]);
+}
+
+#[test]
+fn a_forged_copy_is_never_reported_and_does_not_spoil_the_real_payment() {
+    let mut stage = Stage::new();
+    let real = stage.sample.payment(1, 2, 0, 10);
+    let forged = tallyline_protocol::Payment { signature: Signature([9; 64]), ..real };
+    let (bad, good) = (stage.bundle(&[forged]), stage.bundle(&[real]));
+    stage.seal([0], at(1), &[stamp(&bad, &[])]);
+    stage.settle();
+    assert_eq!((stage.story(good.ids()[0]), stage.convictions()), (vec![], vec![(0, "invalid_vote")]));
+
+    stage.seal(1..10, at(2), &[stamp(&good, &[])]);
+    assert_eq!(stage.story(good.ids()[0]), ["pending", "confirmed"]);
+    assert!(stage.events.iter().filter_map(Event::seen).all(|seen| *seen.payment() == real));
+    stage.view.receipt(&good.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
+}

@@ -1,0 +1,300 @@
+//! The follower against validators that are slow, lossy or lying.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{FromValidator, Start, ToValidator};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Record, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
+};
+use tallyline_reader::{Begin, Followed, Follower, Options};
+
+use crate::stage::{VALIDATORS, at, stamp};
+
+/// A follower, and validators that answer one tick after they are asked.
+struct Rig {
+    sample: Sample,
+    follower: Follower,
+    validators: Vec<Validator>,
+    bodies: HashMap<BundleRoot, Body>,
+    followed: Vec<Followed>,
+    now: Timestamp,
+}
+
+#[derive(Clone, Default)]
+struct Validator {
+    log: Vec<Record>,
+    first: usize,
+    /// The next record to send, once it is followed.
+    cursor: Option<usize>,
+    /// How many it sends in a tick.
+    speed: usize,
+    serves: Serves,
+    bodies_asked: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Serves {
+    #[default]
+    Honestly,
+    Nothing,
+    Rubbish,
+}
+
+impl Rig {
+    fn new(options: &Options) -> Self {
+        let sample = Sample::new(7, VALIDATORS.into());
+        let follower = Follower::new(Arc::new(sample.network.clone()), options, at(0));
+        let validators = vec![Validator { speed: 100, ..Validator::default() }; VALIDATORS.into()];
+        Self { sample, follower, validators, bodies: HashMap::new(), followed: Vec::new(), now: at(0) }
+    }
+
+    fn connect(&mut self) {
+        (0..VALIDATORS)
+            .for_each(|validator| self.follower.handle_connected(ValidatorIndex(validator), self.now));
+    }
+
+    fn stamp(&mut self, payer: u64) -> Stamp {
+        let bundle = Bundle::new(&self.sample.network, vec![self.sample.payment(payer, 0, 0, 10)]);
+        self.bodies.insert(bundle.root(), bundle.body().clone());
+        stamp(&bundle, &[])
+    }
+
+    fn seal(&mut self, validators: impl IntoIterator<Item = u16>, timestamp: Timestamp, stamps: &[Stamp]) {
+        for validator in validators {
+            let log = &mut self.validators[usize::from(validator)].log;
+            log.push(self.sample.record(validator, log.last(), timestamp, stamps.to_vec()));
+        }
+    }
+
+    fn run(&mut self, length: Duration) {
+        let end = self.now + length;
+        while self.now < end {
+            self.now = self.now + Follower::TICK;
+            for (to, message) in std::iter::from_fn(|| self.follower.poll_transmit()).collect::<Vec<_>>() {
+                for answer in self.validators[to.as_usize()].answer(message, &self.bodies) {
+                    self.follower.handle_message(to, answer, self.now);
+                }
+            }
+            for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
+                for _ in 0..validator.speed {
+                    let Some(cursor) =
+                        validator.cursor.as_mut().filter(|_| self.follower.wants_records(from))
+                    else {
+                        break;
+                    };
+                    let Some(record) = validator.log.get(*cursor) else { break };
+                    *cursor += 1;
+                    self.follower.handle_message(
+                        from,
+                        FromValidator::Record(Box::new(record.clone())),
+                        self.now,
+                    );
+                }
+            }
+            self.follower.handle_timeout(self.now);
+            self.followed.extend(std::iter::from_fn(|| self.follower.poll_followed()));
+        }
+    }
+
+    /// The sequence numbers taken from a validator. No record may have come before its bundles.
+    fn taken(&self, validator: u16) -> Vec<u64> {
+        let (mut roots, mut taken) = (Vec::new(), Vec::new());
+        for followed in &self.followed {
+            match followed {
+                Followed::Bundle(bundle) => roots.push(bundle.root()),
+                Followed::Record(record) if record.header().validator.0 == validator => {
+                    assert!(record.stamps.iter().all(|stamp| roots.contains(&stamp.bundle)));
+                    taken.push(record.header().sequence.0);
+                }
+                _ => {}
+            }
+        }
+        taken
+    }
+
+    fn bodies_asked(&self) -> usize {
+        self.validators.iter().map(|validator| validator.bodies_asked).sum()
+    }
+}
+
+impl Validator {
+    fn answer(&mut self, message: ToValidator, bodies: &HashMap<BundleRoot, Body>) -> Vec<FromValidator> {
+        let (first, next) = (Sequence(self.first as u64), Sequence(self.log.len() as u64));
+        match message {
+            ToValidator::Greeting(_) => return vec![FromValidator::Welcome { first, next }],
+            ToValidator::Follow(Start::At(from)) if from < first => {
+                return vec![FromValidator::Pruned(first)];
+            }
+            ToValidator::Follow(Start::At(from)) => self.cursor = Some(from.0 as usize),
+            ToValidator::GetBodies(wanted) => {
+                self.bodies_asked += wanted.len();
+                let body = |(_, root): (_, BundleRoot)| match self.serves {
+                    Serves::Honestly => Some(FromValidator::Body(root, bodies.get(&root).cloned())),
+                    Serves::Nothing => None,
+                    Serves::Rubbish => Some(FromValidator::Body(root, Some(Body(vec![1, 2, 3].into())))),
+                };
+                return wanted.into_iter().filter_map(body).collect();
+            }
+            _ => {}
+        }
+        Vec::new()
+    }
+}
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A follower that is connected and current.
+fn live(options: &Options) -> Rig {
+    let mut rig = Rig::new(options);
+    rig.connect();
+    rig.run(ms(200));
+    rig
+}
+
+#[test]
+fn each_body_is_fetched_once_and_at_first_sight() {
+    let mut rig = live(&Options::default());
+    let stamps = [rig.stamp(1), rig.stamp(2)];
+    rig.seal([4], at(1), &stamps);
+    rig.run(ms(20));
+    assert_eq!(rig.taken(4), [0]);
+    rig.seal(0..VALIDATORS, at(1), &stamps);
+    rig.run(ms(500));
+    assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0], 2));
+
+    rig.follower.release(&stamps[0].bundle);
+    rig.seal([10], at(2), &stamps);
+    rig.run(ms(100));
+    assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0, 1], 3));
+}
+
+#[test]
+fn liars_who_withhold_bodies_delay_one_bundle_and_are_then_passed_over() {
+    for serves in [Serves::Nothing, Serves::Rubbish] {
+        let mut rig = live(&Options::default());
+        (0..2).for_each(|liar| rig.validators[liar].serves = serves);
+        for (round, allowed) in [(0, 200), (1, 200), (2, 20), (3, 20)] {
+            let stamps = [rig.stamp(round)];
+            rig.seal(0..VALIDATORS, at(round), &stamps);
+            rig.run(ms(allowed));
+            assert_eq!(rig.taken(5).len() as u64, round + 1);
+        }
+    }
+}
+
+#[test]
+fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
+    let mut rig = live(&Options { skip_holes: false, ..Options::default() });
+    rig.validators[0].serves = Serves::Nothing;
+    let secret = rig.stamp(1);
+    rig.seal([0], at(1), std::slice::from_ref(&secret));
+    rig.seal(0..VALIDATORS, at(2), &[]);
+    rig.run(ms(90_000));
+    assert_eq!((rig.taken(0), rig.taken(1)), (vec![], vec![0]));
+
+    assert_eq!(rig.follower.overdue(), [secret.bundle]);
+    rig.follower
+        .supply(Arc::new(Bundle::decode(&rig.sample.network, rig.bodies[&secret.bundle].clone()).unwrap()));
+    rig.run(ms(10));
+    assert_eq!(rig.taken(0), [0, 1]);
+}
+
+#[test]
+fn a_log_that_stays_stuck_is_skipped_if_that_is_allowed() {
+    let mut rig = live(&Options::default());
+    rig.validators[0].serves = Serves::Nothing;
+    let secret = rig.stamp(1);
+    rig.seal([0], at(1), &[secret]);
+    rig.run(ms(61_000));
+    rig.seal([0], at(62), &[]);
+    rig.run(ms(100));
+    assert_eq!(rig.taken(0), [1]);
+}
+
+#[test]
+fn bundles_that_only_liars_stamp_are_paid_for_from_their_budgets() {
+    let mut rig = live(&Options { lone_bytes_per_s: 250, ..Options::default() });
+    let invented: Vec<_> = (0..200).map(|payer| rig.stamp(payer)).collect();
+    rig.seal([0], at(1), &invented);
+    rig.run(ms(5000));
+    assert!((8..60).contains(&rig.bodies_asked()), "{}", rig.bodies_asked());
+    rig.seal(1..4, at(1), &invented);
+    rig.run(ms(1000));
+    assert_eq!(rig.taken(0), [0]);
+}
+
+#[test]
+fn lost_repeated_and_forged_records_and_new_links_leave_no_hole() {
+    let mut rig = live(&Options::default());
+    (0..6).for_each(|second| rig.seal(0..4, at(second), &[]));
+    rig.validators[0].cursor = Some(1);
+    let true_signature = std::mem::replace(&mut rig.validators[1].log[2].seal.signature, Signature([1; 64]));
+    rig.validators[2].log = rig.validators[3].log.clone();
+    rig.run(ms(100));
+    assert_eq!([0, 1, 2].map(|validator| rig.taken(validator)), [vec![], vec![0, 1], vec![]]);
+
+    rig.validators[1].log[2].seal.signature = true_signature;
+    rig.validators[3].cursor = Some(0);
+    rig.follower.handle_connected(ValidatorIndex(3), rig.now);
+    rig.seal([3], at(7), &[]);
+    rig.run(ms(8000));
+    assert_eq!([0, 1, 3].map(|validator| rig.taken(validator)), [6, 6, 7].map(|end| Vec::from_iter(0..end)));
+}
+
+#[test]
+fn a_broken_link_and_a_reversed_time_are_evidence_even_across_a_restart() {
+    let sample = Sample::new(7, VALIDATORS.into());
+    let held = [0, 1].map(|validator| Some(sample.record(validator, None, at(5), Vec::new()).seal));
+    let mut rig = live(&Options { begin: Begin::After(held.into()), ..Options::default() });
+    [(0, 4), (0, 6), (1, 5), (1, 4), (1, 3)]
+        .into_iter()
+        .for_each(|(liar, second)| rig.seal([liar], at(second), &[]));
+    rig.run(ms(100));
+    let conviction = |followed: &Followed| {
+        let Followed::Evidence(evidence) = followed else { return None };
+        Some((evidence.verify(&sample.network).unwrap().validator().0, evidence.kind()))
+    };
+    assert_eq!(
+        Vec::from_iter(rig.followed.iter().filter_map(conviction)),
+        [(0, "broken_link"), (1, "time_reversed")]
+    );
+    assert_eq!((rig.taken(0), rig.taken(1)), (vec![1], vec![1, 2]));
+}
+
+#[test]
+fn a_pruned_log_is_skipped_or_waits_to_be_resumed() {
+    for skip_holes in [true, false] {
+        let mut rig = Rig::new(&Options { skip_holes, ..Options::default() });
+        (0..5).for_each(|second| rig.seal([0], at(second), &[]));
+        rig.validators[0].first = 3;
+        rig.connect();
+        rig.run(ms(5000));
+        assert!(matches!(rig.followed[0], Followed::Pruned(ValidatorIndex(0), Sequence(3))));
+        if !skip_holes {
+            assert!(rig.taken(0).is_empty());
+            rig.follower.resume_after(rig.validators[0].log[2].seal, rig.now);
+            rig.run(ms(100));
+        }
+        assert_eq!(rig.taken(0), [3, 4]);
+    }
+}
+
+#[test]
+fn a_backlog_is_read_in_step_and_no_minority_can_hold_it_up() {
+    let mut rig = Rig::new(&Options::default());
+    (0..300).for_each(|tenth| rig.seal(0..VALIDATORS, at(0) + ms(100 * tenth), &[]));
+    (0..VALIDATORS.into()).for_each(|validator| {
+        rig.validators[validator].speed = [0, 0, 2].get(validator).copied().unwrap_or(100)
+    });
+    rig.connect();
+    rig.run(ms(500));
+    assert!(rig.follower.is_catching_up());
+    assert!((90..110).contains(&rig.taken(2).len()) && rig.taken(10).len() < rig.taken(2).len() + 10);
+    rig.run(ms(1200));
+    assert!(rig.taken(10).len() == 300 && !rig.follower.is_catching_up());
+}

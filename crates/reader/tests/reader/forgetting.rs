@@ -1,0 +1,58 @@
+//! Memory stays flat, and nothing forgotten makes a later report wrong.
+
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_reader::{Event, Options};
+
+use crate::stage::{Stage, VALIDATORS, at, stamp};
+
+fn stage(options: &Options) -> Stage {
+    Stage::with(Sample::new(7, VALIDATORS.into()), options)
+}
+
+#[test]
+fn memory_is_bounded_and_waiting_payments_outlast_decided_ones() {
+    let memory_bytes = 100_000;
+    let mut stage = stage(&Options { memory_bytes, ..Options::default() });
+    let stuck = stage.bundle(&[stage.payment_at(1000, at(0))]);
+    stage.seal(0..8, at(0), &[stamp(&stuck, &[])]);
+    for second in 1..200 {
+        let bundle = stage.bundle(&[stage.payment_at(second, at(second))]);
+        stage.seal(0..VALIDATORS, at(second), &[stamp(&bundle, &[])]);
+        assert!(stage.view.memory_bytes() <= memory_bytes);
+        assert_eq!(stage.story(bundle.ids()[0]), ["pending", "confirmed"]);
+    }
+    assert!((at(150)..at(199)).contains(&stage.view.horizon()));
+    stage.seal([8], at(200), &[stamp(&stuck, &[])]);
+    assert_eq!(stage.story(stuck.ids()[0]), ["pending", "confirmed"]);
+    stage.turn(Options::default().pending_retention);
+    assert_eq!(stage.view.memory_bytes(), 0);
+}
+
+#[test]
+fn a_stragglers_vote_does_not_bring_back_a_forgotten_payment_however_it_is_dated() {
+    let mut stage = stage(&Options { retention: Duration::from_secs(1), ..Options::default() });
+    let payments = [stage.payment_at(1, at(0)), stage.payment_at(2, at(30))];
+    let (bundle, again) = (stage.bundle(&payments), stage.bundle(&[payments[1], payments[0]]));
+    stage.seal(0..9, at(1), &[stamp(&bundle, &[])]);
+    stage.turn(Duration::from_secs(1));
+    assert_eq!((stage.view.memory_bytes(), stage.view.horizon()), (0, at(1)));
+    stage.seal([9], at(3), &[stamp(&bundle, &[])]);
+    stage.seal([10], at(3), &[stamp(&again, &[])]);
+    (0..10).for_each(|_| stage.settle());
+    bundle.ids().iter().for_each(|&id| assert_eq!(stage.story(id), ["pending", "confirmed"]));
+    assert!(stage.view.poll_resend().is_none());
+}
+
+#[test]
+fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
+    let mut stage = stage(&Options { memory_bytes: 0, ..Options::default() });
+    stage.seal(0..VALIDATORS, at(1), &[]);
+    let bundle = stage.bundle(&[stage.payment_at(1, at(1_000_000))]);
+    stage.seal([0, 1], at(1_000_000), &[stamp(&bundle, &[])]);
+    stage.seal(2..VALIDATORS, at(2), &[]);
+    assert_eq!(stage.story(bundle.ids()[0]), ["pending", "abandoned"]);
+    assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (at(1), at(2)));
+    assert!(stage.events.iter().any(|event| matches!(event, Event::Horizon(_))));
+}

@@ -1,0 +1,10 @@
+//! The reader's decisions, in virtual time.
+
+mod bounds;
+mod conflicts;
+mod evidence;
+mod following;
+mod forgetting;
+mod model;
+mod stage;
+mod world;
