@@ -18,7 +18,10 @@ const PRICE: Amount = Amount(350);
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [devnet, bill] = &arguments[..] else { return Err("usage: till DEVNET BILL".into()) };
-    let devnet = Path::new(devnet);
+    run(Path::new(devnet), bill).await
+}
+
+pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::error::Error>> {
     let network = Arc::new(load_network(devnet.join("network.toml"))?);
     let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
 

@@ -97,6 +97,13 @@ impl Till {
             self.saving = Some(spawn_blocking(move || drawer.save(arrivals)));
         }
     }
+
+    /// Waits until the folder can be opened again. Dropping the till is as safe, but frees it a moment later.
+    pub async fn close(self) {
+        if let Some(saving) = self.saving {
+            let _offered_again_if_lost = saving.await;
+        }
+    }
 }
 
 impl Drawer {

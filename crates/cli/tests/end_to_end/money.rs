@@ -1,0 +1,224 @@
+//! Wallets and banks: money is neither lost nor made, whatever is killed or wiped.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use serde_json::Value;
+use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_protocol::{Amount, Payment, Reference};
+use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::api::client::{self, call};
+use tallyline_wallet::{Wallet, WalletOptions};
+
+use crate::program::{Background, PATIENCE, eventually};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+
+impl Rig {
+    fn pay(&self, more: &str) -> crate::program::Ran {
+        self.run(&format!("pay --dir . --from alice --to bob --json {more}"))
+    }
+
+    fn wallet(&self, name: &str, command: &str) -> Vec<Value> {
+        let ran = self.run(&format!("wallet {command} --dir . --name {name} --json")).expect(0);
+        ran.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Waits for a wallet to have this much, and fails at once if it has more.
+    #[track_caller]
+    fn assert_spendable(&self, name: &str, amount: u64) {
+        let balance = eventually("the bank has caught up", || {
+            let ran = self.run(&format!("wallet balance --dir . --name {name} --json"));
+            (ran.code == Some(0)).then(|| ran.json()).filter(|it| it["spendable"].as_u64().unwrap() >= amount)
+        });
+        assert_eq!(balance["spendable"], amount, "{balance}");
+    }
+
+    /// Rebuilds both banks from nothing but their mirrors and the archives.
+    fn wipe_banks(&mut self) {
+        self.kill(Role::Bank, 0..2);
+        self.wipe(Role::Bank, 0..2);
+        self.restart(Role::Bank, 0..2);
+        self.wait_ready();
+    }
+
+    /// Has Alice save a payment that reaches nobody, since the gateways are down.
+    fn strand(&mut self, amount: u64) -> Payment {
+        self.kill(Role::Gateway, 0..2);
+        let stderr = self.pay(&format!("--amount {amount} --timeout-s 0")).expect(1).stderr;
+        assert!(stderr.contains("do not pay the bill again"), "{stderr}");
+        let payment = self.with_alice(false, async |wallet| wallet.payments().pop().unwrap().payment);
+        self.restart(Role::Gateway, 0..2);
+        payment
+    }
+
+    fn with_alice<T>(&self, resume: bool, work: impl AsyncFnOnce(Wallet) -> T) -> T {
+        let options = WalletOptions { resume, ..WalletOptions::default() };
+        let wallet = Wallet::open(self.devnet.wallet("alice"), self.devnet.network().clone(), options);
+        let work = async { tokio::time::timeout(PATIENCE, work(wallet.await.unwrap())).await.unwrap() };
+        // A runtime of its own, so that the wallet's lock ends with it.
+        tokio::runtime::Runtime::new().unwrap().block_on(work)
+    }
+}
+
+#[test]
+fn each_bill_is_paid_and_credited_once_though_the_wallet_and_the_bank_are_killed_at_any_step() {
+    const BILLS: u64 = 40;
+    let mut rig = Rig::whole();
+    for bill in 0..BILLS {
+        let line = format!("pay --dir . --from alice --to bob --amount 7 --reference bill-{bill}");
+        let paying = Background::start(rig.devnet.dir(), &line);
+        std::thread::sleep(Duration::from_micros(bill * bill * 40));
+        drop(paying);
+        rig.run(&line).expect(0);
+        std::thread::sleep(Duration::from_millis(bill * 3));
+        rig.kill(Role::Bank, 1..2);
+        rig.restart(Role::Bank, 1..2);
+    }
+    rig.assert_audit(BILLS);
+    rig.assert_spendable("alice", START - 7 * BILLS);
+    rig.assert_spendable("bob", START + 7 * BILLS);
+}
+
+#[test]
+fn thousands_in_flight_are_each_credited_once_while_gateways_archives_and_banks_die() {
+    const PAYMENTS: u64 = 3000;
+    let mut rig = Rig::whole();
+    let (bob, folder) = (rig.devnet.customers().unwrap()[1].account, rig.devnet.wallet("alice"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let alice = runtime
+        .block_on(Wallet::open(folder, rig.devnet.network().clone(), WalletOptions::default()))
+        .unwrap();
+    runtime.block_on(alice.refresh()).unwrap();
+    let victims = [
+        (Role::Gateway, 0),
+        (Role::Bank, 1),
+        (Role::Archive, 0),
+        (Role::Gateway, 1),
+        (Role::Bank, 1),
+        (Role::Archive, 1),
+    ];
+    let mut paying = Vec::new();
+    for (role, index) in victims {
+        for _ in 0..PAYMENTS / victims.len() as u64 {
+            let alice = alice.clone();
+            paying.push(
+                runtime.spawn(async move { alice.pay(bob, Amount(3), Reference::EMPTY).await.unwrap() }),
+            );
+        }
+        std::thread::sleep(Duration::from_millis(15));
+        rig.kill(role, index..index + 1);
+        std::thread::sleep(Duration::from_millis(150));
+        rig.restart(role, index..index + 1);
+    }
+    let paid = runtime
+        .block_on(async { tokio::time::timeout(PATIENCE, try_join_all(paying)).await })
+        .unwrap()
+        .unwrap();
+    let ids: BTreeSet<_> = paid.iter().map(|paid| paid.confirmation.id().to_string()).collect();
+    assert_eq!(ids.len() as u64, PAYMENTS);
+    rig.assert_spendable("bob", START + 3 * PAYMENTS);
+
+    // A till that is closed and opened again reports each of them once.
+    let mut takings = rig.wallet("bob", "watch --count 1000");
+    takings.extend(rig.wallet("bob", &format!("watch --start 1000 --count {}", PAYMENTS - 1000)));
+    assert_eq!(
+        takings.iter().map(|taking| taking["id"].as_str().unwrap().to_owned()).collect::<BTreeSet<_>>(),
+        ids
+    );
+    rig.wipe_banks();
+    rig.assert_spendable("bob", START + 3 * PAYMENTS);
+}
+
+#[test]
+fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() {
+    let mut rig = Rig::whole();
+    let account = rig.wallet("carol", "create --bank 0").remove(0)["account"].take();
+    let url = format!("{}/v1/accounts/{}", rig.node(Role::Bank.node(0)).http, account.as_str().unwrap());
+    let (http, token) = (client::new().unwrap(), rig.devnet.operator_token(0).unwrap());
+    for order in [http.put(&url), http.put(format!("{url}/deposits/cash")).json(&Deposit { amount: 50 })] {
+        rig.runtime.block_on(async { call::<Standing>(order.bearer_auth(&token), PATIENCE).await }).unwrap();
+    }
+    rig.wipe_banks();
+    rig.kill(Role::Gateway, 0..2);
+    rig.run("pay --network network.toml --wallet wallets/carol --to alice --amount 20").expect(2);
+    rig.run("pay --dir . --from carol --to alice --amount 20 --direct").expect(0);
+    rig.assert_spendable("carol", 30);
+    rig.assert_spendable("alice", START + 20);
+}
+
+#[test]
+fn a_cancelled_payment_is_proved_dead_and_refunded_once() {
+    let mut rig = Rig::whole();
+    let id = rig.strand(100).id(rig.devnet.network());
+    rig.assert_spendable("alice", START - 100);
+    assert_eq!(rig.wallet("alice", &format!("cancel {id}")).pop().unwrap()["state"], "dead");
+    rig.wallet("alice", &format!("proof {id} dead"));
+    assert_eq!(rig.run("verify --network network.toml dead --json").json()["kind"], "dead");
+    rig.assert_spendable("alice", START);
+    rig.wipe_banks();
+    rig.pay(&format!("--amount {START}")).expect(0);
+    rig.assert_spendable("bob", 2 * START);
+    rig.assert_spendable("alice", 0);
+}
+
+#[test]
+fn a_vote_that_splits_evenly_kills_both_payments_and_is_refunded_once() {
+    let mut rig = Rig::whole();
+    let payment = rig.strand(100);
+    let mut rival = payment.terms;
+    rival.reference = Reference::new(b"another device").unwrap();
+    let rival = rival.sign(rig.devnet.network(), &rig.devnet.customers().unwrap()[0].key);
+    // A running archive would spread the first payment to every validator before the second arrived.
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(0..3, payment);
+    rig.stamp_at(3..6, rival);
+    rig.restart(Role::Archive, 0..2);
+
+    assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
+    rig.wallet("alice", "restore");
+    assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "dead"]));
+    rig.assert_spendable("alice", START);
+    rig.assert_spendable("bob", START);
+}
+
+#[test]
+fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() {
+    let mut rig = Rig::whole();
+    rig.pay("--amount 10 --reference first").expect(0);
+    rig.strand(200);
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let last =
+        rig.with_alice(false, async |alice| alice.pay(bob, Amount(30), Reference::EMPTY).await.unwrap());
+    for archive in &rig.devnet.network().file().archives {
+        let url = format!("{}/v1/payments/{}/receipt", archive.http, last.confirmation.id());
+        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
+    }
+    fs::remove_dir_all(rig.devnet.wallet("alice").join("purse")).unwrap();
+
+    rig.pay("--amount 10 --reference first").expect(0);
+    rig.pay("--amount 5").expect(0);
+    assert_eq!(rig.wallet("alice", "balance")[0]["unclaimed"], 200);
+    rig.wallet("alice", "reclaim");
+    rig.assert_spendable("alice", START - 45);
+    rig.assert_spendable("bob", START + 45);
+}
+
+#[test]
+fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
+    let rig = Rig::whole();
+    let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&purse, &aside]).status().unwrap().success());
+    rig.pay("--amount 10").expect(0);
+    fs::remove_dir_all(&purse).and_then(|()| fs::rename(&aside, &purse)).unwrap();
+
+    assert!(rig.pay("--amount 25").expect(1).stderr.contains("the bill can be paid again"));
+    rig.pay("--amount 25").expect(0);
+    rig.wallet("alice", "reclaim");
+    rig.assert_spendable("alice", START - 35);
+    rig.assert_spendable("bob", START + 35);
+}

@@ -1,0 +1,108 @@
+//! A courier and a till on real sockets, against gateways and archives that lie.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_link::Listener;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::{
+    BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
+    SecretKey, ServiceInfo,
+};
+use tallyline_service::api::archive::Incoming;
+use tallyline_service::api::text::Base64;
+use tallyline_wallet::{Courier, CourierOptions, Full, Outcome, Route, Submission, Till};
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Of six validators.
+const QUORUM: u16 = 5;
+
+fn receipt(sample: &Sample, payment: Payment, votes: u16) -> Receipt {
+    Receipt(sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, 0..votes))
+}
+
+/// A gateway that answers every payment with so many votes.
+async fn gateway(sample: Sample, votes: u16) -> Route {
+    let key = SecretKey::generate();
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.unwrap();
+    let address = listener.local_addr().to_string();
+    tokio::spawn(async move {
+        let (mut receiver, mut sender) = listener.accept().await.split();
+        while let Ok(ToGateway::Submit(payments)) = receiver.next().await {
+            let (id, part) =
+                (payments[0].id(&sample.network), receipt(&sample, payments[0], votes).0.parts.remove(0));
+            let certificates =
+                vec![Certificate { bundle: part.place.bundle(&id).unwrap(), votes: part.votes }];
+            let entries =
+                vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: part.place }] }];
+            sender.send(&FromGateway::Receipts(ReceiptBatch { certificates, entries })).await.unwrap();
+        }
+    });
+    Route::Gateway(ServiceInfo { name: String::new(), link_key: key.public(), address, http: String::new() })
+}
+
+/// An archive whose stream is these payments, each with so many votes, from the start every time.
+async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
+    let event = |&(payment, votes): &(Payment, u16)| {
+        let proof = Base64(ProofFile::Receipt(receipt(sample, payment, votes)).encode(&sample.network));
+        let incoming = Incoming { id: payment.id(&sample.network), cursor: "here".to_owned(), proof };
+        format!(": ping\n\nevent: payment\ndata: {}\n\n", serde_json::to_string(&incoming).unwrap())
+    };
+    let stream: String = events.iter().map(event).collect();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let http = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(async move || stream)).await });
+    ServiceInfo {
+        name: String::new(),
+        link_key: SecretKey::generate().public(),
+        address: String::new(),
+        http,
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_one_vote_short_sends_the_payment_elsewhere() {
+    let sample = Sample::new(1, 6);
+    let routes = vec![gateway(sample.clone(), QUORUM - 1).await, gateway(sample.clone(), QUORUM).await];
+    let options = CourierOptions { max_in_flight: 1, ..CourierOptions::default() };
+    let (courier, mut deliveries) = Courier::start(Arc::new(sample.network.clone()), routes, options);
+    courier.wait_connected(2).await;
+    let submission = Submission { payment: sample.payment(0, 1, 0, 5), tag: 7, via: Some(0) };
+    courier.submit([submission]).unwrap();
+    assert_eq!(courier.submit([submission]), Err(Full));
+
+    let delivery = timeout(PATIENCE, deliveries.next()).await.unwrap().unwrap().remove(0);
+    let Outcome::Confirmed(confirmed) = delivery.outcome else { panic!("{delivery:?}") };
+    confirmed.receipt(&sample.network).verify(&sample.network).unwrap();
+    assert_eq!((delivery.tag, courier.submit([submission])), (7, Ok(())));
+}
+
+#[tokio::test]
+async fn a_till_takes_each_real_payment_once_and_nothing_else() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let [first, second, last, unconfirmed] = [0, 1, 2, 3].map(|offset| sample.payment(0, 1, offset, 1));
+    let (cancel, anothers) = (sample.payment(1, 1, 0, 9), sample.payment(0, 2, 4, 9));
+    let open = async |streams: &[&[(Payment, u16)]], from| {
+        let mut file = sample.network.file().clone();
+        for events in streams {
+            file.archives.push(archive(&sample, events).await);
+        }
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), from).unwrap()
+    };
+    let next = async |till: &mut Till| {
+        let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+        (taking.number, *taking.paid.receipt.payment())
+    };
+
+    let honest = [first, first, cancel, second, last].map(|payment| (payment, QUORUM));
+    let lies: [&[_]; 2] = [&[(first, QUORUM), (unconfirmed, QUORUM - 1)], &[(anothers, QUORUM)]];
+    let mut till = open(&[lies[0], lies[1], &honest[..4]], 0).await;
+    assert_eq!([next(&mut till).await, next(&mut till).await], [(0, first), (1, second)]);
+    assert!(timeout(Duration::from_millis(300), till.next()).await.is_err());
+    till.close().await;
+
+    let mut till = open(&[&honest], 1).await;
+    assert_eq!([next(&mut till).await, next(&mut till).await], [(1, second), (2, last)]);
+}
