@@ -36,10 +36,20 @@ fn main() {
         let routes: Vec<_> = (0..GATEWAYS).map(|_| gateways.block_on(gateway(answers.clone()))).collect();
         for threads in [1, 2, 4] {
             let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
+            let before = cpu_us();
             let rate = runtime.block_on(deliver(&sample, routes.clone(), payments.chunks(bundle)));
-            println!("bundles of {bundle:>3}, {threads} threads: {rate:>7.0} payments/s");
+            let cost = (cpu_us() - before) / PAYMENTS as f64;
+            println!(
+                "bundles of {bundle:>3}, {threads} threads: {rate:>7.0}/s, {cost:.1} µs of CPU a payment"
+            );
         }
     }
+}
+
+/// The whole process's, so the stand-ins' share is counted against the courier.
+fn cpu_us() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
 }
 
 fn answer(sample: &Sample, payments: &[Payment]) -> (Offset, Vec<u8>) {
