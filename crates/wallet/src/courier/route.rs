@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use tallyline_link::{Backoff, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ServiceInfo};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
 use tallyline_relay::Relay;
 use tokio::sync::mpsc;
 
 use super::Shared;
+
+/// Receipts that have already arrived are verified together, up to this many bundles.
+const MAX_POOLED_CERTIFICATES: usize = 8;
 
 type Queue = mpsc::Receiver<Vec<Payment>>;
 
@@ -110,11 +114,32 @@ async fn receive(
     backoff: &mut Backoff,
 ) -> Result<std::convert::Infallible, Ended> {
     loop {
-        take_reply(receiver.next().await?, index, shared)?;
+        let mut reply = receiver.next().await?;
+        while let FromGateway::Receipts(batch) = &mut reply
+            && batch.certificates.len() < MAX_POOLED_CERTIFICATES
+            && batch.entries.len() < MAX_BUNDLE_PAYMENTS
+            && let Some(waiting) = receiver.next().now_or_never()
+        {
+            match waiting? {
+                FromGateway::Receipts(more) => pool(batch, more),
+                failed => take_reply(failed, index, shared)?,
+            }
+        }
+        take_reply(reply, index, shared)?;
         backoff.reset();
         // A batch takes about a millisecond to verify, and payments may be waiting to leave.
         tokio::task::yield_now().await;
     }
+}
+
+/// Signatures by the same validators are cheaper to check together, so the further behind a route falls, the
+/// less each receipt costs. Nothing waits to be pooled.
+fn pool(batch: &mut ReceiptBatch, mut more: ReceiptBatch) {
+    for placed in more.entries.iter_mut().flat_map(|entry| &mut entry.places) {
+        placed.certificate = placed.certificate.saturating_add(batch.certificates.len() as u16);
+    }
+    batch.certificates.append(&mut more.certificates);
+    batch.entries.append(&mut more.entries);
 }
 
 fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
