@@ -34,5 +34,6 @@ cost more.
   sockets lock everybody out.
 - A listener holds 4,096 links, and one remote address at most a quarter of them. Four addresses can still fill it, and
   keys are not looked at before a place is given, so a public validator needs a firewall's rate limits in front.
-- A machine that is silent for 5 s fails the link (keepalive and `TCP_USER_TIMEOUT`). A frozen process on a live machine
+- A machine that is silent for 5 s fails the link (keepalive and `TCP_USER_TIMEOUT`); with the interface taken down
+  in a network namespace, it took 5.1 s. A frozen process on a live machine
   still acknowledges, so that is left to the layers above, which never wait for one peer.

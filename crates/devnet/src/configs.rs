@@ -1,5 +1,7 @@
 //! Each node's config file: the keys that wire it to the others, then the plan's tuning.
 
+use std::path::Path;
+
 use toml::{Table, Value, toml};
 
 use crate::{Devnet, Node, OPENING_DEPOSIT, Result, Role};
@@ -8,11 +10,10 @@ use crate::{Devnet, Node, OPENING_DEPOSIT, Result, Role};
 const RETENTION_S: i64 = 60;
 
 pub(crate) fn config(devnet: &Devnet, node: &Node) -> Result<Table> {
-    let path = |path: &std::path::Path| path.to_string_lossy().into_owned();
     let mut config = toml! {
-        network = (path(&devnet.network_file()))
-        keys = (path(&node.keys))
-        data = (path(&node.data))
+        network = (relative(devnet, &devnet.network_file()))
+        keys = (relative(devnet, &node.keys))
+        data = (relative(devnet, &node.data))
         listen = (node.listen.to_string())
         [http]
         listen = (node.http_listen.to_string())
@@ -53,10 +54,15 @@ fn bank(devnet: &Devnet, index: usize) -> Result<Table> {
         .collect();
     let mirror = devnet.dir().join("mirrors").join(Role::Bank.node(index).to_string());
     Ok(toml! {
-        operator_token = (devnet.operator_token_file(index).to_string_lossy().into_owned())
-        mirror = (mirror.to_string_lossy().into_owned())
+        operator_token = (relative(devnet, &devnet.operator_token_file(index)))
+        mirror = (relative(devnet, &mirror))
         opening_deposits = deposits
     })
+}
+
+/// Paths start from `config/`, so that a copy of the folder never writes to the original's logs.
+fn relative(devnet: &Devnet, path: &Path) -> String {
+    format!("../{}", path.strip_prefix(devnet.dir()).expect("a devnet's files are in its folder").display())
 }
 
 fn merge(config: &mut Table, further: &Table) {

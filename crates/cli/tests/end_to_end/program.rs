@@ -60,7 +60,7 @@ pub struct Background(pub Child);
 
 impl Background {
     pub fn start(folder: &Path, line: &str) -> Self {
-        Self(command(folder, line).stdout(Stdio::piped()).spawn().unwrap())
+        Self(command(folder, line).env("TALLYLINE_LOG", "error").stdout(Stdio::piped()).spawn().unwrap())
     }
 
     pub fn is_running(&mut self) -> bool {
