@@ -11,6 +11,7 @@ use toml::{Table, Value};
 use crate::program::{Background, eventually, run};
 
 const MEMBERS: usize = 6;
+const TOKEN: &str = "the-token-of-this-test-s-bank-operator";
 
 /// One bank's folder. A devnet that is never started lends it free ports.
 struct Member<'a> {
@@ -28,7 +29,7 @@ impl Member<'_> {
     /// Makes keys and configs, and returns the public part.
     fn prepare(&self) -> String {
         fs::create_dir(&self.folder).unwrap();
-        write_private(self.folder.join("bank.token"), "ab".repeat(32)).unwrap();
+        write_private(self.folder.join("bank.token"), TOKEN).unwrap();
         let (mut part, mut witness) = (String::new(), String::new());
         for &role in self.roles() {
             let (node, name) = (self.ports.node(role.node(self.index)).unwrap(), role.name());
@@ -106,4 +107,26 @@ fn separate_banks_form_a_network_from_public_parts() {
         let status = run(dir, "status --network m3/network.toml");
         (status.code == Some(0) && !status.stdout.contains("DOWN")).then_some(())
     });
+
+    let create =
+        |name| run(dir, &format!("wallet create --network m1/network.toml --wallet {name} --bank 0 --json"));
+    let [payer, payee] =
+        ["payer", "payee"].map(|name| create(name).json()["account"].as_str().unwrap().to_owned());
+    fund(&ports.node(Role::Bank.node(0)).unwrap().http, &payer);
+    run(
+        dir,
+        &format!("pay --network m1/network.toml --wallet payer --to {payee} --amount 5000 --receipt paid"),
+    )
+    .expect(0);
+    run(dir, "verify --network m5/network.toml paid").expect(0);
+}
+
+/// Opens an account and makes a deposit, as the bank's operator.
+#[tokio::main(flavor = "current_thread")]
+async fn fund(bank: &str, account: &str) {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(TOKEN);
+    for request in [put(""), put("/deposits/wire-17").json(&serde_json::json!({"amount": "5000"}))] {
+        request.send().await.unwrap().error_for_status().unwrap();
+    }
 }
