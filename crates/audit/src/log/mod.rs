@@ -6,7 +6,7 @@
 //!
 //! Each pass ends in a sort on a total order, so neither the source nor the threads show in the result.
 //!
-//! The whole log is in memory: 80 bytes a stamp, and up to about 450 a payment. Bodies are not kept.
+//! The whole log is in memory, at about 850 bytes a payment with 150 validators. Bodies are not kept.
 
 mod line;
 mod offence;
