@@ -7,31 +7,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, Timestamp};
+use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp};
 use tallyline_reader::{Event, Options, Reader, Seen, Timing};
 use tokio::time::Interval;
 
 use crate::clock::{self, second_of};
 use crate::history::{self, Writer};
 use crate::nodes::OwnMeter;
-use crate::report::{Tally, Watched};
+use crate::report::Watched;
 use crate::workload::Kind;
 
 const SAMPLE_LAG_EVERY: Duration = Duration::from_millis(10);
+/// A reader that has come no nearer to the fleet for this long is not going to.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
+/// Time for late votes to narrow ranges, and for forks to be found.
+const SETTLING: Duration = Duration::from_secs(1);
 
-/// How many of the fleet's payments are confirmed.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Counts {
+/// What the fleet holds receipts for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Goal {
+    /// How many honest payments. A reader must confirm these from the logs alone.
     pub honest: u64,
-    pub double_spends: u64,
-}
-
-impl Counts {
-    /// What the fleet has receipts for.
-    pub fn of(tally: &Tally) -> Self {
-        Self { honest: tally.honest_confirmed, double_spends: tally.double_spends_confirmed }
-    }
+    /// The receipts of double spends, for which a reader may need to be shown a liar's vote.
+    pub rivals: Vec<Receipt>,
 }
 
 /// A running reader and what it has measured.
@@ -44,7 +44,9 @@ pub struct Payee {
     /// Payments issued before this belong to some earlier load.
     since: Timestamp,
     past_perfect: Timestamp,
-    counts: Counts,
+    /// How many honest payments of the fleet it has confirmed, and which double spends.
+    honest: u64,
+    rivals: HashSet<PaymentId>,
     watched: Watched,
 }
 
@@ -59,7 +61,8 @@ impl Payee {
             ticks: tokio::time::interval(SAMPLE_LAG_EVERY),
             since: clock::now(),
             past_perfect: Timestamp::ZERO,
-            counts: Counts::default(),
+            honest: 0,
+            rivals: HashSet::default(),
             watched: Watched::default(),
         }
     }
@@ -86,9 +89,24 @@ impl Payee {
         self.past_perfect
     }
 
-    /// How many of the fleet's payments it has confirmed.
-    pub fn counts(&self) -> Counts {
-        self.counts
+    /// Reads on until it has confirmed all that the fleet has, or comes no nearer.
+    pub async fn catch_up(&mut self, goal: Goal) {
+        let settled = clock::now() + SETTLING;
+        let distance =
+            |this: &Self| (goal.honest.saturating_sub(this.honest), settled.since(this.past_perfect));
+        let (mut nearest, mut give_up_at) = (distance(self), clock::now() + STUCK_AFTER);
+        while nearest != (0, Duration::ZERO) && clock::now() < give_up_at {
+            self.turn().await;
+            if distance(self) < nearest {
+                (nearest, give_up_at) = (distance(self), clock::now() + STUCK_AFTER);
+            }
+        }
+        for receipt in goal.rivals {
+            if !self.rivals.contains(&receipt.payment().id(&self.network)) {
+                self.watched.receipts_shown += 1;
+                let _the_checker_counts_it = self.reader.import(receipt).await;
+            }
+        }
     }
 
     /// What it has measured so far.
@@ -134,11 +152,11 @@ impl Payee {
         let terms = &seen.payment().terms;
         match Kind::of(&terms.reference).filter(|_| terms.issued_at >= self.since) {
             Some(kind) if kind.is_honest() => {
-                self.counts.honest += 1;
+                self.honest += 1;
                 let waits = self.watched.payee.entry(second_of(terms.issued_at)).or_default();
                 waits.record(now.since(terms.issued_at));
             }
-            Some(Kind::DoubleSpend) => self.counts.double_spends += 1,
+            Some(Kind::DoubleSpend) => _ = self.rivals.insert(seen.id()),
             _ => {}
         }
     }

@@ -1,1 +1,186 @@
-//! Tests.
+//! One clean history, and for each check one small change that it must catch.
+
+use tallyline_protocol::{PaymentId, Sway, Timestamp, ValidatorIndex};
+
+use super::findings::Promise::{self, *};
+use super::*;
+use crate::history::{Event, Outage, Writer};
+use crate::workload::Kind;
+
+const FLEET: &str = r#"{"event":"sent","id":"aa","payer":1,"offset":0,"amount":10,"kind":"pay","due_us":1000000}
+{"event":"sent","id":"bb","payer":1,"offset":10,"amount":5,"kind":"double_spend","due_us":1000000}
+{"event":"sent","id":"cc","payer":1,"offset":14,"amount":5,"kind":"double_spend","due_us":1000000}
+{"event":"sent","id":"dd","payer":2,"offset":0,"amount":5,"kind":"forged","due_us":1000000}
+{"event":"sent","id":"ee","payer":3,"offset":0,"amount":5,"kind":"overdraft","due_us":1000000}
+{"event":"sent","id":"ff","payer":4,"offset":0,"amount":5,"kind":"hedge","due_us":1000000}
+{"event":"sent","id":"99","payer":5,"offset":3,"amount":5,"limit":7,"kind":"double_spend","due_us":1000000}
+{"event":"receipt","id":"aa","timestamp":1000100,"min":0,"max":null,"at_us":1001000}
+{"event":"receipt","id":"bb","timestamp":1000300,"min":1000200,"max":1000400,"at_us":1001000}
+"#;
+
+const READER: &str = r#"{"event":"past_perfect","timestamp":1000000}
+{"event":"pending","id":"aa"}
+{"event":"pending","id":"bb"}
+{"event":"past_perfect","timestamp":1000500}
+{"event":"confirmed","id":"aa","timestamp":1000110,"min":1000050,"max":1000190}
+{"event":"confirmed","id":"aa","timestamp":1000105,"min":1000090,"max":1000150}
+{"event":"confirmed","id":"bb","timestamp":1000300,"min":1000200,"max":1000400}
+{"event":"dead","id":"cc"}
+{"event":"evidence","validator":5}
+{"event":"gap","validator":2,"from":2000000,"to":3000000}
+{"event":"gap","validator":2,"from":3000000,"to":5000000}
+{"event":"something_new","id":"aa","colour":"red"}
+{"event":"head","validator":2,"timestamp":9000000}
+"#;
+
+/// Checks the clean history with lines added to the fleet's file, and a second reader's file.
+fn verdict(fleet: &str, reader: &str) -> Result<Verdict, Usage> {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in
+        [("fleet-0", &format!("{FLEET}{fleet}")[..]), ("reader-0", READER), ("reader-1", reader)]
+    {
+        std::fs::write(folder.path().join(format!("{name}.jsonl")), text).unwrap();
+    }
+    let outages = vec![Outage { validator: 2, from: 2_100_000, to: 4_900_000 }];
+    Manifest { liars: [5].into(), one_clock: true, outages }.save(folder.path()).unwrap();
+    check(folder.path(), false)
+}
+
+fn broken(fleet: &str, reader: &str) -> Vec<Promise> {
+    verdict(fleet, reader).unwrap().findings.broken.into_keys().collect()
+}
+
+fn after(lines: &[&str]) -> Vec<Promise> {
+    broken("", &format!("{READER}{}\n", lines.join("\n")))
+}
+
+fn replacing(old: &str, new: &str) -> Vec<Promise> {
+    assert!(READER.contains(old));
+    broken("", &READER.replace(old, new))
+}
+
+fn receipt(id: &str, timestamp: u64) -> String {
+    format!(r#"{{"event":"receipt","id":"{id}","timestamp":{timestamp},"min":0,"max":null,"at_us":1001000}}"#)
+}
+
+fn confirmed(id: &str, timestamp: u64, min: u64, max: u64) -> String {
+    format!(r#"{{"event":"confirmed","id":"{id}","timestamp":{timestamp},"min":{min},"max":{max}}}"#)
+}
+
+#[test]
+fn the_clean_history_passes_and_slowness_is_counted_apart() {
+    let clean = verdict("", READER).unwrap();
+    assert_eq!((clean.findings.violations, clean.unconverged), (0, 0));
+    assert_eq!((clean.honest, clean.honest_confirmed, clean.evidence), (2, 1, vec![5]));
+    let lagging = verdict("", &READER[..READER.find("{\"event\":\"confirmed").unwrap()]).unwrap();
+    assert_eq!((lagging.findings.violations, lagging.unconverged), (0, 2));
+}
+
+#[test]
+fn p1_a_range_that_widens_or_a_timestamp_that_leaves_it() {
+    assert_eq!(after(&[&confirmed("aa", 1_000_105, 1_000_089, 1_000_150)]), [P1]);
+    assert_eq!(after(&[&confirmed("aa", 1_000_105, 1_000_090, 1_000_151)]), [P1]);
+    assert_eq!(after(&[&confirmed("aa", 1_000_151, 1_000_090, 1_000_150)]), [P1]);
+    assert_eq!(after(&[&confirmed("aa", 1_000_105, 1_000_090, 1_000_109)]), [P1]);
+    assert_eq!(after(&[&confirmed("aa", 1_000_100, 1_000_100, 1_000_110)]), []);
+}
+
+#[test]
+fn p1_a_confirmed_payment_that_goes_away() {
+    assert_eq!(after(&[r#"{"event":"pending","id":"aa"}"#]), [P1]);
+    assert_eq!(after(&[r#"{"event":"dead","id":"bb"}"#]), [P1]);
+    assert_eq!(broken("", r#"{"event":"dead","id":"bb"}"#), [P1]);
+    assert_eq!(after(&[r#"{"event":"dead","id":"ff"}"#]), [P1]);
+}
+
+#[test]
+fn p1_a_timestamp_outside_the_time_in_which_the_payer_waited() {
+    assert_eq!(broken(&receipt("ff", 1_000_600), READER), []);
+    assert_eq!(broken(&receipt("ff", 3_000_000), READER), [P1]);
+}
+
+#[test]
+fn p2_observers_that_disagree() {
+    let reversed =
+        [confirmed("aa", 1_000_300, 1_000_250, 1_000_350), confirmed("bb", 1_000_100, 0, 1_000_120)];
+    assert_eq!(broken("", &reversed.join("\n")), [P2]);
+    assert_eq!(broken(&receipt("aa", 1_000_151), READER), [P2]);
+}
+
+#[test]
+fn p3_a_payment_below_a_past_perfect_time() {
+    assert_eq!(after(&[r#"{"event":"past_perfect","timestamp":1000499}"#]), [P3]);
+    assert_eq!(replacing("{\"event\":\"pending\",\"id\":\"aa\"}\n", ""), [P3]);
+    assert_eq!(after(&[&confirmed("ff", 1_000_600, 1_000_499, 1_000_700)]), [P3]);
+    assert_eq!(after(&[&confirmed("ff", 1_000_600, 1_000_500, 1_000_700)]), []);
+    assert_eq!(broken(&receipt("ff", 1_000_499), READER), [P3], "the readers never list it at all");
+}
+
+#[test]
+fn p3_a_horizon_excuses_only_what_is_reported_after_it() {
+    let (horizon, closed) =
+        (r#"{"event":"horizon","timestamp":1000000}"#, r#"{"event":"past_perfect","timestamp":2000000}"#);
+    assert_eq!(broken("", &[horizon, closed].join("\n")), []);
+    assert_eq!(broken("", &[closed, horizon].join("\n")), [P3]);
+    assert_eq!(broken("", &[&horizon.replace("1000000", "999999"), closed].join("\n")), [P3]);
+}
+
+#[test]
+fn p5_evidence_against_an_honest_validator() {
+    assert_eq!(after(&[r#"{"event":"evidence","validator":4}"#]), [P5]);
+}
+
+#[test]
+fn p6_an_outage_that_is_not_declared() {
+    assert_eq!(replacing(r#""from":3000000"#, r#""from":3500000"#), [P6]);
+    assert_eq!(replacing(r#""event":"gap""#, r#""event":"other""#), [P6]);
+}
+
+#[test]
+fn p8_money_that_should_not_have_been_confirmed() {
+    let again =
+        r#"{"event":"sent","id":"a2","payer":1,"offset":0,"amount":10,"kind":"resend","due_us":1000000}"#;
+    assert_eq!(broken(&format!("{again}\n{}", receipt("a2", 1_000_600)), READER), [P8], "a retry paid twice");
+    assert_eq!(broken(&receipt("cc", 1_000_600), &READER.replace("dead", "pending")), [P1, P8]);
+    for id in ["dd", "ee", "99", "0123"] {
+        assert_eq!(broken(&receipt(id, 1_000_600), READER), [P8], "{id}");
+        assert_eq!(after(&[&confirmed(id, 1_000_600, 1_000_500, 1_000_700)]), [P8], "{id}");
+    }
+}
+
+#[test]
+fn damage_is_an_error_unless_it_is_an_unfinished_last_line() {
+    assert!(verdict(r#"{"event":"receipt","id":"a"#, READER).is_ok());
+    assert!(verdict("{\"event\":\"receipt\",\"id\":\"a\n", READER).is_err());
+    assert!(verdict("{\"event\":\"receipt\",\"id\":\"aa\"}\n", READER).is_err());
+    assert!(check(tempfile::tempdir().unwrap().path(), false).is_err());
+}
+
+#[test]
+fn the_checker_reads_what_the_writer_writes_and_so_does_the_product() {
+    let folder = tempfile::tempdir().unwrap();
+    let (id, timestamp, validator) = (PaymentId([0xab; 32]), Timestamp(7), ValidatorIndex(3));
+    let sway = Sway { min: Timestamp(8), max: None };
+    let write = |name: &str, events: &[Event]| {
+        let mut writer = Writer::create(Some(&folder.path().join(name))).unwrap();
+        events.iter().for_each(|event| writer.record(*event));
+        writer.finish().unwrap();
+        std::fs::read_to_string(folder.path().join(name)).unwrap()
+    };
+    let sent = Event::Sent { id, payer: 1, offset: 2, amount: 3, limit: 4, kind: Kind::Pay, due: timestamp };
+    write("fleet-0.jsonl", &[sent, Event::Receipt { id, timestamp, sway, at: timestamp }]);
+    let seen = [
+        Event::Pending { id },
+        Event::Confirmed { id, timestamp, sway, historical: true },
+        Event::Dead { id },
+        Event::PastPerfect { timestamp },
+        Event::Horizon { timestamp },
+        Event::Gap { validator, from: timestamp, to: timestamp },
+        Event::Evidence { validator },
+    ];
+    for line in write("reader-0.jsonl", &seen).lines() {
+        serde_json::from_str::<tallyline_reader::Line>(line).unwrap();
+    }
+    let verdict = check(folder.path(), false).unwrap();
+    assert_eq!((verdict.honest_confirmed, verdict.findings.broken), (1, [(P1, 3), (P8, 1)].into()));
+}

@@ -12,7 +12,6 @@ use crate::clock::{self, parse_unix};
 use crate::fleet::Fleet;
 use crate::history::Writer;
 use crate::nodes::readers::Readers;
-use crate::payee::Counts;
 use crate::report::{Part, Report};
 use crate::usage::Usage;
 use crate::workload::Shard;
@@ -73,8 +72,8 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     }
     let patience = workload.duration + load.patience_s;
     let presigned = load.presign(workload, signer, args.start_at)?;
-    let mut paid = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
-    let mut parts = readers.finish(Counts::of(&paid.tally)).await?;
+    let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
+    let mut parts = readers.finish(&goal).await?;
 
     let verdict = match history {
         Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),

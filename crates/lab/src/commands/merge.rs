@@ -19,6 +19,9 @@ pub struct Args {
     /// Of several loads saved there, take the one that began at this time
     #[arg(long, value_name = "UNIX_S", value_parser = crate::clock::parse_unix)]
     start_at: Option<tallyline_protocol::Timestamp>,
+    /// Go on although some shards are missing
+    #[arg(long)]
+    partial: bool,
 }
 
 pub fn run(args: Args, json: bool) -> Result<bool> {
@@ -31,7 +34,9 @@ pub fn run(args: Args, json: bool) -> Result<bool> {
     // A shard that is missing would take its slow payments with it.
     let shards: Vec<_> = parts.iter().filter_map(Part::paid).map(|paid| paid.shard).collect();
     let count = shards.first().map_or(1, |shard| shard.count);
-    if !shards.iter().map(|shard| (shard.index, shard.count)).eq((0..count).map(|index| (index, count))) {
+    if !args.partial
+        && !shards.iter().map(|shard| (shard.index, shard.count)).eq((0..count).map(|index| (index, count)))
+    {
         let found: Vec<_> = shards.iter().map(|shard| format!("{}/{}", shard.index, shard.count)).collect();
         bail!(Usage(format!("each shard of one load is needed once, and these were found: {found:?}")));
     }

@@ -14,9 +14,8 @@ use crate::faults::Faults;
 use crate::faults::driver::Driver;
 use crate::fleet::Fleet;
 use crate::history::{Manifest, Outage, Writer};
-use crate::nodes::Site;
 use crate::nodes::readers::Readers;
-use crate::payee::Counts;
+use crate::nodes::{Site, archives};
 use crate::report::{Part, Report};
 use crate::usage::Usage;
 use crate::workload::{Shard, Workload};
@@ -126,14 +125,18 @@ async fn experiment(
         load.presign(workload, signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?, None)?;
     let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
     let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
-    let paid = fleet.pay(presigned, patience, writer).await?;
+    let (paid, goal) = fleet.pay(presigned, patience, writer).await?;
 
     let outages = driver.finish().await?;
-    // A node that has come back gets the chance to sign, and so to contradict itself, before the readers stop.
-    if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
-        eprintln!("after the faults, {error}");
-    }
-    let mut parts = readers.finish(Counts::of(&paid.tally)).await?;
+    let readers = async {
+        // A node that has come back gets the chance to sign, and so to contradict itself, before they stop.
+        if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
+            eprintln!("after the faults, {error}");
+        }
+        readers.finish(&goal).await
+    };
+    let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid))?;
+    parts.extend(archives.into_iter().map(Part::Archived));
     parts.push(Part::Paid(Box::new(paid)));
     history.map(|history| manifest(devnet, faults, outages).save(history)).transpose()?;
     Ok(parts)

@@ -5,21 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{Timestamp, wire};
 use tallyline_reader::{Begin, Options};
 use tallyline_service::{Shutdown, load_network};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::clock::{self, parse_seconds};
 use crate::history::Writer;
-use crate::payee::{Counts, Payee};
+use crate::payee::Payee;
 use crate::report::{Part, Reader, Window};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
-/// A reader that has come no nearer to the fleet for this long is not going to.
-const STUCK_AFTER: Duration = Duration::from_secs(15);
-/// Time for late votes to narrow ranges, and for forks to be found.
-const SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(
@@ -88,22 +84,6 @@ async fn obey(payee: &mut Payee, start: Timestamp) -> Result<()> {
             println!("ready");
         }
     };
-    catch_up(payee, serde_json::from_str(&order)?).await;
+    payee.catch_up(wire::decode(&hex::decode(order)?)?).await;
     Ok(())
-}
-
-async fn catch_up(payee: &mut Payee, goal: Counts) {
-    let settled = clock::now() + SETTLING;
-    let distance = |payee: &Payee| {
-        let Counts { honest, double_spends } = payee.counts();
-        let missing = goal.honest.saturating_sub(honest) + goal.double_spends.saturating_sub(double_spends);
-        (missing, settled.since(payee.past_perfect()))
-    };
-    let (mut nearest, mut give_up_at) = (distance(payee), clock::now() + STUCK_AFTER);
-    while nearest != (0, Duration::ZERO) && clock::now() < give_up_at {
-        payee.turn().await;
-        if distance(payee) < nearest {
-            (nearest, give_up_at) = (distance(payee), clock::now() + STUCK_AFTER);
-        }
-    }
 }

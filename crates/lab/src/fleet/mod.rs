@@ -17,14 +17,16 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Timestamp};
+use parking_lot::Mutex;
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Receipt, Timestamp};
 use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route, Submission};
 
 use crate::clock;
 use crate::history::Writer;
 use crate::nodes::OwnMeter;
+use crate::payee::Goal;
 use crate::report::Paid;
-use crate::workload::Shard;
+use crate::workload::{Kind, Shard};
 use ledger::{Ledger, Way};
 pub use presign::Presigned;
 use standalone::Standalone;
@@ -34,6 +36,8 @@ const TICK: Duration = Duration::from_micros(250);
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// A flood of receipts after an outage must not hold up payments that are due.
 const NEWS_A_TICK: usize = 8192;
+/// Bounds the receipts of double spends that are kept.
+const MAX_KEPT_VOTES: usize = 500_000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -57,7 +61,11 @@ pub struct Fleet {
     /// Bounded by the submissions in flight, each of which has one outcome.
     news: Receiver<Vec<News>>,
     ledger: Ledger,
+    rivals: Rivals,
 }
+
+/// The receipts of double spends. A liar's vote may be in one of these and in no log.
+type Rivals = Arc<Mutex<Vec<Receipt>>>;
 
 impl Fleet {
     /// Connects to the gateways. A shard prefers its own share of them.
@@ -65,10 +73,10 @@ impl Fleet {
         let gateways = network.file().gateways.len();
         let prefer = shard.gateways(gateways);
         let options = CourierOptions { prefer: prefer.clone(), seed: shard.index, ..Default::default() };
-        let (sender, news) = channel();
+        let ((sender, news), rivals) = (channel(), Rivals::default());
         let [courier, cheats] = [options.clone(), options].map(|options| {
             let (courier, deliveries) = Courier::start(network.clone(), Route::gateways(network), options);
-            tokio::spawn(stamp_deliveries(network.clone(), deliveries, sender.clone()));
+            tokio::spawn(stamp_deliveries(network.clone(), deliveries, sender.clone(), rivals.clone()));
             courier
         });
         if tokio::time::timeout(CONNECT_PATIENCE, courier.wait_connected(gateways)).await.is_err() {
@@ -77,23 +85,19 @@ impl Fleet {
             eprintln!("some gateways do not answer; going on without them");
         }
         let standalone = Standalone::start(network.clone(), sender)?;
-        Ok(Self {
-            shard,
-            courier,
-            cheats,
-            standalone,
-            news,
-            ledger: Ledger::new(gateways, prefer, standalone_share),
-        })
+        let ledger = Ledger::new(gateways, prefer, standalone_share);
+        Ok(Self { shard, courier, cheats, standalone, news, ledger, rivals })
     }
 
     /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
-    pub async fn pay(self, load: Presigned, patience: Duration, history: Writer) -> Result<Paid> {
+    pub async fn pay(self, load: Presigned, patience: Duration, history: Writer) -> Result<(Paid, Goal)> {
         eprintln!("the load starts in {:.1} s", load.start().since(clock::now()).as_secs_f64());
         let (meter, shard, give_up_at) = (OwnMeter::start(), self.shard, load.start() + patience);
+        let rivals = self.rivals.clone();
         // A thread of its own keeps time more finely than the runtime's timers, and no task can delay it.
         let paid = tokio::task::spawn_blocking(move || self.pace(load, give_up_at, history)).await??;
-        Ok(Paid { shard, process: meter.samples(), ..paid })
+        let goal = Goal { honest: paid.tally.honest_confirmed, rivals: std::mem::take(&mut rivals.lock()) };
+        Ok((Paid { shard, process: meter.samples(), ..paid }, goal))
     }
 
     fn pace(mut self, mut load: Presigned, give_up_at: Timestamp, mut history: Writer) -> Result<Paid> {
@@ -153,7 +157,12 @@ impl Fleet {
     }
 }
 
-async fn stamp_deliveries(network: Arc<Network>, mut deliveries: Deliveries, sender: Sender<Vec<News>>) {
+async fn stamp_deliveries(
+    network: Arc<Network>,
+    mut deliveries: Deliveries,
+    sender: Sender<Vec<News>>,
+    rivals: Rivals,
+) {
     let mut measured = false;
     while let Some(batch) = deliveries.next().await {
         let at = clock::now();
@@ -161,6 +170,11 @@ async fn stamp_deliveries(network: Arc<Network>, mut deliveries: Deliveries, sen
             let Outcome::Confirmed(confirmed) = delivery.outcome else {
                 return News { id: delivery.id, at, confirmation: None, receipt_bytes: None };
             };
+            if Kind::of(&confirmed.payment().terms.reference) == Some(Kind::DoubleSpend) {
+                let mut rivals = rivals.lock();
+                let has_room = rivals.len() * network.quorum().size() < MAX_KEPT_VOTES;
+                rivals.extend(has_room.then(|| confirmed.receipt(&network)));
+            }
             let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
             let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
             News { id: delivery.id, at, confirmation: Some(confirmed.confirmation()), receipt_bytes }

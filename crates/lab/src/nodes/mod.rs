@@ -3,6 +3,7 @@
 //! A node is the `tallyline` program itself, unless a fault has to reach inside it. Such a validator is the same
 //! library in a [wrapper](crate::faults::wrapper).
 
+pub mod archives;
 mod meter;
 pub mod placement;
 pub mod readers;
@@ -86,7 +87,7 @@ impl Site {
             while let Err(reason) = probe.ready(&node.http).await {
                 if let Some(crashed) = self.hosted().crashed.first() {
                     bail!("{crashed}");
-                } else if self.control(|processes| processes.pid(node.id)).flatten().is_none() {
+                } else if !self.is_running(node.id) {
                     break;
                 } else if clock::now() > deadline {
                     bail!("{} is not ready: {reason}", node.id);
@@ -95,6 +96,11 @@ impl Site {
             }
         }
         Ok(())
+    }
+
+    /// Whether the node has a process.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.control(|processes| processes.pid(node)).flatten().is_some()
     }
 
     /// Acts on the processes, unless they have been stopped for good.

@@ -1,6 +1,6 @@
 //! A run's readers, each a `watch` process of its own.
 //!
-//! A reader prints a line once it is following. It is later given a line that says how many payments were confirmed,
+//! A reader prints a line once it is following. It is later given a line that says what the fleet has confirmed,
 //! catches up with that, and prints what it measured. If its input closes first, it ends: it never outlives the run.
 
 use std::path::Path;
@@ -8,10 +8,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tallyline_protocol::wire;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
-use crate::payee::Counts;
+use crate::payee::Goal;
 use crate::report::Part;
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
@@ -40,8 +41,8 @@ impl Readers {
     }
 
     /// Lets each reader catch up with the fleet, and returns what it measured.
-    pub async fn finish(mut self, confirmed: Counts) -> Result<Vec<Part>> {
-        let line = serde_json::to_string(&confirmed)? + "\n";
+    pub async fn finish(mut self, goal: &Goal) -> Result<Vec<Part>> {
+        let line = hex::encode(wire::encode(goal)) + "\n";
         for (child, _) in &mut self.0 {
             let input = child.stdin.as_mut().expect("it is piped");
             input.write_all(line.as_bytes()).await.context("a reader has crashed")?;

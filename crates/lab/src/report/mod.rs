@@ -17,7 +17,7 @@ use tallyline_protocol::Timestamp;
 use crate::check::Verdict;
 use crate::clock::second_of;
 pub use latency::Latencies;
-pub use parts::{Hosted, Paid, Part, Sample, Samples, Second, Tally, Watched};
+pub use parts::{Archived, Hosted, Paid, Part, Sample, Samples, Second, Tally, Watched};
 
 /// The roles that every report names, measured or not.
 const ROLES: [&str; 3] = ["validator", "gateway", "archive"];
@@ -53,6 +53,8 @@ pub struct Report {
     pub fleet_lateness: Quantiles,
     /// Each full reader.
     pub readers: Vec<Reader>,
+    /// Each archive that was running at the end.
+    pub archives: Vec<Archived>,
     /// The nodes that ended when no fault called for it.
     pub crashed: Vec<String>,
     /// What the checker found.
@@ -96,6 +98,8 @@ pub struct Reader {
     pub past_perfect_lag: Quantiles,
     pub cores: f64,
     pub received_mb_s: f64,
+    /// The double spends that it confirmed only when shown their receipts.
+    pub receipts_shown: u64,
     pub evidence: BTreeSet<u16>,
     /// The validators that declared a gap during the load.
     pub gaps: BTreeSet<u16>,
@@ -111,11 +115,12 @@ pub struct Window {
 impl Report {
     /// Adds up the parts of one run.
     pub fn merge(parts: &[Part], check: Option<Verdict>) -> Self {
-        let (mut fleets, mut watchers, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut fleets, mut watchers, mut hosts, mut archives) = (vec![], vec![], vec![], vec![]);
         parts.iter().for_each(|part| match part {
             Part::Paid(paid) => fleets.push(&**paid),
             Part::Watched(watched) => watchers.push(&**watched),
             Part::Hosted(hosted) => hosts.push(hosted),
+            Part::Archived(archived) => archives.push(*archived),
         });
         let start = fleets.iter().map(|fleet| fleet.start).min().unwrap_or_default();
         let window = Window { start, end: fleets.iter().map(|fleet| fleet.end).max().unwrap_or_default() };
@@ -157,6 +162,7 @@ impl Report {
             busiest_cores: by_role(&processes, |samples| window.cores(samples), most),
             fleet_lateness: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.lateness), 0),
             readers,
+            archives,
             crashed: hosts.iter().flat_map(|host| host.crashed.clone()).collect(),
             check,
             start,
@@ -173,6 +179,7 @@ impl Report {
         self.violations.unwrap_or(0) == 0
             && self.tally.honest_confirmed == self.tally.honest
             && self.readers.iter().all(|reader| reader.confirmed >= self.tally.honest)
+            && self.archives.iter().all(|archive| archive.confirmed >= self.tally.honest)
             && self.check.as_ref().is_none_or(|verdict| verdict.unconverged == 0)
             && self.crashed.is_empty()
     }
@@ -203,6 +210,7 @@ impl Reader {
             past_perfect_lag: Quantiles::of_all(lags, 0),
             cores: round(window.cores(&watched.process)),
             received_mb_s: round(bytes as f64 / 1e6 / window.seconds()),
+            receipts_shown: watched.receipts_shown,
             evidence: watched.evidence.clone(),
             gaps: watched.gaps.iter().filter(|gap| *gap.1 > window.start).map(|gap| *gap.0).collect(),
         }

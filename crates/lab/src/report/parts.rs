@@ -21,6 +21,8 @@ pub enum Part {
     Watched(Box<Watched>),
     /// A machine's.
     Hosted(Hosted),
+    /// An archive's.
+    Archived(Archived),
 }
 
 /// What a fleet measured.
@@ -93,6 +95,8 @@ pub struct Watched {
     pub past_perfect_lag: BTreeMap<u64, Latencies>,
     /// The bytes that it had received by the end of each second.
     pub received_bytes: BTreeMap<u64, u64>,
+    /// The double spends that it had not confirmed when it was shown their receipts.
+    pub receipts_shown: u64,
     /// The validators against which it found evidence.
     pub evidence: BTreeSet<u16>,
     /// When each validator's last gap ended.
@@ -108,6 +112,17 @@ pub struct Hosted {
     pub nodes: BTreeMap<String, Samples>,
     /// The nodes that ended when no fault called for it, and how.
     pub crashed: Vec<String>,
+}
+
+/// How far an archive had come once it had caught up with the fleet, or was given up on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Archived {
+    /// Which archive.
+    pub index: usize,
+    /// The payments that it had confirmed.
+    pub confirmed: u64,
+    /// How long after the last receipt that was.
+    pub after_load_ms: u64,
 }
 
 /// A process's use of the machine over time, across restarts.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Quantiles, Reader, Report};
+use super::{Archived, Quantiles, Reader, Report};
 use crate::check::Verdict;
 
 impl Display for Report {
@@ -22,6 +22,9 @@ impl Display for Report {
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
         self.readers.iter().try_for_each(|reader| writeln!(f, "{reader}"))?;
+        for Archived { confirmed, after_load_ms, .. } in &self.archives {
+            writeln!(f, "archive       {confirmed} confirmed, {after_load_ms} ms after the load")?;
+        }
         writeln!(f, "µs a payment  {}", roles(&self.cpu_us_per_payment))?;
         writeln!(f, "most cores    {}", roles(&self.busiest_cores))?;
         writeln!(f, "MiB           {}", roles(&self.rss_mib))?;

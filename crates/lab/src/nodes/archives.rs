@@ -1,0 +1,39 @@
+//! Whether the archives kept up. One that lags during the load looks cheap, so the report says how long each needed.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tallyline_devnet::{Node, Role};
+use tallyline_service::api::archive::Status;
+
+use super::Site;
+use crate::clock;
+use crate::report::{Archived, Paid};
+
+const POLL: Duration = Duration::from_millis(100);
+/// An archive that has confirmed nothing more for this long is not going to.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
+
+/// Waits until each running archive has as many confirmed payments as the fleet has honest receipts.
+pub async fn catch_up(site: &Site, paid: &Paid) -> Result<Vec<Archived>> {
+    let client = reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()?;
+    let archives = site.nodes.iter().filter(|node| node.id.role == Role::Archive && site.is_running(node.id));
+    Ok(join_all(archives.map(|archive| follow(&client, archive, paid))).await)
+}
+
+async fn follow(client: &reqwest::Client, archive: &Node, paid: &Paid) -> Archived {
+    let status =
+        async || client.get(format!("{}/v1/status", archive.http)).send().await?.json::<Status>().await;
+    let (mut confirmed, mut give_up_at) = (0, clock::now() + STUCK_AFTER);
+    loop {
+        if let Some(status) = status().await.ok().filter(|status| status.confirmed > confirmed) {
+            (confirmed, give_up_at) = (status.confirmed, clock::now() + STUCK_AFTER);
+        }
+        if confirmed >= paid.tally.honest_confirmed || clock::now() > give_up_at {
+            let after_load_ms = clock::now().since(paid.end).as_millis() as u64;
+            return Archived { index: archive.id.index, confirmed, after_load_ms };
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

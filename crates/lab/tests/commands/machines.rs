@@ -1,0 +1,73 @@
+//! The commands for several machines, with loopback addresses standing in for them.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tallyline_devnet::{Devnet, Plan, Role};
+
+use crate::lab::Lab;
+
+/// A command in the background, which a failing test does not leave behind.
+struct Background(Child);
+
+impl Background {
+    fn start(lab: &Lab, line: &str) -> Self {
+        Self(lab.command(line).stdout(Stdio::piped()).spawn().unwrap())
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+#[test]
+fn witnesses_go_on_another_machine_of_their_validators_group() {
+    let lab = Lab::offline();
+    let groups = "--on validator=n8..9 --on validator=n10,far --on gateway=g --archives 0";
+    lab.json(&format!("plan --dir net --validators 8 {groups}"), 0);
+    let devnet = Devnet::open(lab.folder.path().join("net")).unwrap();
+    let hosts = |role: Role| [0, 1, 2, 4, 7].map(|index| devnet.node(role.node(index)).unwrap().host.clone());
+    assert_eq!(hosts(Role::Validator), ["n8", "n8", "n9", "n10", "far"]);
+    assert_eq!(hosts(Role::Witness), ["n9", "n9", "n8", "far", "n10"]);
+}
+
+#[test]
+fn machines_that_plan_alone_form_one_network_and_their_shards_merge() {
+    let lab = Lab::with_network();
+    // This devnet never runs. It keeps a stretch of free ports from other tests.
+    let ports = Devnet::create(lab.folder.path().join("ports"), &Plan::default()).unwrap();
+    let base_port = ports.plan().base_port.unwrap();
+    let groups = "--on validator=127.0.0.1..2 --on gateway=127.0.0.1..2 --archives 0";
+    let mut hosts = [1, 2].map(|n| {
+        lab.json(&format!("plan --dir net{n} --validators 6 --base-port {base_port} {groups}"), 0);
+        Background::start(
+            &lab,
+            &format!("host --dir net{n} --host 127.0.0.{n} --skew 0=2000 --save host{n}.json"),
+        )
+    });
+    for host in &mut hosts {
+        assert_eq!(BufReader::new(host.0.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
+    }
+
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 2;
+    let load = "load --network net1/network.toml --rate 100 --seconds 2 --patience-s 120";
+    let shard = |n| format!("{load} --shard {n}/2 --start-at {start} --history seen --save load{n}.json");
+    for mut shard in [0, 1].map(|n| Background::start(&lab, &shard(n))) {
+        assert!(shard.0.wait().unwrap().success());
+    }
+    let again = lab.json(&format!("{load} --readers 1"), 0);
+    assert!(again["payee_p99_ms"].is_number(), "a second run has fresh accounts, and a reader can join late");
+    drop(hosts);
+
+    let report = lab.json("merge host1.json host2.json load0.json load1.json --history seen", 0);
+    assert!(report["honest_confirmed"] == 200 && report["violations"] == 0);
+    assert!(report["rss_mib"]["witness"].is_number());
+    assert_eq!(lab.exit_code("merge host1.json load0.json"), 2);
+}
