@@ -20,6 +20,8 @@ const MAX_TRUST: i32 = 4096;
 const MAX_ORIGINS: usize = 1 << 16;
 /// What an origin of which nothing is known may put in one batch, and may queue however long the line is.
 const STRANGER_SHARE: usize = 16;
+/// Cuts that a quiet relay saves up, so that in a trickle a payment does not wait for being close behind another.
+const SAVED_CUTS: u32 = 3;
 const SUSPECT_BATCH: usize = 128;
 const SUSPECT_WAITING: usize = 4096;
 /// About three times what finding a forgery costs, which holds forgers to a quarter of a core.
@@ -52,6 +54,9 @@ struct Line {
     turns: VecDeque<Origin>,
     waiting: usize,
     last_cut: Option<Timestamp>,
+    last_was_enough: bool,
+    /// Each cut of too few payments costs one longest interval, and this is how far ahead they have been spent.
+    paid_until: Timestamp,
     resting_until: Timestamp,
 }
 
@@ -95,7 +100,11 @@ impl Intake {
         let due = match pacing {
             _ if line.waiting >= self.full(standing) => oldest,
             Pacing::Adaptive if line.waiting >= enough_payments => after(shortest_interval_ms),
-            Pacing::Adaptive => after(longest_interval_ms),
+            Pacing::Adaptive => {
+                // A stream that filled the last bundle is given time to fill the next.
+                let pause_ms = shortest_interval_ms.saturating_mul(if line.last_was_enough { 2 } else { 1 });
+                after(pause_ms).max(line.paid_until - ms(longest_interval_ms) * SAVED_CUTS)
+            }
             Pacing::Fixed => {
                 let interval_us = longest_interval_ms.saturating_mul(1000);
                 let start = oldest.max(line.last_cut.unwrap_or_default());
@@ -133,6 +142,11 @@ impl Intake {
         }
         line.waiting -= batch.len();
         line.last_cut = Some(now);
+        line.last_was_enough = batch.len() >= self.options.enough_payments;
+        if !line.last_was_enough {
+            let interval = ms(self.options.longest_interval_ms);
+            line.paid_until = line.paid_until.clamp(now, now + interval * SAVED_CUTS) + interval;
+        }
         batch
     }
 

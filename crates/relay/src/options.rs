@@ -9,8 +9,8 @@ use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pacing {
-    /// Once it is worth its votes, or the last one is [`Options::longest_interval_ms`] old. So the first
-    /// payment after a silence leaves at once.
+    /// Once it is worth its votes, and otherwise once in [`Options::longest_interval_ms`] on average. So in a
+    /// trickle, or after a silence, a payment leaves at once.
     Adaptive,
     /// At every multiple of [`Options::longest_interval_ms`].
     Fixed,

@@ -7,13 +7,13 @@ use tallyline_relay::{Measure, Options, Pacing};
 use crate::world::World;
 
 #[test]
-fn a_payment_after_silence_takes_one_round_trip() {
+fn a_payment_in_a_trickle_takes_one_round_trip() {
     let mut world = World::new(150);
-    for _ in 0..3 {
+    for pause_ms in [200, 5, 5, 200] {
         world.stream(1, 1);
-        world.run(200);
+        world.run(pause_ms);
     }
-    world.expect_confirmed(3, 81);
+    world.expect_confirmed(4, 81);
     assert_eq!(world.receipts[0].0.votes().count(), 120);
 }
 
@@ -23,7 +23,7 @@ fn a_stream_costs_one_batch_of_votes_for_each_bundle() {
     world.stream(8, 300);
     world.expect_confirmed(2400, 106);
     let bundles = world.bundles();
-    assert!(bundles[1..bundles.len() - 1].iter().all(|&size| size == 48), "{bundles:?}");
+    assert!(bundles[4..bundles.len() - 1].iter().all(|&size| size == 48), "{bundles:?}");
     assert_eq!(world.checked_votes(), 120 * bundles.len());
     assert_eq!(world.count(Measure::Resent) + world.count(Measure::Fetched), 0);
 }
@@ -32,7 +32,7 @@ fn a_stream_costs_one_batch_of_votes_for_each_bundle() {
 fn a_small_gateway_bundles_for_longer_and_a_large_one_fills_its_bundles() {
     let mut small = World::new(6);
     small.stream(1, 251);
-    assert_eq!(small.bundles().len(), 11);
+    assert_eq!(small.bundles().len(), 14);
 
     let mut large = World::new(6);
     large.stream(200, 30);
