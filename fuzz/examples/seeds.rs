@@ -1,0 +1,96 @@
+//! Writes the shared history in every format under `corpus/`, for the fuzzers to start from.
+
+use std::path::Path;
+
+use tallyline_fuzz::{HISTORY, History, LIAR, network};
+use tallyline_protocol::wire::{self, *};
+use tallyline_protocol::*;
+
+fn write(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    std::fs::create_dir_all(&folder).unwrap();
+    for (number, seed) in seeds.into_iter().enumerate() {
+        std::fs::write(folder.join(format!("seed-{number}")), seed).unwrap();
+    }
+}
+
+/// Every validator's vote on the bundle, signed and sealed by turns.
+fn votes() -> Vec<Vote> {
+    let vote = |(validator, [record, _]): (u16, &[Record; 2])| match validator % 2 {
+        0 => record.vote(0),
+        _ => HISTORY.sample.vote(validator, 0, record.seal.header.timestamp, &record.stamps[0]),
+    };
+    (0..).zip(&HISTORY.logs).map(vote).collect()
+}
+
+fn endorsement(index: usize) -> Endorsement {
+    let part = Part { place: HISTORY.bundle.place(index), votes: votes() };
+    Endorsement { payment: HISTORY.bundle.payments()[index], parts: vec![part] }
+}
+
+/// Every kind of accusation, which is true only of the liar.
+fn accusations(accused: u16) -> Vec<Evidence> {
+    let History { bundle, rejected, logs, fork, .. } = &*HISTORY;
+    let [first, second] = &logs[usize::from(accused)];
+    let cast = |bundle: &Bundle, index, vote| PaymentVote {
+        payment: bundle.payments()[index],
+        path: bundle.place(index).path,
+        vote,
+    };
+    let honest = cast(bundle, 0, votes().remove(accused.into()));
+    let other = if accused == LIAR { fork } else { first };
+    vec![
+        Evidence::Fork(Utterance::Seal(first.seal), Utterance::Vote(bundle.root(), other.vote(0))),
+        Evidence::BrokenLink(other.seal, second.seal),
+        Evidence::TimeReversed(Utterance::Seal(other.seal), Utterance::Seal(second.seal)),
+        Evidence::DoubleVote(honest.clone(), cast(bundle, 0, other.vote(0))),
+        Evidence::OverlappingVotes(honest, cast(rejected, 0, fork.vote(1))),
+        Evidence::InvalidVote(cast(rejected, 1, fork.vote(1))),
+        Evidence::UnloggedVote(first.clone(), rejected.root(), fork.vote(1)),
+    ]
+}
+
+fn proofs() -> Vec<ProofFile> {
+    let death = DeathProof { payment: HISTORY.rejected.payments()[0], rivals: vec![endorsement(0)] };
+    let evidence =
+        [1, LIAR].into_iter().flat_map(accusations).map(|evidence| ProofFile::Evidence(evidence.into()));
+    let receipts = (0..4).map(|index| ProofFile::Receipt(Receipt(endorsement(index))));
+    receipts.chain([ProofFile::Death(death)]).chain(evidence).collect()
+}
+
+fn batch(indexes: &[usize]) -> ReceiptBatch {
+    let entry = |&index: &usize| BatchEntry {
+        id: HISTORY.bundle.ids()[index],
+        places: vec![BatchPlace { certificate: 0, place: HISTORY.bundle.place(index) }],
+    };
+    let certificates = vec![Certificate { bundle: HISTORY.bundle.root(), votes: votes() }];
+    ReceiptBatch { certificates, entries: indexes.iter().map(entry).collect() }
+}
+
+fn main() {
+    let History { bundle, rejected, logs, fork, .. } = &*HISTORY;
+    let records: Vec<_> = logs.iter().map(|[first, _]| first.clone()).chain([fork.clone()]).collect();
+    let extract = |index: usize| Extract {
+        records: records.clone(),
+        payments: vec![(bundle.payments()[index].terms, vec![bundle.place(index)])],
+    };
+    let claim = fork.seal.claim(network()).unwrap();
+    let messages = [
+        encode(&ToValidator::Submit(bundle.root(), bundle.body().clone())),
+        encode(&FromValidator::Record(fork.clone().into())),
+        encode(&ToGateway::Submit(bundle.payments().to_vec())),
+        encode(&FromGateway::Receipts(batch(&[0]))),
+    ];
+    let json = proofs().into_iter().map(|proof| serde_json::to_string(&proof).unwrap());
+
+    write("messages", messages);
+    write("text", json.chain([HISTORY.sample.account(1).to_string()]));
+    write("network_file", [network().to_toml()]);
+    write("bundle", [&bundle.body().0, &rejected.body().0]);
+    write("record", [wire::encode(&records), wire::encode(&logs[0][..])]);
+    write("proof_file", proofs().iter().map(|proof| proof.encode(network())));
+    write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2])].iter().map(encode));
+    write("extract", (0..4).map(|index| encode(&extract(index))));
+    write("refund", (0..4).map(|index| encode(&RefundProof { payments: vec![endorsement(index)] })));
+    write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
+}

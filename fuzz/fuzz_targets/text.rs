@@ -1,0 +1,14 @@
+//! The forms that people and HTTP clients write.
+#![no_main]
+
+use tallyline_protocol::{Account, PaymentId, ProofFile};
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    if let Ok(account) = text.parse::<Account>() {
+        assert_eq!(account.to_string().parse(), Ok(account));
+    }
+    let _ = text.parse::<PaymentId>();
+    if let Ok(proof) = serde_json::from_str::<ProofFile>(text) {
+        let _ = proof.verify(tallyline_fuzz::network());
+    }
+});

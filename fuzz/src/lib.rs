@@ -1,0 +1,68 @@
+//! One small history that the fuzz targets share.
+//!
+//! A fuzzer cannot forge a signature, so it can only rearrange what this history signed. That lets a target
+//! check more than "no panic": whatever verifies must be true of the history. `examples/seeds.rs` writes it
+//! out in every format, as the corpus to start from.
+
+use std::sync::LazyLock;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::*;
+
+/// The one validator that breaks the rules.
+pub const LIAR: u16 = 5;
+
+/// What was signed.
+pub struct History {
+    /// Six validators, so five votes confirm.
+    pub sample: Sample,
+    /// Payments 0 and 1 are confirmed. Payment 2 is one vote short. Payment 3 is a confirmed cancel.
+    pub bundle: Bundle,
+    /// A rival of payment 0, and a forgery. Only the liar stamped them.
+    pub rejected: Bundle,
+    /// For each validator, a seal that stamps `bundle` and then a heartbeat.
+    pub logs: Vec<[Record; 2]>,
+    /// The liar's other first seal, which stamps both bundles.
+    pub fork: Record,
+}
+
+pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let sample = Sample::new(1, 6);
+    let network = &sample.network;
+    let bundle = Bundle::new(network, (0..4).map(|payer| sample.payment(payer, 3, 0, 10)).collect());
+    let forgery = Payment { signature: Signature([1; 64]), ..sample.payment(7, 3, 0, 1) };
+    let rejected = Bundle::new(network, vec![sample.payment(0, 4, 5, 10), forgery]);
+    let stamp = |bundle: &Bundle, left_out: Option<usize>| Stamp {
+        bundle: bundle.root(),
+        exclusions: left_out.into_iter().collect(),
+    };
+    let log = |validator: u16| {
+        let stamps = vec![stamp(&bundle, (validator < 2).then_some(2))];
+        let first = sample.record(validator, None, Timestamp(100 + u64::from(validator)), stamps);
+        [first.clone(), sample.record(validator, Some(&first), Timestamp(200), Vec::new())]
+    };
+    let logs = (0..6).map(log).collect();
+    let fork = sample.record(LIAR, None, Timestamp(300), vec![stamp(&bundle, None), stamp(&rejected, None)]);
+    History { sample, bundle, rejected, logs, fork }
+});
+
+/// The history's network.
+pub fn network() -> &'static Network {
+    &HISTORY.sample.network
+}
+
+/// Panics unless the history really confirms this payment, at a time that honest validators gave.
+pub fn assert_confirmed(confirmation: &Confirmation) {
+    assert!([0, 1, 3].iter().any(|&index| HISTORY.bundle.ids()[index] == confirmation.id()));
+    assert!((100..105).contains(&confirmation.timestamp().0));
+}
+
+/// Decodes a message, and checks that it survives being encoded and decoded again.
+pub fn decode<T>(bytes: &[u8]) -> Option<T>
+where
+    T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + std::fmt::Debug,
+{
+    let value = wire::decode(bytes).ok()?;
+    assert_eq!(wire::decode::<T>(&wire::encode(&value)).as_ref(), Ok(&value));
+    Some(value)
+}
