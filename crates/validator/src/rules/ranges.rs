@@ -4,10 +4,12 @@
 //! gives the same table. The table is sharded so that neither growing a shard nor copying one into the log
 //! holds up a seal for long.
 
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Account, Domain, Offset, Range, RangeSet, SecretKey, Terms};
+
+/// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// An account with this many holes is refused new ones.
 pub const MAX_HOLES: usize = 4096;

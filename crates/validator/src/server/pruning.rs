@@ -11,6 +11,7 @@ use tallyline_store::{Disk, Pruner};
 
 use super::Error;
 use crate::config::Config;
+use crate::rules::prunable;
 
 pub(super) struct Pruning {
     history: History,
@@ -51,11 +52,8 @@ impl Pruning {
 
     /// Prunes, and measures the room left. It blocks on the disk.
     pub(super) fn run(&self, released: Sequence) -> Result<Pruned, Error> {
-        // An unsigned entry may yet be dropped, so only a released one's checkpoint can be relied on.
-        let newest = self.history.head(Sequence(released.0 - 1))?;
-        let expired = self.history.last_before(newest.header.timestamp - self.retention, released)?;
         let archived = self.archived.lock().values().min().copied();
-        let before = newest.replay_from.min(expired).min(archived.unwrap_or(released));
+        let before = prunable(&self.history, released, self.retention, archived)?;
         self.pruner.prune(before.0).map_err(tallyline_chain::Error::from)?;
         let free_bytes = self.disk.free_bytes()?;
         Ok(Pruned { before, free_bytes, short_of_room: free_bytes < self.reserve_bytes })

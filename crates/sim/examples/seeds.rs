@@ -1,0 +1,68 @@
+//! Runs many seeds on many threads, or one with a trace.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use clap::Parser;
+use tallyline_sim::Scenario;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// The number of validators. Otherwise each seed picks from 1 to 11.
+    #[arg(long)]
+    validators: Option<u16>,
+    /// By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Start no more seeds once this many have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+    /// Print every fault, message and report.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { first, count, validators, threads, max_failures, trace } = Arguments::parse();
+    let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
+    let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
+    let take =
+        || (failed.load(Ordering::Relaxed) < max_failures).then(|| next.fetch_add(1, Ordering::Relaxed));
+    let work = || {
+        while let Some(seed) = take().filter(|seed| seed - first < count) {
+            match tallyline_sim::run(Scenario::new(seed, validators), trace) {
+                Ok(run) => {
+                    passed.fetch_add(1, Ordering::Relaxed);
+                    let mut counts = counts.lock().expect("nothing panics while counting");
+                    run.counts
+                        .into_iter()
+                        .for_each(|(what, times)| *counts.entry(what).or_insert(0) += times);
+                }
+                Err(violation) => {
+                    failed.fetch_add(1, Ordering::Relaxed);
+                    println!("seed {seed} breaks {violation}");
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from)) {
+            scope.spawn(work);
+        }
+    });
+    for (what, times) in counts.into_inner().expect("nothing panics while counting") {
+        eprintln!("{times:>12} {what}");
+    }
+    let (passed, failed) = (passed.into_inner(), failed.into_inner());
+    println!("{passed} seeds passed and {failed} failed, in {:.0?}", started.elapsed());
+    ExitCode::from(u8::from(failed > 0))
+}

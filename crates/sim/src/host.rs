@@ -1,0 +1,55 @@
+//! A machine: what outlives the process that runs on it.
+
+use std::time::Duration;
+
+use tallyline_protocol::ValidatorIndex;
+use tallyline_store::{MemoryDisk, Snapshot};
+
+use crate::nodes::Node;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Address {
+    Validator(ValidatorIndex),
+    /// A second copy of a validator, with the same keys and the same witness.
+    Twin(ValidatorIndex),
+    Witness(ValidatorIndex),
+    Gateway(usize),
+    /// A dishonest gateway.
+    Rogue,
+    Wallet,
+    Reader(usize),
+}
+
+impl Address {
+    /// This reader is never restarted, and stands in for an archive: validators prune only what it has read.
+    pub const ARCHIVE: Self = Self::Reader(0);
+
+    /// The validator whose log this machine keeps.
+    pub fn keeper_of(self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Validator(index) | Self::Twin(index) | Self::Witness(index) => Some(index),
+            _ => None,
+        }
+    }
+}
+
+/// One life of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Process {
+    pub address: Address,
+    pub life: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Host {
+    pub node: Option<Box<dyn Node>>,
+    /// Rises whenever a process ends, so that what was meant for it is dropped.
+    pub life: u64,
+    pub started_at: Duration,
+    pub paused_until: Duration,
+    pub wakes_at: Option<Duration>,
+    pub skew_us: i64,
+    pub disk: MemoryDisk,
+    pub slow_disk: bool,
+    pub backups: Vec<Snapshot>,
+}

@@ -1,0 +1,131 @@
+//! What honest validators sign: one chain each, with every absence declared, and no money stamped twice.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::Answer;
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Gap, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
+    Timestamp, ValidatorIndex,
+};
+
+use super::{Judge, Promise};
+use crate::dice::ms;
+use crate::host::Process;
+use crate::traffic::Kind;
+
+/// A validator that has made no seal for this long was away.
+const ABSENCE: Duration = ms(1000);
+/// Clocks are skewed by up to two seconds or by an hour, and the hour must never be believed.
+const MAX_LEAD: Duration = ms(10_000);
+
+/// A validator, and the sequence number and timestamp of one of its seals.
+pub(super) type Position = (ValidatorIndex, Sequence, Timestamp);
+
+#[derive(Default)]
+pub(super) struct SignedLog {
+    seals: BTreeMap<Sequence, (SealHeader, SealHash)>,
+    /// What seals and votes say of each sequence number, whichever was signed first.
+    timestamps: BTreeMap<Sequence, Timestamp>,
+    /// Who made each entry, when, and whether an absence was still undeclared after it.
+    entries: HashMap<SealHash, (Process, Duration, Timestamp, bool)>,
+}
+
+impl SignedLog {
+    pub fn head(&self) -> Timestamp {
+        self.timestamps.last_key_value().map_or(Timestamp::ZERO, |(_, timestamp)| *timestamp)
+    }
+}
+
+impl Judge {
+    pub fn submitted(&mut self, root: BundleRoot, body: &Body) {
+        let decode =
+            || Bundle::decode_as(&self.scenario.network, root, body.clone()).expect("nobody mislabels");
+        self.bundles.entry(root).or_insert_with(|| Arc::new(decode()));
+    }
+
+    /// An entry has been made. It declares a gap if its validator has been away, once time has moved on.
+    pub fn made(&mut self, header: &SealHeader, by: Process, now: Duration) {
+        let log = &mut self.logs[header.validator.as_usize()];
+        let (from, was_away) = match log.entries.get(&header.previous) {
+            Some(&(maker, at, from, undeclared)) => (from, undeclared || maker != by || now - at > ABSENCE),
+            None => (Timestamp::ZERO, true),
+        };
+        let undeclared = was_away && header.gap.is_none();
+        log.entries.insert(header.hash(&self.scenario.network), (by, now, header.timestamp, undeclared));
+        let holds = match header.gap {
+            Some(gap) => gap == Gap { from, to: header.timestamp },
+            None => !was_away || header.timestamp == from,
+        };
+        self.require(holds, Promise::P6, || format!("wrong gap after {from} in {header:?}"));
+    }
+
+    pub fn sealed(&mut self, record: &Record, now: Duration) {
+        let header = record.seal.header;
+        let SealHeader { validator, sequence, timestamp, .. } = header;
+        if !self.scenario.setting.is_honest(validator) {
+            return;
+        }
+        let seals = &mut self.logs[validator.as_usize()].seals;
+        if let Some(&(signed, _)) = seals.get(&sequence) {
+            return self
+                .require(signed == header, Promise::P5, || format!("a fork: {signed:?} and {header:?}"));
+        }
+        let hash = header.hash(&self.scenario.network);
+        seals.insert(sequence, (header, hash));
+        let before = sequence.0.checked_sub(1).and_then(|before| seals.get(&Sequence(before)));
+        let links = before.is_none_or(|(_, before)| *before == header.previous)
+            && seals.get(&sequence.next()).is_none_or(|(after, _)| after.previous == hash);
+        self.require(links, Promise::P5, || format!("a broken link at {header:?}"));
+        self.require(timestamp < Sample::EPOCH + now + MAX_LEAD, Promise::P5, || {
+            format!("a leap: {header:?}")
+        });
+        self.count("seals");
+        self.dated((validator, sequence, timestamp));
+        record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp));
+    }
+
+    pub fn answered(&mut self, answer: &Answer) {
+        let fresh = answer.vote.iter().map(|vote| (answer.bundle, vote));
+        for (bundle, vote) in fresh.chain(answer.earlier.iter().map(|(bundle, vote)| (*bundle, vote))) {
+            if self.scenario.setting.is_honest(vote.validator) {
+                let position = (vote.validator, vote.sequence, vote.timestamp);
+                self.dated(position);
+                self.stamped(position, &Stamp { bundle, exclusions: vote.exclusions.clone() });
+            }
+        }
+        if !answer.earlier.is_empty() {
+            self.count("duplicates answered with their first vote");
+        }
+    }
+
+    fn dated(&mut self, position @ (validator, sequence, timestamp): Position) {
+        let timestamps = &mut self.logs[validator.as_usize()].timestamps;
+        let in_order =
+            timestamps.range(..=sequence).next_back().is_none_or(|(_, &before)| before <= timestamp)
+                && timestamps.range(sequence..).next().is_none_or(|(_, &after)| timestamp <= after);
+        timestamps.insert(sequence, timestamp);
+        self.require(in_order, Promise::P5, || format!("time goes back at {position:?}"));
+    }
+
+    fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp) {
+        let (bundle, scenario) = (self.bundles[&stamp.bundle].clone(), self.scenario.clone());
+        for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
+            let is_valid =
+                scenario.payments.iter().any(|it| it.payment == *payment && it.kind != Kind::Invalid);
+            self.require(is_valid, Promise::P8, || format!("{position:?} logs invalid {id:?}"));
+            if stamp.exclusions.contains(index) {
+                continue;
+            }
+            let is_early = payment.terms.issued_at > timestamp + MAX_ISSUED_AHEAD;
+            self.require(!is_early, Promise::P3, || {
+                format!("{position:?} stamps {id:?}, which no horizon covers")
+            });
+            if let Err(other) = self.votes.add(id, position, stamp.bundle) {
+                self.require(false, Promise::P8, || format!("{position:?} stamps {id:?} over {other:?}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What wallets and readers are told, against what the honest validators signed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::{Confirmation, Evidence, PaymentId, Sway, Timestamp};
+use tallyline_reader::{Event, Timing};
+
+use super::{Judge, Promise};
+use crate::dice::ms;
+use crate::host::{Address, Process};
+use crate::traffic::Kind;
+
+const PROMPT: Duration = ms(1000);
+
+/// A claim that can be judged only once every vote is in.
+#[derive(Debug)]
+pub(super) enum Report {
+    Timed(Timestamp, Sway),
+    Dead,
+    /// The payment was still unseen when this reader reported this past-perfect point.
+    Unseen(Timestamp),
+}
+
+/// What one reader has said so far.
+#[derive(Default)]
+pub(super) struct Reporter {
+    pub past_perfect: Timestamp,
+    horizon: Timestamp,
+    /// The past-perfect point at which each payment was first seen.
+    seen: BTreeMap<PaymentId, Timestamp>,
+    confirmed: BTreeMap<PaymentId, Sway>,
+}
+
+impl Reporter {
+    pub fn has_confirmed(&self, id: &PaymentId) -> bool {
+        self.confirmed.contains_key(id)
+    }
+}
+
+impl Judge {
+    pub fn reader_started(&mut self, reader: Process) {
+        if let Some(position) = self.readers.iter().position(|(earlier, _)| earlier.address == reader.address)
+        {
+            let (_, ended) = self.readers.remove(position);
+            self.note_unseen(reader.address, &ended);
+        }
+        self.readers.push((reader, Reporter::default()));
+    }
+
+    pub fn receipt(&mut self, confirmation: Confirmation, now: Duration) {
+        let id = confirmation.id();
+        self.timed(Address::Wallet, id, confirmation.timestamp(), confirmation.sway());
+        if !self.has_receipt(&id) {
+            self.count("receipts");
+            self.receipts.insert(id, now);
+        }
+    }
+
+    pub fn reported(&mut self, by: Process, event: Event) {
+        if let Some(seen) = event.seen() {
+            let is_valid = self
+                .scenario
+                .payments
+                .iter()
+                .any(|it| it.payment == *seen.payment() && it.kind != Kind::Invalid);
+            self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
+        }
+        match event {
+            Event::Pending(seen) => self.pending(by, seen.id()),
+            Event::Confirmed(seen, timing) => {
+                self.count(if timing.historical { "historical confirmations" } else { "confirmations" });
+                let reader = self.reader(by);
+                let again = reader.confirmed.remove(&seen.id()).is_some();
+                let is_news = !again && reader.seen.contains_key(&seen.id());
+                let detail = || format!("{by:?} confirms {seen:?} twice, or without having listed it");
+                self.require(is_news || timing.historical, Promise::P3, detail);
+                self.narrowed(by, seen.id(), timing);
+            }
+            Event::Narrowed(seen, timing) => self.narrowed(by, seen.id(), timing),
+            Event::Dead(seen, proof) => {
+                self.count("deaths");
+                let proved = proof.verify(&self.scenario.network).map(|death| death.id());
+                self.require(proved == Ok(seen.id()), Promise::P8, || {
+                    format!("{by:?} proves {proved:?} dead")
+                });
+                self.reports.push((by.address, seen.id(), Report::Dead));
+            }
+            Event::PastPerfect(point) => {
+                let before = std::mem::replace(&mut self.reader(by).past_perfect, point);
+                self.require(before <= point, Promise::P3, || {
+                    format!("{by:?} goes back from {before} to {point}")
+                });
+            }
+            Event::Horizon(horizon) => self.reader(by).horizon = horizon,
+            Event::Evidence(evidence) => self.accused(by, &evidence),
+            Event::Contested(_) => self.count("contested payments"),
+            Event::Abandoned(_) | Event::Gap(..) => {}
+        }
+    }
+
+    /// The checks that need the whole run.
+    pub fn check_reports(&mut self) {
+        for (reader, reporter) in std::mem::take(&mut self.readers) {
+            self.note_unseen(reader.address, &reporter);
+        }
+        for (by, id, report) in std::mem::take(&mut self.reports) {
+            let Some(reach @ (earliest, latest)) = self.votes.reach(&id) else { continue };
+            let (holds, promise) = match report {
+                Report::Timed(timestamp, sway) => {
+                    let is_within = (earliest..=latest).contains(&timestamp);
+                    (is_within && sway.contains(earliest) && sway.contains(latest), Promise::P1)
+                }
+                Report::Dead => (false, Promise::P8),
+                Report::Unseen(past_perfect) => (past_perfect <= earliest, Promise::P3),
+            };
+            self.require(holds, promise, || {
+                format!("{by:?} has {id:?} as {report:?}, but it can be confirmed in {reach:?}")
+            });
+        }
+        self.check_latency();
+    }
+
+    pub(super) fn archive(&self) -> &Reporter {
+        let is_archive = |(reader, _): &&(Process, _)| reader.address == Address::ARCHIVE;
+        &self.readers.iter().find(is_archive).expect("the archive is always there").1
+    }
+
+    pub(super) fn live_readers(&self) -> impl Iterator<Item = &(Process, Reporter)> {
+        self.readers.iter()
+    }
+
+    fn reader(&mut self, reader: Process) -> &mut Reporter {
+        &mut self.readers.iter_mut().find(|(process, _)| *process == reader).expect("it has started").1
+    }
+
+    fn pending(&mut self, by: Process, id: PaymentId) {
+        let reader = self.reader(by);
+        let point = *reader.seen.entry(id).or_insert(reader.past_perfect);
+        self.reports.push((by.address, id, Report::Unseen(point)));
+    }
+
+    fn note_unseen(&mut self, by: Address, reader: &Reporter) {
+        let unseen = (self.scenario.payments.iter()).filter(|planned| {
+            planned.payment.terms.issued_at > reader.horizon && !reader.seen.contains_key(&planned.id)
+        });
+        self.reports.extend(unseen.map(|planned| (by, planned.id, Report::Unseen(reader.past_perfect))));
+    }
+
+    fn narrowed(&mut self, by: Process, id: PaymentId, Timing { timestamp, sway, historical }: Timing) {
+        let reader = self.reader(by);
+        let (before, point) = (reader.confirmed.insert(id, sway), reader.seen.get(&id).copied());
+        let narrows = before.is_none_or(|before| sway.narrowed_by(&before) == sway);
+        self.require(narrows, Promise::P1, || format!("{by:?} widens {id:?} from {before:?} to {sway:?}"));
+        let is_above = historical || point <= Some(sway.min);
+        self.require(is_above, Promise::P3, || {
+            format!("{by:?} puts {id:?} in {sway:?}, first seen at {point:?}")
+        });
+        self.timed(by.address, id, timestamp, sway);
+    }
+
+    fn timed(&mut self, by: Address, id: PaymentId, timestamp: Timestamp, sway: Sway) {
+        let honest = self.votes.honest(&id);
+        let detail = || format!("{by:?} confirms {id:?}, which has {honest} honest votes");
+        self.require(self.votes.is_confirmable(&id), Promise::P1, detail);
+        self.reports.push((by, id, Report::Timed(timestamp, sway)));
+    }
+
+    fn accused(&mut self, by: Process, evidence: &Evidence) {
+        self.count(evidence.kind());
+        let convicted = evidence.verify(&self.scenario.network).map(|conviction| conviction.validator());
+        let is_just = convicted.is_ok_and(|validator| !self.scenario.setting.is_honest(validator));
+        self.require(is_just, Promise::P5, || {
+            format!("{by:?} has {} evidence: {convicted:?}", evidence.kind())
+        });
+    }
+
+    fn check_latency(&mut self) {
+        let scenario = self.scenario.clone();
+        for planned in scenario.payments.iter().filter(|it| it.kind == Kind::Honest && !it.by_rogue) {
+            if scenario.setting.only_victims.is_some() || planned.due > scenario.setting.heals_at {
+                self.count("payments timed");
+                let took = self.receipts.get(&planned.id).map(|at| at.saturating_sub(planned.due));
+                let is_prompt = took.is_some_and(|took| took < PROMPT);
+                self.require(is_prompt, Promise::P4, || format!("{:?} took {took:?}", planned.id));
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The network, as TCP shows it: each link is in order, and loss appears as delay or as the end of the link.
+//! Different links overtake each other freely.
+
+use std::time::Duration;
+
+use crate::dice::{Dice, ms};
+use crate::host::{Address, Process};
+
+const RETRANSMISSION: Duration = ms(200);
+
+/// Later links have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct LinkId(pub u64);
+
+struct Link {
+    ends: [Process; 2],
+    /// When the last thing sent to each end arrives.
+    busy_until: [Duration; 2],
+    /// What would arrive after this is lost.
+    ends_at: Option<Duration>,
+}
+
+/// Nothing gets from one side to the other until it is over. The way back is a cut of its own.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut {
+    pub from: Vec<Address>,
+    pub to: Vec<Address>,
+    pub until: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    links: Vec<Link>,
+    pub cuts: Vec<Cut>,
+    pub latency: Duration,
+    pub loss_percent: u64,
+}
+
+impl Links {
+    pub fn open(&mut self, ends: [Process; 2]) -> LinkId {
+        self.links.push(Link { ends, busy_until: [Duration::ZERO; 2], ends_at: None });
+        LinkId(self.links.len() as u64 - 1)
+    }
+
+    pub fn clear_at(&self, from: Address, to: Address, now: Duration) -> Duration {
+        let blocks = |cut: &&Cut| cut.until > now && cut.from.contains(&from) && cut.to.contains(&to);
+        self.cuts.iter().filter(blocks).map(|cut| cut.until).fold(now, Ord::max)
+    }
+
+    /// Who gets what `sender` sends now, and when.
+    pub fn carry(
+        &mut self,
+        id: LinkId,
+        sender: Address,
+        now: Duration,
+        dice: &mut Dice,
+    ) -> (Process, Duration) {
+        let ends = self.links[id.0 as usize].ends;
+        let end = usize::from(ends[0].address == sender);
+        let mut arrival = self.clear_at(sender, ends[end].address, now) + dice.up_to(self.latency);
+        if dice.percent(self.loss_percent) {
+            arrival += RETRANSMISSION;
+        }
+        let busy_until = &mut self.links[id.0 as usize].busy_until[end];
+        *busy_until = arrival.max(*busy_until);
+        (ends[end], *busy_until)
+    }
+
+    pub fn is_lost(&self, id: LinkId, arrival: Duration) -> bool {
+        self.links[id.0 as usize].ends_at.is_some_and(|end| end < arrival)
+    }
+
+    /// Ends a link, and gives its two ends unless it had ended already.
+    pub fn end(&mut self, id: LinkId, at: Duration) -> Option<[Process; 2]> {
+        let link = Some(&mut self.links[id.0 as usize]).filter(|link| link.ends_at.is_none())?;
+        link.ends_at = Some(at);
+        Some(link.ends)
+    }
+
+    pub fn of(&self, address: Address) -> Vec<LinkId> {
+        let is_its =
+            |link: &Link| link.ends_at.is_none() && link.ends.iter().any(|end| end.address == address);
+        (0..).map(LinkId).zip(&self.links).filter(|(_, link)| is_its(link)).map(|(id, _)| id).collect()
+    }
+}

@@ -1,0 +1,89 @@
+//! An honest gateway. Its jobs finish late and out of order, as they do on real threads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{FromValidator, ToGateway};
+use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
+use tallyline_relay::{Client, Dispatcher, Job, Options, Origin, Output};
+
+use super::dialer::{Dialer, News};
+use super::{Exit, Input, Node, decode};
+use crate::context::Context;
+use crate::dice::ms;
+use crate::links::LinkId;
+
+pub(super) struct Gateway {
+    relay: Dispatcher,
+    validators: Dialer,
+    newest_votes: BTreeMap<usize, (BundleRoot, Vote)>,
+    jobs: Vec<(Duration, Job)>,
+}
+
+impl Gateway {
+    pub fn start(context: &mut Context) -> Self {
+        let options = Options { full_payments: context.dice().pick(&[1, 3, 512]), ..Options::default() };
+        Self {
+            relay: Dispatcher::new(context.scenario.network.clone(), options),
+            validators: Dialer::to_validators(context),
+            newest_votes: BTreeMap::new(),
+            jobs: Vec::new(),
+        }
+    }
+
+    fn handle_validator(&mut self, context: &Context, peer: usize, message: FromValidator) {
+        match &message {
+            FromValidator::Welcome { .. } => return self.relay.handle_connected(ValidatorIndex(peer as u16)),
+            FromValidator::Answer(answer) => {
+                self.newest_votes.extend(answer.vote.clone().map(|vote| (peer, (answer.bundle, vote))));
+            }
+            _ => {}
+        }
+        self.relay.handle_message(context.steady(), ValidatorIndex(peer as u16), message);
+    }
+}
+
+impl Node for Gateway {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        match self.validators.handle(context, input) {
+            News::Up(peer) => self.validators.greet(context, peer, self.newest_votes.get(&peer).cloned()),
+            News::Down(peer) => self.relay.handle_disconnected(ValidatorIndex(peer as u16)),
+            News::From(peer, bytes) => self.handle_validator(context, peer, decode(&bytes)),
+            News::Other(link, bytes) => {
+                let ToGateway::Submit(payments) = decode(&bytes);
+                self.relay.handle_submit(
+                    context.steady(),
+                    Client { session: link.0, origin: Origin(link.0) },
+                    payments,
+                );
+            }
+            News::Nothing => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        let now = context.steady();
+        for (_, job) in self.jobs.extract_if(.., |(due, _)| *due <= context.now) {
+            self.relay.handle_done(now, job.run(&context.scenario.network));
+        }
+        self.relay.handle_timeout(now);
+        while let Some(job) = self.relay.poll_job(now) {
+            self.jobs.push((context.now + context.dice().spell(ms(10)), job));
+        }
+        while let Some(output) = self.relay.poll_output() {
+            match output {
+                Output::Send(validator, bytes) => {
+                    if let Some(link) = self.validators.link(validator.as_usize()) {
+                        context.send_bytes(link, bytes);
+                    }
+                }
+                Output::Reply(session, reply) => context.send(LinkId(session), &reply),
+                Output::Measure(_) => {}
+            }
+        }
+        let timeout = self.relay.poll_timeout().map(|at| at.since(Sample::EPOCH));
+        Ok(self.jobs.iter().map(|(due, _)| *due).chain(timeout).min())
+    }
+}

@@ -1,0 +1,162 @@
+//! A validator that holds its key and follows no rule. It keeps no ranges, so it votes for double spends, for
+//! invalid payments and for the same payment twice. After a restart it begins its log again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Rejection, Start, ToValidator};
+use tallyline_protocol::{
+    Body, BundleRoot, Record, SealHash, Sequence, Signature, Stamp, Timestamp, ValidatorIndex, VoteProof,
+};
+
+use super::{Exit, Input, Node, decode};
+use crate::context::Context;
+use crate::dice::Dice;
+use crate::links::LinkId;
+
+pub(super) struct Liar {
+    index: ValidatorIndex,
+    faces: Vec<Face>,
+    /// Which face each client is shown, and how far it has been sent that face's log.
+    clients: BTreeMap<LinkId, (usize, Option<usize>)>,
+    bodies: BTreeMap<BundleRoot, Body>,
+    beats_at: Duration,
+}
+
+/// One side of a fork. The chances are percentages.
+#[derive(Debug)]
+struct Face {
+    log: Vec<Record>,
+    offset_us: i64,
+    wanders: bool,
+    is_silent: bool,
+    omits: u64,
+    withholds_bodies: u64,
+    invents_bundles: u64,
+    corrupts: u64,
+}
+
+impl Face {
+    fn new(dice: &mut Dice) -> Self {
+        let offset_us = dice.pick(&[0, 30_000, 2_000_000, 60_000_000, 1 << 50]);
+        Self {
+            log: Vec::new(),
+            offset_us: dice.pick(&[offset_us, -offset_us]),
+            wanders: dice.percent(15),
+            is_silent: dice.percent(15),
+            omits: dice.pick(&[0, 0, 0, 40]),
+            withholds_bodies: dice.pick(&[0, 0, 50, 100]),
+            invents_bundles: dice.pick(&[0, 0, 0, 0, 10]),
+            corrupts: dice.pick(&[0, 0, 0, 20]),
+        }
+    }
+
+    fn seal(&mut self, context: &mut Context, index: ValidatorIndex, mut stamps: Vec<Stamp>) {
+        let scenario = context.scenario.clone();
+        let wander = if self.wanders { context.dice().roll(0..=1_000_000) } else { 0 };
+        let timestamp = Timestamp(context.wall().0.saturating_add_signed(self.offset_us) - wander);
+        if context.dice().percent(self.invents_bundles) {
+            stamps.push(Stamp {
+                bundle: BundleRoot([self.log.len() as u8; 32]),
+                exclusions: Default::default(),
+            });
+        }
+        let mut record = scenario.sample.record(index.0, self.log.last(), timestamp, stamps);
+        if context.dice().percent(self.corrupts / 4) {
+            record.seal.header.previous = SealHash([1; 32]);
+            record.seal =
+                record.seal.header.sign(&scenario.network, &scenario.sample.validators[index.as_usize()]);
+        }
+        self.log.push(record);
+    }
+}
+
+impl Liar {
+    pub fn start(context: &mut Context, index: ValidatorIndex) -> Self {
+        let faces: Vec<_> = (0..context.dice().pick(&[1, 2, 2])).map(|_| Face::new(context.dice())).collect();
+        context.trace(&faces);
+        Self { index, faces, clients: BTreeMap::new(), bodies: BTreeMap::new(), beats_at: context.now }
+    }
+
+    /// Every face stamps the bundle in its own way, and the sender is answered by the one that it knows.
+    fn stamp(&mut self, context: &mut Context, link: LinkId, root: BundleRoot, body: Body) {
+        let count = body.claimed_count();
+        self.bodies.insert(root, body);
+        for face in &mut self.faces {
+            let exclusions = (0..=count).filter(|_| context.dice().percent(face.omits)).collect();
+            face.seal(context, self.index, vec![Stamp { bundle: root, exclusions }]);
+        }
+        let face = &self.faces[self.clients[&link].0];
+        let record = face.log.last().expect("it has just sealed");
+        let (header, sample) = (record.seal.header, &context.scenario.sample);
+        let mut vote = sample.vote(self.index.0, header.sequence.0, header.timestamp, &record.stamps[0]);
+        let refusals = vote.exclusions.iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
+        let mut earlier = Vec::new();
+        match context.dice().percent(face.corrupts).then(|| context.dice().roll(0..=4)) {
+            None => {}
+            Some(0) => vote.proof = VoteProof::Signed(Signature([3; 64])),
+            Some(1) => vote.validator.0 ^= 1,
+            Some(2) => vote = record.vote(0),
+            Some(3) => earlier.extend(self.bodies.keys().map(|&other| (other, vote.clone()))),
+            Some(_) => return context.send(link, &FromValidator::Rejected(root, Rejection::Busy)),
+        }
+        let answer = Answer { bundle: root, vote: Some(vote), earlier, refusals };
+        context.send(link, &FromValidator::Answer(Box::new(answer)));
+    }
+
+    fn send_body(&self, context: &mut Context, link: LinkId, root: BundleRoot) {
+        let mut body = self.bodies.get(&root).cloned();
+        if context.dice().percent(self.faces[self.clients[&link].0].withholds_bodies) {
+            match context.dice().roll(0..=2) {
+                0 => return,
+                1 => body = None,
+                _ => body = self.bodies.values().next().cloned(),
+            }
+        }
+        context.send(link, &FromValidator::Body(root, body));
+    }
+}
+
+impl Node for Liar {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        let (link, request) = match input {
+            Input::Message(link, bytes) => (link, decode(&bytes)),
+            Input::Closed(link) | Input::Opened(link, _) => {
+                self.clients.remove(&link);
+                return Ok(());
+            }
+        };
+        let faces = self.faces.len();
+        let (face, sent) = self.clients.entry(link).or_insert_with(|| (context.dice().index(faces), None));
+        let (is_silent, next) = (self.faces[*face].is_silent, self.faces[*face].log.len());
+        match request {
+            ToValidator::Greeting(_) => {
+                context
+                    .send(link, &FromValidator::Welcome { first: Sequence(0), next: Sequence(next as u64) });
+            }
+            _ if is_silent => {}
+            ToValidator::Submit(root, body) => self.stamp(context, link, root, body),
+            ToValidator::Follow(Start::At(from)) => *sent = Some(from.0 as usize),
+            ToValidator::Follow(_) => *sent = Some(context.dice().index(next + 1)),
+            ToValidator::GetBodies(wanted) => {
+                wanted.into_iter().for_each(|(_, root)| self.send_body(context, link, root))
+            }
+            ToValidator::Archived(_) => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        if self.beats_at <= context.now {
+            self.beats_at = context.now + context.scenario.setting.pace.heartbeat;
+            self.faces.iter_mut().for_each(|face| face.seal(context, self.index, Vec::new()));
+        }
+        for (&link, (face, sent)) in &mut self.clients {
+            while let Some(record) = sent.and_then(|sent| self.faces[*face].log.get(sent)) {
+                context.send(link, &FromValidator::Record(Box::new(record.clone())));
+                *sent = sent.map(|sent| sent + 1);
+            }
+        }
+        Ok(Some(self.beats_at))
+    }
+}

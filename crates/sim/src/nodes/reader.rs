@@ -1,0 +1,101 @@
+//! A full reader. The judge is shown everything that it reports.
+
+use std::time::Duration;
+
+use tallyline_protocol::wire::ToValidator;
+use tallyline_protocol::{Sequence, ValidatorIndex};
+use tallyline_reader::{Begin, Core, Follower, Options};
+
+use super::dialer::{Dialer, News};
+use super::{Exit, Input, Node, decode};
+use crate::context::Context;
+use crate::dice::ms;
+use crate::host::Address;
+use crate::judge::Promise;
+
+const ACKNOWLEDGE_INTERVAL: Duration = ms(400);
+
+pub(super) struct Reader {
+    core: Core,
+    validators: Dialer,
+    turns_at: Duration,
+    /// When the archive next tells validators how far it has read.
+    acknowledges_at: Option<Duration>,
+}
+
+impl Reader {
+    pub fn start(context: &mut Context) -> Self {
+        let is_archive = context.me.address == Address::ARCHIVE;
+        let mut options = Options::default();
+        if !is_archive {
+            let horizon = context.steady() + ms(30_000) - context.dice().spell(ms(40_000));
+            let dice = context.dice();
+            options.begin =
+                dice.pick(&[Begin::Oldest, Begin::Oldest, Begin::Newest, Begin::Horizon(horizon)]);
+            if dice.percent(25) {
+                (options.retention, options.pending_retention) = (dice.spell(ms(2000)), dice.spell(ms(4000)));
+            }
+        }
+        context.trace(&options);
+        let me = context.me;
+        context.judge().reader_started(me);
+        Self {
+            core: Core::new(context.scenario.network.clone(), &options, context.steady()),
+            validators: Dialer::to_validators(context),
+            turns_at: context.now,
+            acknowledges_at: context.scenario.setting.retention.filter(|_| is_archive),
+        }
+    }
+
+    fn acknowledge(&mut self, context: &Context) {
+        self.acknowledges_at = Some(context.now + ACKNOWLEDGE_INTERVAL);
+        for index in context.scenario.setting.indexes() {
+            let next = self
+                .core
+                .follower
+                .progress(index)
+                .taken
+                .map_or(Sequence(0), |seal| seal.header.sequence.next());
+            self.core.follower.send(index, ToValidator::Archived(next));
+        }
+    }
+}
+
+impl Node for Reader {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        let (follower, now) = (&mut self.core.follower, context.steady());
+        match self.validators.handle(context, input) {
+            News::Up(peer) => follower.handle_connected(ValidatorIndex(peer as u16), now),
+            News::Down(peer) => follower.handle_disconnected(ValidatorIndex(peer as u16)),
+            News::From(peer, bytes) => {
+                follower.handle_message(ValidatorIndex(peer as u16), decode(&bytes), now)
+            }
+            News::Other(_, bytes) => {
+                let imported = self.core.view.handle_receipt(&decode(&bytes));
+                context.judge().require(imported.is_ok(), Promise::P1, || format!("{imported:?}"));
+            }
+            News::Nothing => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        if context.now < self.turns_at {
+            return Ok(Some(self.turns_at));
+        }
+        self.turns_at = context.now + Follower::TICK;
+        self.core.handle_timeout(context.steady());
+        if self.acknowledges_at.is_some_and(|at| at <= context.now) {
+            self.acknowledge(context);
+        }
+        while let Some((validator, message)) = self.core.follower.poll_transmit() {
+            self.validators.send(context, validator.as_usize(), &message);
+        }
+        while let Some(event) = self.core.view.poll_event() {
+            context.trace(&event);
+            let me = context.me;
+            context.judge().reported(me, event);
+        }
+        Ok(Some(self.turns_at))
+    }
+}

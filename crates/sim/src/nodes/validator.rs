@@ -1,0 +1,309 @@
+//! An honest validator. The judge is shown everything that it signs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallyline_chain::{Chain, FromWitness, ToWitness, WitnessStatus};
+use tallyline_protocol::wire::{FromValidator, Greeting, Rejection, Start, ToValidator};
+use tallyline_protocol::{Body, BundleRoot, Sequence, Utterance, ValidatorIndex};
+use tallyline_validator::rules::{
+    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
+    check_batch, check_shown, prunable,
+};
+
+use super::dialer::{Dialer, News};
+use super::{Exit, Input, Node, decode, open_chain};
+use crate::context::Context;
+use crate::dice::ms;
+use crate::host::Address;
+use crate::links::LinkId;
+
+const HOUSEKEEPING: Duration = ms(500);
+
+pub(super) struct Validator {
+    identity: Identity,
+    chain: Chain,
+    witness: Dialer,
+    /// A comparison under way, and when its link was opened.
+    reconciler: Option<(Reconciler, Duration)>,
+    /// `None` until the first comparison is done.
+    stamper: Option<Stamper>,
+    intake: Intake,
+    at_the_door: Vec<(LinkId, Greeting)>,
+    clients: BTreeMap<LinkId, Connection>,
+    sync_ends: Option<Duration>,
+    archived: Sequence,
+    keeps_house_at: Duration,
+}
+
+struct Connection {
+    submits: bool,
+    follows_from: Option<Sequence>,
+}
+
+impl Node for Validator {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        if let Input::Closed(link) = input {
+            self.clients.remove(&link);
+            self.at_the_door.retain(|(waiting, _)| *waiting != link);
+        }
+        match self.witness.handle(context, input) {
+            News::Up(_) => self.compare_logs(context),
+            News::From(_, bytes) => self.handle_witness(context, decode(&bytes)),
+            News::Other(link, bytes) => self.handle_client(context, link, decode(&bytes)),
+            News::Down(_) => self.lose_witness(context),
+            News::Nothing => Ok(()),
+        }
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        if self.stamper.is_none() {
+            return Ok(None);
+        }
+        if self.sync_ends.is_some_and(|ends| ends <= context.now) {
+            self.sync()?;
+        }
+        self.welcome(context)?;
+        self.release(context);
+        self.feed_readers(context)?;
+        self.check_bundles(context);
+        self.seal(context)?;
+        if self.keeps_house_at <= context.now {
+            self.keeps_house_at = context.now + HOUSEKEEPING;
+            self.prune(context)?;
+        }
+        let uptimes = [self.stamper().deadline(), self.intake.deadline()].into_iter().flatten();
+        Ok(uptimes.map(|uptime| context.started_at() + uptime).chain(self.sync_ends).min())
+    }
+}
+
+impl Validator {
+    pub fn start(context: &mut Context, index: ValidatorIndex) -> Result<Self, Exit> {
+        let key = context.scenario.sample.validators[index.as_usize()].clone();
+        Ok(Self {
+            identity: Identity { network: context.scenario.network.clone(), index, key },
+            chain: open_chain(&context.scenario, context.me.address, context.disk())?,
+            witness: Dialer::new(context, [Address::Witness(index)]),
+            reconciler: None,
+            stamper: None,
+            intake: Intake::new(Quotas::default()),
+            at_the_door: Vec::new(),
+            clients: BTreeMap::new(),
+            sync_ends: None,
+            archived: Sequence(0),
+            keeps_house_at: context.now,
+        })
+    }
+
+    fn stamper(&mut self) -> &mut Stamper {
+        self.stamper.as_mut().expect("nothing is served before the logs are reconciled")
+    }
+
+    fn sync(&mut self) -> Result<(), Exit> {
+        if self.sync_ends.take().is_some() {
+            self.chain.sync()?;
+            let next = self.chain.extent().next;
+            self.stamper().handle_synced(next);
+        }
+        Ok(())
+    }
+
+    fn compare_logs(&mut self, context: &mut Context) -> Result<(), Exit> {
+        self.sync()?;
+        let phase = if self.stamper.is_some() { Phase::Running } else { Phase::Starting };
+        let (reconciler, hello) = Reconciler::start(phase, &self.chain);
+        self.reconciler = Some((reconciler, context.now));
+        self.witness.send(context, 0, &hello);
+        Ok(())
+    }
+
+    fn handle_witness(&mut self, context: &mut Context, reply: FromWitness) -> Result<(), Exit> {
+        let Some((reconciler, since)) = &mut self.reconciler else {
+            match reply {
+                FromWitness::Saved { through: None, .. } => {}
+                FromWitness::Saved { through: Some(next), status } => {
+                    self.witnessed(context, next, status)?
+                }
+                FromWitness::Rejected(_) => return Err(Exit::Fenced),
+                _ => self.lose_witness(context)?,
+            }
+            return Ok(());
+        };
+        match reconciler.handle(&mut self.chain, reply) {
+            Ok(Step::Send(request)) => self.witness.send(context, 0, &request),
+            Ok(Step::Done(next, status)) => {
+                context.reconciled(self.identity.index, *since);
+                self.reconciler = None;
+                self.witnessed(context, next, status)?;
+            }
+            Err(error) if error.is_passing() => self.lose_witness(context)?,
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn witnessed(&mut self, context: &Context, next: Sequence, status: WitnessStatus) -> Result<(), Exit> {
+        if self.stamper.is_none() {
+            let pace = context.scenario.setting.pace;
+            let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
+            self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
+        }
+        self.stamper().handle_witnessed(next, status, uptime(context));
+        Ok(())
+    }
+
+    fn lose_witness(&mut self, context: &mut Context) -> Result<(), Exit> {
+        self.witness.hang_up(context, 0);
+        self.reconciler = None;
+        self.stamper.iter_mut().for_each(Stamper::handle_witness_lost);
+        Ok(())
+    }
+
+    fn welcome(&mut self, context: &mut Context) -> Result<(), Exit> {
+        let released = self.stamper().released();
+        for (link, greeting) in std::mem::take(&mut self.at_the_door) {
+            let vote = greeting.newest_vote.map(|(bundle, vote)| Utterance::Vote(bundle, vote));
+            for shown in greeting.newest_seal.map(Utterance::Seal).into_iter().chain(vote) {
+                if check_shown(&self.identity, self.chain.history(), released, &shown)?.is_some() {
+                    return Err(Exit::Fenced);
+                }
+            }
+            self.clients.insert(link, Connection { submits: greeting.submits, follows_from: None });
+            context
+                .send(link, &FromValidator::Welcome { first: self.chain.history().first(), next: released });
+        }
+        let receiving = self.clients.values().any(|client| client.submits);
+        self.stamper().handle_receiving(receiving);
+        Ok(())
+    }
+
+    fn handle_client(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        request: ToValidator,
+    ) -> Result<(), Exit> {
+        match request {
+            ToValidator::Greeting(greeting) => self.at_the_door.push((link, *greeting)),
+            _ if !self.clients.contains_key(&link) => {}
+            ToValidator::Submit(root, body) => {
+                context.judge().submitted(root, &body);
+                let (client, sender) = (Client(link.0), Sender::Listed(link.0 as usize));
+                self.intake.handle_submission(Submission { client, sender, root, body }, uptime(context));
+            }
+            ToValidator::Follow(start) => {
+                let from = self.find(start)?;
+                self.clients.entry(link).and_modify(|client| client.follows_from = Some(from));
+            }
+            ToValidator::GetBodies(wanted) => {
+                for (sequence, root) in wanted {
+                    context.send(link, &FromValidator::Body(root, self.body(sequence, root)?));
+                }
+            }
+            ToValidator::Archived(next) => self.archived = next,
+        }
+        Ok(())
+    }
+
+    fn find(&mut self, start: Start) -> Result<Sequence, Exit> {
+        let released = self.stamper().released();
+        Ok(match start {
+            Start::At(sequence) => sequence,
+            Start::Newest => Sequence(released.0 - 1),
+            Start::Before(time) => self.chain.history().last_before(time, released)?,
+        })
+    }
+
+    fn body(&mut self, sequence: Sequence, root: BundleRoot) -> Result<Option<Body>, Exit> {
+        if !(self.chain.history().first()..self.servable()).contains(&sequence) {
+            return Ok(None);
+        }
+        let entry = self.chain.history().entry(sequence)?;
+        Ok(entry.bodies().find(|(stamp, _)| stamp.bundle == root).map(|(_, body)| body))
+    }
+
+    fn servable(&mut self) -> Sequence {
+        self.stamper().released().min(self.chain.history().next())
+    }
+
+    fn release(&mut self, context: &mut Context) {
+        while let Some(release) = self.stamper().poll_release() {
+            let now = context.now;
+            context.judge().sealed(&release.record, now);
+            for (client, answer) in release.answers {
+                context.judge().answered(&answer);
+                context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
+            }
+            let sequence = release.entry.sequence();
+            for (&link, client) in
+                self.clients.iter_mut().filter(|(_, client)| client.follows_from == Some(sequence))
+            {
+                client.follows_from = Some(sequence.next());
+                context.send(link, &FromValidator::Record(Box::new(release.record.clone())));
+            }
+        }
+    }
+
+    /// Signs again, from the disk, for readers that are behind.
+    fn feed_readers(&mut self, context: &mut Context) -> Result<(), Exit> {
+        let (end, history, now) = (self.servable(), self.chain.history(), context.now);
+        for (&link, client) in &mut self.clients {
+            if client.follows_from.take_if(|from| *from < history.first()).is_some() {
+                context.judge().count("readers told of pruning");
+                context.send(link, &FromValidator::Pruned(history.first()));
+            }
+            while let Some(from) = client.follows_from.filter(|&from| from < end) {
+                let record = history.head(from)?.sign(&self.identity.network, &self.identity.key);
+                context.judge().sealed(&record, now);
+                context.send(link, &FromValidator::Record(Box::new(record)));
+                client.follows_from = Some(from.next());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_bundles(&mut self, context: &mut Context) {
+        while let Some(batch) = self.intake.poll_batch(uptime(context)) {
+            for (sent, verdict) in batch.iter().zip(check_batch(&self.identity.network, &batch)) {
+                match verdict {
+                    Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
+                    Err(error) => {
+                        self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
+                        let refusal = FromValidator::Rejected(sent.root, Rejection::Bad(error));
+                        context.send(LinkId(sent.client.0), &refusal);
+                    }
+                }
+            }
+        }
+        while let Some(shed) = self.intake.poll_shed() {
+            context.send(LinkId(shed.client.0), &FromValidator::Rejected(shed.root, Rejection::Busy));
+        }
+    }
+
+    fn seal(&mut self, context: &mut Context) -> Result<(), Exit> {
+        let moment = Moment { wall: context.wall(), uptime: uptime(context) };
+        if let Some(entry) = self.stamper().poll_entry(moment) {
+            let (me, now) = (context.me, context.now);
+            context.judge().made(&entry.head.header, me, now);
+            self.witness.send(context, 0, &ToWitness::Append(vec![entry.clone()]));
+            self.chain.append(&entry)?;
+            self.sync_ends = self.sync_ends.or_else(|| Some(context.sync_ends()));
+        }
+        Ok(())
+    }
+
+    fn prune(&mut self, context: &mut Context) -> Result<(), Exit> {
+        let Some(retention) = context.scenario.setting.retention else { return Ok(()) };
+        let released = self.servable();
+        let before = prunable(self.chain.history(), released, retention, Some(self.archived))?;
+        self.chain.pruner().prune(before.0)?;
+        if self.reconciler.is_none() {
+            self.witness.send(context, 0, &ToWitness::Prune(before));
+        }
+        Ok(())
+    }
+}
+
+fn uptime(context: &Context) -> Duration {
+    context.now - context.started_at()
+}

@@ -1,0 +1,134 @@
+//! Every payer, behind one courier. After a restart it sends again whatever has no receipt.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{FromGateway, ToGateway};
+use tallyline_wallet::{Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission};
+
+use super::dialer::{Dialer, News};
+use super::{Exit, Input, Node, decode};
+use crate::context::Context;
+use crate::dice::ms;
+use crate::host::Address;
+use crate::judge::Promise;
+use crate::scenario::READERS;
+use crate::traffic::Kind;
+
+pub(super) struct Wallet {
+    courier: Dispatcher,
+    /// The routes, and then the readers, who are shown some receipts.
+    peers: Dialer,
+    routes: usize,
+    /// Indexes into the scenario's payments, by when to submit them.
+    due: BTreeSet<(Duration, usize)>,
+}
+
+impl Wallet {
+    pub fn start(context: &mut Context) -> Self {
+        let scenario = context.scenario.clone();
+        let mut peers: Vec<_> = (0..scenario.setting.gateways).map(Address::Gateway).collect();
+        if scenario.setting.only_victims.is_none() && context.dice().percent(40) {
+            peers.push(Address::Rogue);
+        }
+        let routes = peers.len();
+        peers.extend((0..READERS).map(Address::Reader));
+        let due = (scenario.payments.iter().enumerate())
+            .filter(|(_, planned)| !planned.by_rogue && !context.judge().has_receipt(&planned.id))
+            .map(|(index, planned)| (planned.due, index))
+            .collect();
+        let options = CourierOptions { seed: context.dice().roll(0..=9), ..CourierOptions::default() };
+        let courier = Dispatcher::new(scenario.network.clone(), routes, options);
+        Self { courier, peers: Dialer::new(context, peers), routes, due }
+    }
+
+    fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
+        match reply {
+            FromGateway::Failed(failures) => self.courier.handle_failures(context.steady(), route, failures),
+            FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
+                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
+                Err(error) => {
+                    let is_rogue = route == context.scenario.setting.gateways;
+                    let detail = || format!("honest gateway {route} sent a bad receipt: {error}");
+                    context.judge().require(is_rogue, Promise::P1, detail);
+                    self.peers.hang_up(context, route);
+                    self.courier.handle_disconnected(context.steady(), route);
+                }
+            },
+        }
+    }
+
+    fn submit(&mut self, context: &mut Context, index: usize) {
+        let planned = context.scenario.payments[index];
+        // Some go by two routes at once.
+        for _ in 0..context.dice().pick(&[1, 1, 1, 2]) {
+            let via = Some(context.dice().index(self.routes));
+            let submission = Submission { payment: planned.payment, tag: index as u64, via };
+            self.courier.handle_submission(context.steady(), planned.id, submission);
+        }
+    }
+
+    fn handle_delivery(&mut self, context: &mut Context, Delivery { tag, id, outcome }: Delivery) {
+        let kind = context.scenario.payments[tag as usize].kind;
+        match outcome {
+            Outcome::Confirmed(confirmed) => self.handle_confirmed(context, &confirmed),
+            Outcome::Invalid(reason) => {
+                let detail = || format!("valid {id:?} was given up because {reason}");
+                context.judge().require(kind == Kind::Invalid, Promise::Liveness, detail);
+            }
+            // It is only a hint, and the archive knows better.
+            Outcome::Overlaps if kind == Kind::Honest && !context.judge().is_settled(&id) => {
+                self.due.retain(|&(_, index)| index != tag as usize);
+                self.due.insert((context.now + ms(500), tag as usize));
+            }
+            Outcome::Overlaps | Outcome::Holes(_) => {}
+        }
+    }
+
+    fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {
+        let (network, now) = (context.scenario.network.clone(), context.now);
+        context.judge().receipt(confirmed.confirmation(), now);
+        if context.dice().percent(25) {
+            let receipt = confirmed.receipt(&network);
+            match receipt.verify(&network) {
+                Ok(confirmation) => context.judge().receipt(confirmation, now),
+                Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),
+            }
+            let reader = self.routes + context.dice().index(READERS);
+            self.peers.send(context, reader, &receipt);
+        }
+    }
+}
+
+impl Node for Wallet {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        match self.peers.handle(context, input) {
+            News::Up(route) if route < self.routes => self.courier.handle_connected(context.steady(), route),
+            News::Down(route) if route < self.routes => {
+                self.courier.handle_disconnected(context.steady(), route)
+            }
+            News::From(route, bytes) => self.handle_reply(context, route, decode(&bytes)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        while let Some(&(_, index)) = self.due.first().filter(|(due, _)| *due <= context.now) {
+            self.due.pop_first();
+            self.submit(context, index);
+        }
+        self.courier.handle_timeout(context.steady());
+        while let Some((route, payments)) = self.courier.poll_send() {
+            self.peers.send(context, route, &ToGateway::Submit(payments));
+        }
+        self.courier
+            .poll_deliveries()
+            .into_iter()
+            .for_each(|delivery| self.handle_delivery(context, delivery));
+        let timeout = self.courier.poll_timeout().map(|at| at.since(Sample::EPOCH));
+        Ok(self.due.first().map(|(due, _)| *due).into_iter().chain(timeout).min())
+    }
+}

@@ -1,0 +1,126 @@
+//! What a seed stands for.
+//!
+//! Each seed turns some kinds of trouble up and others off. A run with everything at once mostly stands
+//! still, and finds less than many lopsided ones.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_validator::rules::Pace;
+
+use crate::dice::{Dice, ms};
+use crate::fault::{self, Fault};
+use crate::host::Address;
+use crate::traffic::{self, Planned};
+
+/// Links are up by now, and traffic and faults begin.
+pub(crate) const WARM_UP: Duration = ms(500);
+/// How long after healing the network has to be prompt again.
+pub(crate) const RECOVERY: Duration = ms(5000);
+pub(crate) const READERS: usize = 2;
+
+/// Everything about a run that is fixed before it starts.
+pub struct Scenario {
+    pub(crate) setting: Setting,
+    pub(crate) sample: Sample,
+    pub(crate) network: Arc<Network>,
+    pub(crate) payments: Vec<Planned>,
+    pub(crate) faults: Vec<(Duration, Fault)>,
+    pub(crate) dice: Dice,
+}
+
+#[derive(Debug)]
+pub(crate) struct Setting {
+    pub validators: u16,
+    /// These run no production code.
+    pub liars: BTreeSet<ValidatorIndex>,
+    /// These may lose both disks at once, which makes them count among the β.
+    pub amnesiacs: BTreeSet<ValidatorIndex>,
+    /// If set, faults hit these validators alone. With the liars they are at most β, so P4 holds throughout.
+    pub only_victims: Option<Vec<ValidatorIndex>>,
+    pub gateways: usize,
+    pub heals_at: Duration,
+    pub latency: Duration,
+    pub loss_percent: u64,
+    pub sync_time: Duration,
+    pub pace: Pace,
+    pub segment_bytes: u64,
+    /// If set, validators soon prune their logs and forget their votes, so a slow payer needs the archive.
+    pub retention: Option<Duration>,
+}
+
+impl Scenario {
+    /// The scenario of `seed`, which also picks the number of validators unless that is given.
+    pub fn new(seed: u64, validators: Option<u16>) -> Self {
+        let mut dice = Dice::new(seed);
+        let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
+        let sample = Sample::new(seed, validators.unwrap_or(usual).into());
+        let setting = Setting::new(&mut dice, &sample.network);
+        Self {
+            payments: traffic::plan(&mut dice, &sample, &setting),
+            faults: fault::plan(&mut dice, &setting),
+            network: Arc::new(sample.network.clone()),
+            setting,
+            sample,
+            dice,
+        }
+    }
+}
+
+impl Setting {
+    fn new(dice: &mut Dice, network: &Network) -> Self {
+        let mut faulty = dice.shuffled(network.validators().map(|(index, _)| index));
+        faulty.truncate(network.quorum().byzantine());
+        let mut liars = faulty.len();
+        if dice.percent(50) {
+            liars = dice.index(liars + 1);
+        }
+        let others = faulty.split_off(liars);
+        let mild = dice.percent(20);
+        let retention = dice.percent(25).then(|| dice.spell(ms(1000)));
+        // A few runs outlast the 30 s that a reader's horizon takes to mean anything.
+        let length = if dice.percent(2) { ms(30_000) + dice.up_to(ms(15_000)) } else { dice.up_to(ms(4000)) };
+        Self {
+            validators: network.quorum().validators() as u16,
+            liars: faulty.into_iter().collect(),
+            amnesiacs: others.iter().copied().filter(|_| dice.percent(20)).collect(),
+            only_victims: mild.then_some(others),
+            gateways: 1 + dice.index(3),
+            heals_at: WARM_UP + ms(200) + length,
+            latency: dice.pick(&[ms(1), ms(10), ms(40)]),
+            loss_percent: if mild { 0 } else { dice.pick(&[0, 0, 1, 5]) },
+            sync_time: dice.pick(&[ms(1), ms(10), ms(40)]),
+            pace: Pace {
+                seal_interval: dice.pick(&[ms(1), ms(5), ms(20)]),
+                heartbeat: dice.pick(&[ms(100), ms(200), ms(400)]),
+                seals_in_flight: dice.pick(&[1, 2, 2, 8]),
+                recent_payments: if retention.is_some() && !mild { dice.pick(&[64, 4096]) } else { 4096 },
+                checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
+                shard_bits: dice.pick(&[0, 2]),
+            },
+            segment_bytes: dice.pick(&[300, 2000, 1 << 20]),
+            retention: retention.filter(|_| !mild),
+        }
+    }
+
+    pub fn indexes(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.validators).map(ValidatorIndex)
+    }
+
+    pub fn is_honest(&self, validator: ValidatorIndex) -> bool {
+        !self.liars.contains(&validator) && !self.amnesiacs.contains(&validator)
+    }
+
+    /// Every machine that is up at the start.
+    pub fn addresses(&self) -> Vec<Address> {
+        let witnesses = self.indexes().filter(|index| !self.liars.contains(index)).map(Address::Witness);
+        (self.indexes().map(Address::Validator).chain(witnesses))
+            .chain((0..self.gateways).map(Address::Gateway))
+            .chain((0..READERS).map(Address::Reader))
+            .chain([Address::Rogue, Address::Wallet])
+            .collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! The payments of a run: honest ones, rivals for the same money, and invalid ones.
+
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Amount, MAX_ISSUED_AHEAD, Offset, Payment, PaymentId, Signature};
+
+use crate::dice::{Dice, ms};
+use crate::scenario::{RECOVERY, Setting, WARM_UP};
+
+const HONEST_PAYERS: usize = 3;
+const CHEATS: [u64; 2] = [10, 11];
+const PAYEE: u64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// It must be confirmed.
+    Honest,
+    /// Valid, but it may overlap another, lie under a floor, or be dated too far ahead.
+    Doubtful,
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Planned {
+    pub due: Duration,
+    pub kind: Kind,
+    pub id: PaymentId,
+    pub payment: Payment,
+    /// Whether the rogue shows it to some validators, in place of a wallet delivering it properly.
+    pub by_rogue: bool,
+}
+
+struct Planner<'a> {
+    dice: &'a mut Dice,
+    sample: &'a Sample,
+    spent: [u64; HONEST_PAYERS],
+    planned: Vec<Planned>,
+}
+
+/// The payments in order of time. The last is honest, and is due once the network should have recovered.
+pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> Vec<Planned> {
+    let (bursts, cheating) = (dice.roll(1..=14), dice.pick(&[0, 20, 50]));
+    let mut planner = Planner { dice, sample, spent: [0; HONEST_PAYERS], planned: Vec::new() };
+    for _ in 0..bursts {
+        let start = WARM_UP + planner.dice.up_to(setting.heals_at - WARM_UP - ms(50));
+        for _ in 0..planner.dice.pick(&[1, 1, 2, 5]) {
+            let due = start + planner.dice.spell(ms(50));
+            match planner.dice.roll(0..=99) {
+                roll if roll < cheating => planner.doubtful(due),
+                95.. => planner.invalid(due),
+                roll => planner.honest(due, roll % 8 == 0),
+            }
+        }
+    }
+    planner.honest(setting.heals_at + RECOVERY, false);
+    planner.planned.sort_by_key(|planned| planned.due);
+    planner.planned
+}
+
+impl Planner<'_> {
+    /// Times are drawn in any order, so an account's payments arrive out of order and leave holes.
+    fn honest(&mut self, due: Duration, by_rogue: bool) {
+        let (payer, amount) = (self.dice.index(HONEST_PAYERS), self.dice.roll(1..=9));
+        let mut terms = self.sample.terms(payer as u64, PAYEE, self.spent[payer], amount);
+        self.spent[payer] += amount;
+        terms.issued_at = Sample::EPOCH + due;
+        self.add(
+            due,
+            Kind::Honest,
+            terms.sign(&self.sample.network, &self.sample.wallet(payer as u64)),
+            by_rogue,
+        );
+    }
+
+    fn doubtful(&mut self, due: Duration) {
+        let payer = self.dice.pick(&CHEATS);
+        let payee = self.dice.pick(&[PAYEE, PAYEE, payer]);
+        let (offset, amount) = (self.dice.roll(0..=20), self.dice.roll(1..=10));
+        let mut terms = self.sample.terms(payer, payee, offset, amount);
+        terms.floor = Offset(self.dice.pick(&[0, 0, 0, offset]));
+        let ahead = self.dice.pick(&[ms(0), ms(0), MAX_ISSUED_AHEAD - ms(500)]);
+        terms.issued_at = Sample::EPOCH + due + ahead + self.dice.up_to(ms(1000));
+        let by_rogue = self.dice.percent(60);
+        self.add(due, Kind::Doubtful, terms.sign(&self.sample.network, &self.sample.wallet(payer)), by_rogue);
+    }
+
+    /// A forgery has the id of the honest payment that it copies, and an overdraft would take all its money.
+    fn invalid(&mut self, due: Duration) {
+        let payment = match self.planned.last() {
+            Some(last) if self.dice.percent(50) => Payment { signature: Signature([7; 64]), ..last.payment },
+            _ => {
+                let mut terms = self.sample.terms(0, PAYEE, 0, 0);
+                terms.amount = Amount(Sample::LIMIT.0 + 1);
+                terms.allowance.limit.0 += self.dice.roll(0..=1);
+                terms.sign(&self.sample.network, &self.sample.wallet(0))
+            }
+        };
+        let by_rogue = self.dice.percent(50);
+        self.add(due, Kind::Invalid, payment, by_rogue);
+    }
+
+    fn add(&mut self, due: Duration, kind: Kind, payment: Payment, by_rogue: bool) {
+        self.planned.push(Planned { due, kind, id: payment.id(&self.sample.network), payment, by_rogue });
+    }
+}

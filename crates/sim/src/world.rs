@@ -1,0 +1,261 @@
+//! Virtual time: one queue of events, taken in order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::ValidatorIndex;
+
+use crate::context::Context;
+use crate::dice::{Dice, ms};
+use crate::fault::Fault;
+use crate::host::{Address, Host, Process};
+use crate::judge::{Judge, Promise, Violation};
+use crate::links::{LinkId, Links};
+use crate::nodes::{self, Exit, Input};
+use crate::{Run, Scenario};
+
+const REDIAL: Duration = ms(200);
+const REVIEW_INTERVAL: Duration = ms(250);
+/// How long the healed network may take to finish all that is outstanding.
+const SETTLING: Duration = ms(120_000);
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    Fault(Fault),
+    Start(Process),
+    Dial(Process, Address),
+    Wake(Process),
+    Input(Process, Input),
+    /// Asks the judge whether the run is over.
+    Review,
+}
+
+pub(crate) struct World {
+    pub scenario: Arc<Scenario>,
+    pub now: Duration,
+    pub dice: Dice,
+    pub hosts: BTreeMap<Address, Host>,
+    pub links: Links,
+    pub judge: Judge,
+    /// The validators that have a twin now.
+    pub twins: BTreeSet<ValidatorIndex>,
+    /// Which copy of a log was lost, and when, until the two have been reconciled.
+    pub lost_copies: BTreeMap<ValidatorIndex, (Address, Duration)>,
+    pub trace: bool,
+    /// By time, and then in the order scheduled.
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    fingerprint: DefaultHasher,
+}
+
+impl World {
+    pub fn new(scenario: Scenario, trace: bool) -> Self {
+        let scenario = Arc::new(scenario);
+        let mut links = Links::default();
+        (links.latency, links.loss_percent) = (scenario.setting.latency, scenario.setting.loss_percent);
+        Self {
+            now: Duration::ZERO,
+            dice: scenario.dice.clone(),
+            hosts: BTreeMap::new(),
+            links,
+            judge: Judge::new(scenario.clone()),
+            twins: BTreeSet::new(),
+            lost_copies: BTreeMap::new(),
+            trace,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            fingerprint: DefaultHasher::new(),
+            scenario,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Run, Violation> {
+        self.begin();
+        loop {
+            let (key, event) = self.events.pop_first().expect("a review is always to come");
+            self.now = key.0;
+            if matches!(event, Event::Review) && self.is_over()? {
+                break;
+            }
+            self.happen(key, event);
+            self.judge.verdict_so_far()?;
+        }
+        self.judge.check_reports();
+        self.judge.verdict_so_far()?;
+        Ok(Run { fingerprint: self.fingerprint.finish(), counts: self.judge.counts })
+    }
+
+    pub fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at, self.scheduled), event);
+    }
+
+    pub fn host(&mut self, address: Address) -> &mut Host {
+        self.hosts.entry(address).or_default()
+    }
+
+    pub fn process(&mut self, address: Address) -> Process {
+        Process { address, life: self.host(address).life }
+    }
+
+    pub fn start(&mut self, address: Address) {
+        self.host(address).started_at = self.now;
+        let me = self.process(address);
+        match nodes::start(&mut Context::new(self, me)) {
+            Ok(node) => {
+                self.host(address).node = Some(node);
+                self.step(me, None);
+            }
+            Err(exit) => self.exited(address, exit),
+        }
+    }
+
+    /// Ends the process, if there is one, and any plan to restart it.
+    pub fn stop(&mut self, address: Address, power_loss: bool) {
+        let seed = self.dice.seed();
+        let host = self.host(address);
+        (host.node, host.wakes_at, host.life) = (None, None, host.life + 1);
+        if power_loss {
+            host.disk.crash(seed)
+        } else {
+            host.disk.kill()
+        }
+        self.links.of(address).into_iter().for_each(|link| self.break_link(link));
+    }
+
+    pub fn crash(&mut self, address: Address, power_loss: bool, down_for: Duration) {
+        self.judge.count("crashes");
+        self.stop(address, power_loss);
+        let next = self.process(address);
+        // Some crashes come again in the middle of recovering from this one.
+        if self.now + down_for < self.scenario.setting.heals_at && self.dice.percent(20) {
+            let changes = self.dice.roll(0..=20);
+            self.host(address).disk.fail_after(changes);
+        }
+        self.schedule(self.now + down_for, Event::Start(next));
+    }
+
+    /// Some of what is on its way still arrives, and each end finds out in its own time.
+    pub fn break_link(&mut self, link: LinkId) {
+        let ends_at = self.now + self.dice.up_to(self.links.latency);
+        for end in self.links.end(link, ends_at).into_iter().flatten() {
+            let noticed = ends_at + self.dice.spell(ms(300));
+            self.schedule(noticed, Event::Input(end, Input::Closed(link)));
+        }
+    }
+
+    fn begin(&mut self) {
+        let scenario = self.scenario.clone();
+        if self.trace {
+            println!("{:#?}", scenario.setting);
+            for planned in &scenario.payments {
+                let (kind, range) = (planned.kind, planned.payment.terms.range());
+                println!(
+                    "{:?} {kind:?} {:?} {range:?}, by rogue: {}",
+                    planned.due, planned.id, planned.by_rogue
+                );
+            }
+        }
+        for address in scenario.setting.addresses() {
+            nodes::create_log(&scenario, address, &self.host(address).disk);
+            self.start(address);
+        }
+        scenario.faults.iter().for_each(|(at, fault)| self.schedule(*at, Event::Fault(fault.clone())));
+    }
+
+    fn is_over(&mut self) -> Result<bool, Violation> {
+        match self.judge.outstanding() {
+            Some(detail) if self.now > self.scenario.setting.heals_at + SETTLING => {
+                Err(Violation { promise: Promise::Liveness, detail })
+            }
+            outstanding => Ok(outstanding.is_none()),
+        }
+    }
+
+    fn happen(&mut self, key: (Duration, u64), event: Event) {
+        if let Event::Start(me) | Event::Dial(me, _) | Event::Wake(me) | Event::Input(me, _) = event {
+            let host = self.host(me.address);
+            if host.life != me.life {
+                return;
+            }
+            if host.paused_until > key.0 {
+                // It keeps its number, and so its place among the others on its link.
+                let resumed = (host.paused_until, key.1);
+                return drop(self.events.insert(resumed, event));
+            }
+            (key, me).hash(&mut self.fingerprint);
+        }
+        if self.trace && matches!(event, Event::Fault(_) | Event::Start(_)) {
+            println!("{:>12.3?} {event:?}", self.now);
+        }
+        match event {
+            Event::Fault(fault) => self.inject(fault),
+            Event::Start(me) => self.start(me.address),
+            Event::Dial(me, target) => self.dial(me, target),
+            Event::Wake(me) => {
+                if self.host(me.address).wakes_at.take_if(|at| *at <= key.0).is_some() {
+                    self.step(me, None);
+                }
+            }
+            Event::Input(_, Input::Message(link, _)) if self.links.is_lost(link, self.now) => {}
+            Event::Input(me, input) => self.step(me, Some(input)),
+            Event::Review => self.schedule(self.now + REVIEW_INTERVAL, Event::Review),
+        }
+    }
+
+    fn dial(&mut self, me: Process, target: Address) {
+        let reached = match target {
+            Address::Validator(index) if self.twins.contains(&index) && self.dice.percent(50) => {
+                Address::Twin(index)
+            }
+            _ => target,
+        };
+        let is_clear = |from, to| self.links.clear_at(from, to, self.now) == self.now;
+        if is_clear(me.address, reached) && is_clear(reached, me.address) && self.host(reached).node.is_some()
+        {
+            let ends = [me, self.process(reached)];
+            let link = self.links.open(ends);
+            self.step(me, Some(Input::Opened(link, target)));
+        } else {
+            let again = self.now + ms(10) + self.dice.up_to(REDIAL);
+            self.schedule(again, Event::Dial(me, target));
+        }
+    }
+
+    fn step(&mut self, me: Process, input: Option<Input>) {
+        if let Some(Input::Message(_, bytes)) = &input {
+            bytes.hash(&mut self.fingerprint);
+        }
+        let mut node = self.host(me.address).node.take().expect("events are for live processes");
+        let mut context = Context::new(self, me);
+        let handled = input.map_or(Ok(()), |input| node.handle(&mut context, input));
+        match handled.and_then(|()| node.act(&mut context)) {
+            Ok(deadline) => {
+                self.host(me.address).node = Some(node);
+                deadline.into_iter().for_each(|at| self.wake_by(me, at));
+            }
+            Err(exit) => self.exited(me.address, exit),
+        }
+    }
+
+    fn wake_by(&mut self, me: Process, at: Duration) {
+        // Timers are never exact, and a process that is due at once must still let time pass.
+        let at = at.max(self.now) + Duration::from_micros(50);
+        if self.host(me.address).wakes_at.is_none_or(|planned| at < planned) {
+            self.host(me.address).wakes_at = Some(at);
+            self.schedule(at, Event::Wake(me));
+        }
+    }
+
+    /// An operator restarts whatever has stopped.
+    fn exited(&mut self, address: Address, exit: Exit) {
+        if self.trace {
+            println!("{:>12.3?} {address:?} exits: {exit:?}", self.now);
+        }
+        self.judge.exited(address, &exit);
+        let (power_loss, down_for) = (self.dice.percent(60), ms(5) + self.dice.spell(ms(400)));
+        self.crash(address, power_loss, down_for);
+    }
+}
