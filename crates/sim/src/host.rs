@@ -18,6 +18,8 @@ pub(crate) enum Address {
     Rogue,
     Wallet,
     Reader(usize),
+    /// Works offline, once the run is over.
+    Auditor,
 }
 
 impl Address {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::Start;
 use tallyline_protocol::{
-    Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord,
+    BundleRoot, Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord,
 };
 
 use super::bodies::Bodies;
@@ -30,6 +30,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 const SHUN: Duration = Duration::from_secs(5);
 /// How long a record may wait in the queue before a reader that may skip does so.
 const STUCK: Duration = Duration::from_secs(60);
+/// The same once its validator has said that it no longer has the body. Only another stamper can help now.
+const STUCK_IF_DENIED: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Chain {
@@ -49,6 +51,8 @@ pub(super) struct Chain {
     looked_at: (usize, usize),
     /// How many stamps of the first queued record were found to have their bodies.
     stamps_ready: usize,
+    /// When the validator first denied having a body that the first queued record names.
+    denied_at: Option<Timestamp>,
     budget: Budget,
     heard_at: Timestamp,
     moved_at: Timestamp,
@@ -81,6 +85,7 @@ impl Chain {
             weight: 0,
             looked_at: (0, 0),
             stamps_ready: 0,
+            denied_at: None,
             budget: Budget::new(WEIGHT_PER_S, 2),
             heard_at: now,
             moved_at: now,
@@ -93,7 +98,7 @@ impl Chain {
         (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
         self.queue.clear();
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
-        self.heard_at = Timestamp::ZERO;
+        (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
     }
 
     /// Notes a welcome, and returns where the stream must start.
@@ -184,6 +189,7 @@ impl Chain {
         let (record, _) = self.queue.pop_front()?;
         self.looked_at = (self.looked_at.0 - 1, self.looked_at.1 - record.stamps.len());
         self.weight -= weight(&record);
+        self.denied_at = None;
         (self.taken, self.stamps_ready, self.moved_at) = (Some(record.seal), 0, now);
         Some(record)
     }
@@ -200,10 +206,18 @@ impl Chain {
         })
     }
 
+    /// The validator says that it does not have this body, as an honest one does once it has pruned it.
+    pub(super) fn denied(&mut self, root: &BundleRoot, now: Timestamp) {
+        if self.queue.front().is_some_and(|(record, _)| record.stamps.iter().any(|stamp| stamp.bundle == *root)) {
+            self.denied_at.get_or_insert(now);
+        }
+    }
+
     /// The newest point known to exist, if the queue has been stuck for so long that it is better left.
     pub(super) fn way_out(&self, now: Timestamp) -> Option<Sequence> {
         let ((_, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
-        (now.since(*queued_at) >= STUCK).then(|| self.backlog_end.max(last.header().sequence.next()))
+        let is_denied = self.denied_at.is_some_and(|denied_at| now.since(denied_at) >= STUCK_IF_DENIED);
+        (is_denied || now.since(*queued_at) >= STUCK).then(|| self.backlog_end.max(last.header().sequence.next()))
     }
 
     /// Whether the validator is known to have a good deal more than has been taken.

@@ -140,6 +140,9 @@ impl Follower {
             }
             (Link::Up, FromValidator::Pruned(first)) => _ = self.handle_pruned(validator, first, now),
             (Link::Up, FromValidator::Body(root, body)) => {
+                if body.is_none() {
+                    chain.denied(&root, now);
+                }
                 let bundle = self.bodies.handle_body(&self.network, validator, (root, body), now);
                 self.followed.extend(bundle.map(|bundle| Followed::Bundle(Arc::new(bundle))));
             }

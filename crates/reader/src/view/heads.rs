@@ -14,6 +14,8 @@ use crate::Event;
 
 /// A head that a hole made useless comes back into use once that costs no horizon more recent than this.
 const HOLE_AGE: Duration = Duration::from_secs(60);
+/// Or sooner, at whatever cost, once holes have held back the past-perfect point for this long.
+const STALL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Heads {
@@ -25,6 +27,8 @@ pub(super) struct Heads {
     reachable: Timestamp,
     reported: Timestamp,
     clock: Timestamp,
+    /// The clock when holes began to hold back the past-perfect point, if they still do.
+    stalled_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,7 +49,7 @@ impl Log {
 impl Heads {
     pub(super) fn new(quorum: Quorum, horizon: Timestamp) -> Self {
         let (logs, zero) = (vec![Log::default(); quorum.validators()], Timestamp::ZERO);
-        Self { quorum, logs, horizon, stated_horizon: zero, reachable: zero, reported: zero, clock: zero }
+        Self { quorum, logs, horizon, stated_horizon: zero, reachable: zero, reported: zero, clock: zero, stalled_since: None }
     }
 
     pub(super) fn handle_seal(&mut self, header: &SealHeader) {
@@ -70,8 +74,22 @@ impl Heads {
         self.raise_horizon(self.honest_high(Log::usable_from));
         let aged = self.logs.iter().map(Log::usable_from).filter(|&from| from <= self.clock - HOLE_AGE);
         self.raise_horizon(aged.max().unwrap_or_default());
+        self.end_stall();
         // A point once reached stays true: it speaks of payments that were unseen then, and they still are.
         self.reachable = self.reachable.max(self.quorum.past_perfect(&self.usable(self.horizon)));
+    }
+
+    /// One honest log with a hole is enough to stop the past-perfect point, if β others lie. Liars cannot cause
+    /// such a stall alone, and a hole that they date in the future is not waited for.
+    fn end_stall(&mut self) {
+        let past = self.logs.iter().filter(|log| log.hole.is_some_and(|hole| hole <= self.clock));
+        let horizon = past.map(Log::usable_from).fold(self.horizon, Ord::max);
+        let point = |horizon| self.quorum.past_perfect(&self.usable(horizon));
+        let is_stalled = horizon > self.horizon && point(horizon) > point(self.horizon) + STALL;
+        self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(self.clock));
+        if self.stalled_since.is_some_and(|since| self.clock.since(since) >= STALL) {
+            self.raise_horizon(horizon);
+        }
     }
 
     /// Raising the horizon is always safe: it only promises less.

@@ -4,6 +4,7 @@
 //! more than whether this run's readers happened to agree. It asks whether *any* reader, shown the worst that
 //! the liars could arrange, could contradict what was reported. Its arithmetic is its own.
 
+mod audit;
 mod logs;
 mod reports;
 mod votes;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, BundleRoot, PaymentId};
 
+use self::audit::Archived;
 use self::logs::SignedLog;
 use self::reports::{Report, Reporter};
 use self::votes::Votes;
@@ -40,6 +42,8 @@ pub enum Promise {
     P5,
     /// An honest validator declares the time that it was away.
     P6,
+    /// The log can be rebuilt from signed output alone.
+    P7,
     /// No money is confirmed twice, and no invalid payment at all.
     P8,
     /// Once faults end, every validator comes back and every honest payment is confirmed.
@@ -68,6 +72,7 @@ pub(crate) struct Judge {
     bundles: BTreeMap<BundleRoot, Arc<Bundle>>,
     logs: Vec<SignedLog>,
     votes: Votes,
+    archived: Archived,
     /// Every timestamp and range that anyone has reported.
     reports: Vec<(Address, PaymentId, Report)>,
     readers: Vec<(Process, Reporter)>,
@@ -83,6 +88,7 @@ impl Judge {
             bundles: BTreeMap::new(),
             logs: scenario.setting.indexes().map(|_| SignedLog::default()).collect(),
             votes: Votes::new(&scenario),
+            archived: Archived::default(),
             reports: Vec::new(),
             readers: Vec::new(),
             receipts: BTreeMap::new(),
@@ -140,14 +146,15 @@ impl Judge {
         if let Some(index) = setting.indexes().find(is_behind) {
             return Some(format!("validator {index} has not come back"));
         }
-        if let Some((reader, _)) = self.live_readers().find(|(_, reader)| reader.past_perfect < recovered) {
+        if let Some((reader, _)) = self.readers.iter().find(|(_, reader)| reader.past_perfect < recovered) {
             return Some(format!("the past-perfect point of {reader:?} has stopped"));
         }
         self.scenario.payments.iter().find_map(|planned| self.outstanding_for(planned))
     }
 
-    fn outstanding_for(&self, &Planned { id, kind, by_rogue, .. }: &Planned) -> Option<String> {
-        if kind == Kind::Honest && !by_rogue && !self.is_settled(&id) {
+    fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
+        let is_served = if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
+        if kind == Kind::Honest && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.

@@ -93,7 +93,7 @@ impl Judge {
                 });
             }
             Event::Horizon(horizon) => self.reader(by).horizon = horizon,
-            Event::Evidence(evidence) => self.accused(by, &evidence),
+            Event::Evidence(evidence) => self.accused(by.address, &evidence),
             Event::Contested(_) => self.count("contested payments"),
             Event::Abandoned(_) | Event::Gap(..) => {}
         }
@@ -104,6 +104,7 @@ impl Judge {
         for (reader, reporter) in std::mem::take(&mut self.readers) {
             self.note_unseen(reader.address, &reporter);
         }
+        self.check_audit();
         for (by, id, report) in std::mem::take(&mut self.reports) {
             let Some(reach @ (earliest, latest)) = self.votes.reach(&id) else { continue };
             let (holds, promise) = match report {
@@ -124,10 +125,6 @@ impl Judge {
     pub(super) fn archive(&self) -> &Reporter {
         let is_archive = |(reader, _): &&(Process, _)| reader.address == Address::ARCHIVE;
         &self.readers.iter().find(is_archive).expect("the archive is always there").1
-    }
-
-    pub(super) fn live_readers(&self) -> impl Iterator<Item = &(Process, Reporter)> {
-        self.readers.iter()
     }
 
     fn reader(&mut self, reader: Process) -> &mut Reporter {
@@ -159,14 +156,14 @@ impl Judge {
         self.timed(by.address, id, timestamp, sway);
     }
 
-    fn timed(&mut self, by: Address, id: PaymentId, timestamp: Timestamp, sway: Sway) {
+    pub(super) fn timed(&mut self, by: Address, id: PaymentId, timestamp: Timestamp, sway: Sway) {
         let honest = self.votes.honest(&id);
         let detail = || format!("{by:?} confirms {id:?}, which has {honest} honest votes");
         self.require(self.votes.is_confirmable(&id), Promise::P1, detail);
         self.reports.push((by, id, Report::Timed(timestamp, sway)));
     }
 
-    fn accused(&mut self, by: Process, evidence: &Evidence) {
+    pub(super) fn accused(&mut self, by: Address, evidence: &Evidence) {
         self.count(evidence.kind());
         let convicted = evidence.verify(&self.scenario.network).map(|conviction| conviction.validator());
         let is_just = convicted.is_ok_and(|validator| !self.scenario.setting.is_honest(validator));

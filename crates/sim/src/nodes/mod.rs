@@ -58,6 +58,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
         }
         Address::Witness(_) => Box::new(witness::Witness::start(context)?),
         Address::Gateway(_) => Box::new(gateway::Gateway::start(context)),
+        Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
         Address::Reader(_) => Box::new(reader::Reader::start(context)),

@@ -84,7 +84,11 @@ impl Node for Reader {
             return Ok(Some(self.turns_at));
         }
         self.turns_at = context.now + Follower::TICK;
-        self.core.handle_timeout(context.steady());
+        self.core.handle_timeout_with(context.steady(), |followed| {
+            if context.me.address == Address::ARCHIVE {
+                context.judge().archived(followed);
+            }
+        });
         if self.acknowledges_at.is_some_and(|at| at <= context.now) {
             self.acknowledge(context);
         }

@@ -142,9 +142,12 @@ impl Validator {
         Ok(())
     }
 
-    fn witnessed(&mut self, context: &Context, next: Sequence, status: WitnessStatus) -> Result<(), Exit> {
+    fn witnessed(&mut self, context: &mut Context, next: Sequence, status: WitnessStatus) -> Result<(), Exit> {
         if self.stamper.is_none() {
             let pace = context.scenario.setting.pace;
+            if self.chain.extent().first > Sequence(0) {
+                context.judge().count("restarts from a checkpoint");
+            }
             let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
         }
