@@ -18,9 +18,11 @@ pub fn plant(only: &[String]) -> Result<()> {
     let text = fs::read_to_string(root().join("crates/sim/bugs.txt"))?;
     let mut missed = Vec::new();
     for bug in text.split("\n\n").filter(|paragraph| !paragraph.starts_with('#')) {
-        let [name, file, right, wrong] = bug.lines().collect::<Vec<_>>().try_into().ok().context(bug.to_owned())?;
+        let [name, file, right, wrong] =
+            bug.lines().collect::<Vec<_>>().try_into().ok().context(bug.to_owned())?;
         if only.is_empty() || only.iter().any(|only| only == name) {
-            let verdict = hunt(&copy, &copy.join("crates").join(file), &right[2..], &wrong[2..]).context(name.to_owned())?;
+            let verdict = hunt(&copy, &copy.join("crates").join(file), &right[2..], &wrong[2..])
+                .context(name.to_owned())?;
             println!("{name:<30} {:.150}", verdict.as_deref().unwrap_or("MISSED"));
             missed.extend(verdict.is_none().then_some(name));
         }
@@ -34,7 +36,8 @@ fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<Str
     let source = fs::read_to_string(file)?;
     ensure!(source.matches(right).count() == 1, "`{right}` must occur once in {}", file.display());
     fs::write(file, source.replace(right, wrong))?;
-    let mut build = command("cargo build --quiet --profile sim -p tallyline-sim --example seeds --target-dir target");
+    let mut build =
+        command("cargo build --quiet --profile sim -p tallyline-sim --example seeds --target-dir target");
     let built = run(build.current_dir(copy).env("RUSTFLAGS", "--cap-lints allow"));
     fs::write(file, source)?;
     built?;

@@ -1,7 +1,9 @@
 //! `cargo xtask test` checks the whole repository, installing what each step needs.
 //!
-//! `cargo xtask test lint rust` runs only the named steps.
+//! `cargo xtask test lint rust` runs only the named steps. `cargo xtask bugs` checks that the simulator
+//! catches planted bugs.
 
+mod bugs;
 mod rust;
 mod shell;
 
@@ -20,9 +22,15 @@ fn main() -> ExitCode {
     let known = |name: &String| STEPS.iter().any(|(step, _)| step == name);
     match arguments.split_first() {
         Some((task, only)) if task == "test" && only.iter().all(known) => test(only),
+        Some((task, only)) if task == "bugs" => {
+            ExitCode::from(u8::from(bugs::plant(only).inspect_err(|error| eprintln!("{error:#}")).is_err()))
+        }
         _ => {
             let names: Vec<_> = STEPS.iter().map(|(name, _)| *name).collect();
-            eprintln!("usage: cargo xtask test [{}]...", names.join(" | "));
+            eprintln!(
+                "usage: cargo xtask test [{}]...\n       cargo xtask bugs [NAME]...",
+                names.join(" | ")
+            );
             ExitCode::from(2)
         }
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::Start;
 use tallyline_protocol::{
-    BundleRoot, Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord,
+    BundleRoot, Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex,
+    VerifiedRecord,
 };
 
 use super::bodies::Bodies;
@@ -208,7 +209,11 @@ impl Chain {
 
     /// The validator says that it does not have this body, as an honest one does once it has pruned it.
     pub(super) fn denied(&mut self, root: &BundleRoot, now: Timestamp) {
-        if self.queue.front().is_some_and(|(record, _)| record.stamps.iter().any(|stamp| stamp.bundle == *root)) {
+        if self
+            .queue
+            .front()
+            .is_some_and(|(record, _)| record.stamps.iter().any(|stamp| stamp.bundle == *root))
+        {
             self.denied_at.get_or_insert(now);
         }
     }
@@ -217,7 +222,8 @@ impl Chain {
     pub(super) fn way_out(&self, now: Timestamp) -> Option<Sequence> {
         let ((_, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
         let is_denied = self.denied_at.is_some_and(|denied_at| now.since(denied_at) >= STUCK_IF_DENIED);
-        (is_denied || now.since(*queued_at) >= STUCK).then(|| self.backlog_end.max(last.header().sequence.next()))
+        (is_denied || now.since(*queued_at) >= STUCK)
+            .then(|| self.backlog_end.max(last.header().sequence.next()))
     }
 
     /// Whether the validator is known to have a good deal more than has been taken.

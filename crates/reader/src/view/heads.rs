@@ -49,7 +49,16 @@ impl Log {
 impl Heads {
     pub(super) fn new(quorum: Quorum, horizon: Timestamp) -> Self {
         let (logs, zero) = (vec![Log::default(); quorum.validators()], Timestamp::ZERO);
-        Self { quorum, logs, horizon, stated_horizon: zero, reachable: zero, reported: zero, clock: zero, stalled_since: None }
+        Self {
+            quorum,
+            logs,
+            horizon,
+            stated_horizon: zero,
+            reachable: zero,
+            reported: zero,
+            clock: zero,
+            stalled_since: None,
+        }
     }
 
     pub(super) fn handle_seal(&mut self, header: &SealHeader) {

@@ -18,6 +18,12 @@ pub(super) struct Archived {
     bodies: BTreeMap<BundleRoot, Body>,
 }
 
+impl Archived {
+    pub fn holds(&self, validator: ValidatorIndex, sequence: Sequence) -> bool {
+        self.logs.get(&validator).is_some_and(|log| sequence.0 < log.len() as u64)
+    }
+}
+
 impl Source for Archived {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
         let log = self.logs.get(&validator).into_iter().flatten();
@@ -46,7 +52,8 @@ impl Judge {
     pub(super) fn check_audit(&mut self) {
         let scenario = self.scenario.clone();
         let head = |index| Some(self.archived.logs.get(&index)?.last()?.seal);
-        let cut = Cut { network: scenario.network.id(), heads: scenario.setting.indexes().map(head).collect() };
+        let cut =
+            Cut { network: scenario.network.id(), heads: scenario.setting.indexes().map(head).collect() };
         let log = match Log::at(&scenario.network, &cut, &self.archived, &Progress::default()) {
             Ok(log) => log,
             Err(error) => return self.require(false, Promise::P7, || format!("the audit failed: {error}")),

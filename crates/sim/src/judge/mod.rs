@@ -149,11 +149,17 @@ impl Judge {
         if let Some((reader, _)) = self.readers.iter().find(|(_, reader)| reader.past_perfect < recovered) {
             return Some(format!("the past-perfect point of {reader:?} has stopped"));
         }
+        if let Some((index, sequence)) =
+            self.votes.seals().find(|&(index, at)| !self.archived.holds(index, at))
+        {
+            return Some(format!("the archive lacks seal {sequence} of validator {index}"));
+        }
         self.scenario.payments.iter().find_map(|planned| self.outstanding_for(planned))
     }
 
     fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
-        let is_served = if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
+        let is_served =
+            if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
         if kind == Kind::Honest && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
         }

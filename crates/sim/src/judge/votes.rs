@@ -40,6 +40,11 @@ impl Votes {
         Ok(())
     }
 
+    /// Each vote's validator and seal.
+    pub fn seals(&self) -> impl Iterator<Item = (ValidatorIndex, Sequence)> {
+        self.cast.values().flatten().map(|(&validator, &(sequence, ..))| (validator, sequence))
+    }
+
     pub fn honest(&self, id: &PaymentId) -> usize {
         self.cast.get(id).map_or(0, BTreeMap::len)
     }

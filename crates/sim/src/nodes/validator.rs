@@ -142,7 +142,12 @@ impl Validator {
         Ok(())
     }
 
-    fn witnessed(&mut self, context: &mut Context, next: Sequence, status: WitnessStatus) -> Result<(), Exit> {
+    fn witnessed(
+        &mut self,
+        context: &mut Context,
+        next: Sequence,
+        status: WitnessStatus,
+    ) -> Result<(), Exit> {
         if self.stamper.is_none() {
             let pace = context.scenario.setting.pace;
             if self.chain.extent().first > Sequence(0) {

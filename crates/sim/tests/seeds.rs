@@ -1,0 +1,44 @@
+//! A fixed sample of seeds. `examples/seeds.rs` runs as many as there is time for.
+
+use std::collections::BTreeSet;
+
+use tallyline_sim::{Run, Scenario, run};
+
+fn keeps_every_promise(seed: u64, validators: Option<u16>) -> Run {
+    run(Scenario::new(seed, validators), false)
+        .unwrap_or_else(|violation| panic!("seed {seed} breaks {violation}"))
+}
+
+#[test]
+fn small_networks_keep_every_promise_and_meet_every_kind_of_trouble() {
+    let met: BTreeSet<_> =
+        (0..200).flat_map(|seed| keeps_every_promise(seed, None).counts.into_keys()).collect();
+    for trouble in [
+        "contested payments",
+        "deaths",
+        "disks lost",
+        "duplicates answered with their first vote",
+        "fork",
+        "historical confirmations",
+        "overlapping_votes",
+        "restarts from a checkpoint",
+        "stops for a failed disk",
+        "stops for another copy",
+    ] {
+        assert!(met.contains(trouble), "no seed had {trouble}");
+    }
+}
+
+#[test]
+fn a_network_of_150_keeps_every_promise() {
+    for seed in 0..3 {
+        keeps_every_promise(seed, Some(150));
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 200..230 {
+        assert_eq!(keeps_every_promise(seed, None), keeps_every_promise(seed, None));
+    }
+}
