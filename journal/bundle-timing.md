@@ -1,0 +1,41 @@
+# When a gateway cuts a bundle
+
+## The problem
+
+A bundle has a fixed cost whatever is in it: 150 writes and 150 reads for the gateway, a signature for each validator,
+120 signature checks for the gateway and again for each wallet, and 150 stamps for every reader. Waiting for more
+payments spreads that cost, and is paid for directly in latency. Gateways carry anything from 20 to 60,000 payments a
+second, and the same one does both in a day.
+
+## Options
+
+Measured in virtual time on the real dispatcher, with random arrivals, a quorum at a round trip of 80 ms, and 1 ms for
+checks. Each cell is p99 in ms, and bundles a second.
+
+| Payments a second | Every 5 ms | Every 10 ms | Every 25 ms | **Adaptive** |
+|---|---|---|---|---|
+| 20 | 86, 18 | 91, 18 | 106, 15 | **84, 19** |
+| 800 (150 gateways at the peak) | 86, 195 | 91, 100 | 106, 40 | **106, 40** |
+| 7,500 (16 gateways) | 86, 200 | 91, 100 | 126, 40 | **88, 155** |
+| 60,000 | 86, 201 | 90, 202 | 90, 127 | **85, 251** |
+
+Adaptive cuts at 48 payments if 4 ms have passed, and at 512 at once. Smaller bundles come out of a budget of one in
+25 ms, of which a quiet gateway saves up three.
+
+## Why adaptive
+
+No fixed interval is right twice. At 5 or 10 ms, 150 small gateways make readers take 4.4 or 2.25 million stamps a
+second, against 0.9 million. At 25 ms a large gateway adds 20 ms for nothing. For one known load a fixed interval is as
+good: at 7,500 a second, 10 ms is 3 ms slower and a third cheaper. So it stays as a setting (`relay.pacing = "fixed"`),
+which also repeats this comparison on real machines. `cargo run --release --example fan_out` does so with real links.
+
+Payments are checked when the bundle is cut, and not as they arrive. By the published figures for the signature
+library, 48 at once cost about 14 µs each, where one at a time would cost several times that.
+
+## Wrong guesses
+
+The first rule was "at once after 25 ms of silence". But at 20 payments a second, two in five come within 25 ms of the
+one before, and the trickle's p99 was 106 ms. Saving up cuts made it 84.
+
+Then every cut was charged to that budget. A busy gateway never had any saved, so whenever its stream paused the last
+few payments waited 25 ms: 105 ms at worst, against 89 now that only small bundles are charged.

@@ -1,0 +1,50 @@
+# A gateway under overload, and stragglers
+
+## The problem
+
+Load is open loop, and wallets retry. A gateway that takes everything builds a queue at the validators, every payment
+outlives the wallet's hedge timer, and the copies lengthen the queue. But a fixed limit on what is in flight has to be
+large enough for a burst at one big gateway, and is then far too large for sixteen gateways together.
+
+## Options
+
+Measured in virtual time on the real dispatcher: validators that can do 5,000 payments a second are offered 10,000,
+for seconds 4 to 8. All four confirmed 5,000 a second.
+
+| Limit | p99 of what is confirmed |
+|---|---|
+| Only the bound on memory | 4,026 ms, and growing |
+| **Once a bundle is 500 ms late, what finished in the last 500 ms, plus 512** | 827 ms |
+| The same at 400 ms | 721 ms |
+| The same at 300 ms | 590 ms |
+
+The limit follows from Little's law and needs no knowledge of the validators' speed. It is off until something is
+late, so a burst after silence is not held back. Its weakness is a network whose bare round trip is above the target:
+throughput then falls although nobody is busy. That is why the target is the largest that keeps payments under a
+second, and not the 300 ms that looks best here.
+
+The limit holds payments back in the gateway's lanes, one for each client, and whatever has waited there for 150 ms is
+told `Busy`. So there is one rule for shedding, whether the bottleneck is the validators or the gateway's own cores,
+and a client that asks for less than its share is not shed at all.
+
+## Stragglers
+
+Bytes in a socket cannot be recalled. So a validator that is 400 ms behind the quorum is sent nothing but one bundle a
+second until it catches up, and then only the bundles that are still unfinished, newest first. In the test, a validator
+frozen for 5 s wakes to under 0.8 s of traffic.
+
+## Forgers
+
+A forgery costs about seven times what a valid payment does, and slows the batch that it is in. A client earns its share
+of a batch with valid payments. One that forges more than 1 in 64 is served in separate, small batches, by one worker,
+which rests 200 µs for each forgery. It is not cut off, because a link or an address may carry honest payers too. Honest
+wallets that share an address with a flood of forgeries do share its slow lane.
+
+## What failed
+
+- A straggler was at first any validator with a bundle unanswered for 600 ms. Under overload that is all of them, and
+  "newest first" then starved the oldest bundles for over a second. Lag is now judged against the quorum.
+- The limit was at first lifted as soon as nothing was late, did not count bundles that were being packed, and was spent
+  512 payments at a time. Cuts then came so far apart that a modest client was shed beside the flood.
+- The pause after a validator's `Busy` was at first skipped if it came just after the last pause, which a near
+  validator's always does.
