@@ -1,6 +1,6 @@
 //! What it costs to send every frame to many links, as a gateway does, over loopback.
 //!
-//! `cargo run --release -p tallyline-link --example fan_out -- LINKS FRAME_BYTES FRAMES_PER_SECOND`
+//! `cargo run --release -p tallyline-link --example many_links -- LINKS FRAME_BYTES FRAMES_PER_SECOND`
 //!
 //! The senders share one thread and the receivers another. CPU time comes from Linux's `/proc`.
 
