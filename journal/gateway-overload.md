@@ -48,3 +48,16 @@ wallets that share an address with a flood of forgeries do share its slow lane.
   512 payments at a time. Cuts then came so far apart that a modest client was shed beside the flood.
 - The pause after a validator's `Busy` was at first skipped if it came just after the last pause, which a near
   validator's always does.
+
+## On real sockets
+
+These runs shared a 32-core machine whose load average was over 100, so their latencies mostly measure its scheduler.
+
+One relay to 150 stand-in validators (`fan_out`) at 7,500 payments a second used 1.06 to 1.26 cores, half of it in the
+kernel, with p99 from 108 to 485 ms over a floor of 80. At 60,000 a second, one run with 29 frozen confirmed everything
+on 1.95 cores, at p99 399 ms; two with none frozen were starved of cores and shed 12% and 38%.
+
+With four of six real validators paused for 3 s at 5,000 a second, gateways all but stopped sending after half a second,
+and payments due in the first second after the return had p99 303 and 422 ms in two runs. With 11 validators at 20,000
+a second the backlog had not cleared 5 s after the return, in three runs; but a run with no fault was then
+over a second behind too.
