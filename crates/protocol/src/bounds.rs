@@ -113,6 +113,16 @@ impl Quorum {
         self.validators - self.size() + self.byzantine + 1
     }
 
+    /// Where a sway minimum and the past-perfect point lie, from zero, among n ascending values.
+    pub fn min_index(&self) -> usize {
+        self.size() / 2 - self.byzantine
+    }
+
+    /// Where a sway maximum lies.
+    pub fn max_index(&self) -> usize {
+        self.validators - self.size() + self.size() / 2 + self.byzantine
+    }
+
     /// The median of the votes held, if they are a quorum. `votes` has one entry for each validator.
     pub fn confirmed(&self, votes: &[Option<Timestamp>]) -> Option<Timestamp> {
         let held: Vec<_> = votes.iter().flatten().copied().collect();
@@ -134,7 +144,7 @@ impl Quorum {
     /// The time below which no payment that is still unseen can ever be confirmed.
     pub fn past_perfect(&self, heads: &[Timestamp]) -> Timestamp {
         assert_eq!(heads.len(), self.validators, "one head for each validator");
-        nth_smallest(heads.to_vec(), self.lower_index())
+        nth_smallest(heads.to_vec(), self.min_index())
     }
 
     fn sway_above(&self, votes: &[Option<Timestamp>], heads: impl Iterator<Item = Timestamp>) -> Sway {
@@ -142,15 +152,10 @@ impl Quorum {
         let earliest = votes.iter().zip(heads).map(|(vote, head)| vote.unwrap_or(head)).collect();
         // Missing votes count as ∞ and sort last, so the index either falls on a vote or is unbounded.
         let held: Vec<_> = votes.iter().flatten().copied().collect();
-        let upper_index = self.validators - self.size() + self.size() / 2 + self.byzantine;
         Sway {
-            min: nth_smallest(earliest, self.lower_index()),
-            max: (upper_index < held.len()).then(|| nth_smallest(held, upper_index)),
+            min: nth_smallest(earliest, self.min_index()),
+            max: (self.max_index() < held.len()).then(|| nth_smallest(held, self.max_index())),
         }
-    }
-
-    fn lower_index(&self) -> usize {
-        self.size() / 2 - self.byzantine
     }
 }
 

@@ -34,6 +34,7 @@ impl Exclusions {
     }
 
     /// Whether the payment at `index` is left out.
+    #[inline]
     pub fn contains(&self, index: usize) -> bool {
         self.0.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }

@@ -29,6 +29,7 @@ mod event;
 mod follow;
 mod line;
 mod options;
+mod sharded;
 mod shell;
 mod view;
 

@@ -11,10 +11,11 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Quorum, Sequence, Timestamp, ValidatorIndex};
 
 use super::source::Source;
+use crate::sharded::Sharded;
 
 /// How many fetched roots are remembered: seven minutes at peak.
 const MAX_HELD: usize = 900_000;
@@ -31,7 +32,7 @@ pub(super) struct Bodies {
     /// Bounded by each chain's lookahead.
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
-    held: HashSet<BundleRoot>,
+    held: Sharded<BundleRoot, ()>,
     held_order: VecDeque<BundleRoot>,
     /// A round trip that β + 1 validators match, so that liars cannot shorten it on their own.
     near: Duration,
@@ -55,7 +56,7 @@ impl Bodies {
             sources: (0..quorum.validators()).map(|_| Source::new(lone_bytes_per_s)).collect(),
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
-            held: HashSet::default(),
+            held: Sharded::default(),
             held_order: VecDeque::new(),
             near: Duration::ZERO,
             catching_up: true,
@@ -68,26 +69,26 @@ impl Bodies {
     }
 
     pub(super) fn holds(&self, root: &BundleRoot) -> bool {
-        self.held.contains(root)
+        self.held.of(root).contains_key(root)
     }
 
     /// Notes that the consumer has this body, and says whether that is news.
     pub(super) fn hold(&mut self, root: BundleRoot) -> bool {
-        if !self.held.insert(root) {
+        if self.held.of_mut(&root).insert(root, ()).is_some() {
             return false;
         }
         self.wanted.remove(&root);
         if self.held_order.len() == MAX_HELD
             && let Some(oldest) = self.held_order.pop_front()
         {
-            self.held.remove(&oldest);
+            self.release(&oldest);
         }
         self.held_order.push_back(root);
         true
     }
 
     pub(super) fn release(&mut self, root: &BundleRoot) {
-        self.held.remove(root);
+        self.held.of_mut(root).remove(root);
     }
 
     /// Notes that `validator`'s seal `sequence` stamps `root`.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromValidator, Greeting, Start, ToValidator};
 use tallyline_protocol::{
-    Bundle, BundleRoot, Evidence, MAX_ISSUED_AHEAD, Network, Record, Seal, Sequence, Timestamp,
+    Bundle, BundleRoot, Evidence, MAX_ISSUED_AHEAD, Network, ProofError, Record, Seal, Sequence, Timestamp,
     ValidatorIndex, VerifiedRecord,
 };
 
@@ -26,6 +26,8 @@ use crate::{Begin, Options};
 
 /// How far a log is read beyond the point that a quorum has reached.
 const LEAD: Duration = Duration::from_millis(500);
+
+type Verify = fn(&Network, Vec<Record>) -> Vec<Result<VerifiedRecord, ProofError>>;
 
 /// What a [`Follower`] yields.
 #[derive(Clone, Debug)]
@@ -155,7 +157,7 @@ impl Follower {
 
     /// Checks what has arrived, asks for what is missing, and takes every record that is complete.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.check_records(now);
+        self.check_records(Record::verify_each, now);
         self.until = self.pace(now) + LEAD;
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
@@ -251,15 +253,16 @@ impl Follower {
     }
 
     fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {
-        self.check_records(now);
+        self.check_records(Record::verify_each, now);
         self.chains[validator.as_usize()].jump_to(sequence);
         self.bodies.withdraw(validator);
     }
 
-    fn check_records(&mut self, now: Timestamp) {
+    /// `verify` must be [`Record::verify_each`] or do the same.
+    pub(crate) fn check_records(&mut self, verify: Verify, now: Timestamp) {
         let records = std::mem::take(&mut self.unchecked);
         let signers: Vec<_> = records.iter().map(|record| record.seal.header.validator).collect();
-        for (signer, verdict) in signers.into_iter().zip(Record::verify_each(&self.network, records)) {
+        for (signer, verdict) in signers.into_iter().zip(verify(&self.network, records)) {
             let chain = &mut self.chains[signer.as_usize()];
             let Ok(record) = verdict else {
                 chain.reject(now);

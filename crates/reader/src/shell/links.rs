@@ -97,6 +97,7 @@ impl Links {
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
             peer.deliver(validator, follower, now);
         }
+        follower.check_records(super::checking::verify_each, now);
         now
     }
 

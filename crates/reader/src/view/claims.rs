@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
-use foldhash::HashMap;
 use tallyline_protocol::{Account, Offset, Range};
 
 use super::memory::{EntryKey, MAX_RIVALS};
+use crate::sharded::Sharded;
 
 /// Beyond this, a payer's further double spends are matched only against its earlier payments. That can hide
 /// a death or an offence from this reader, which an audit then finds; it never makes a report wrong.
 const MAX_ASIDE: usize = 4096;
 
 #[derive(Debug, Default)]
-pub(super) struct Claims(HashMap<Account, Line>);
+pub(super) struct Claims(Sharded<Account, Line>);
 
 #[derive(Debug)]
 enum Line {
@@ -33,7 +33,7 @@ struct Many {
 impl Claims {
     /// Adds a claim, and returns up to [`MAX_RIVALS`] others that overlap it.
     pub(super) fn insert(&mut self, payer: Account, range: Range, key: EntryKey) -> Vec<EntryKey> {
-        let line = match self.0.entry(payer) {
+        let line = match self.0.of_mut(&payer).entry(payer) {
             Entry::Occupied(line) => line.into_mut(),
             Entry::Vacant(line) => {
                 line.insert(Line::One(range, key));
@@ -53,7 +53,7 @@ impl Claims {
 
     /// Removes a claim, if it is there.
     pub(super) fn remove(&mut self, payer: &Account, range: Range, key: EntryKey) {
-        let Entry::Occupied(mut line) = self.0.entry(*payer) else { return };
+        let Entry::Occupied(mut line) = self.0.of_mut(payer).entry(*payer) else { return };
         let emptied = match line.get_mut() {
             Line::One(_, only) => *only == key,
             Line::Many(many) => {

@@ -4,58 +4,22 @@
 //! been given, and only ever narrows. The first of them is "no earlier than the past-perfect point when it
 //! was listed": until then it had no vote, or the point was being held back for it.
 
-use tallyline_protocol::{Sway, Timestamp};
+use tallyline_protocol::Timestamp;
 
 use super::View;
 use super::entry::Phase;
-use super::heads::Heads;
-use super::memory::{EntryKey, Memory, TallyKey};
-use crate::Event;
-
-/// What the votes held say: the confirmed timestamp if they are a quorum, and the range.
-pub(super) type Bounds = (Option<Timestamp>, Sway);
-
-/// Works out bounds for the residents of one bundle, once for all those whose votes are the same.
-#[derive(Default)]
-pub(super) struct Reckoner {
-    /// The horizon that `heads` and `typical` are for.
-    horizon: Option<Option<Timestamp>>,
-    heads: Vec<Timestamp>,
-    typical: Option<Bounds>,
-}
-
-impl Reckoner {
-    pub(super) fn bounds(&mut self, memory: &Memory, heads: &Heads, key: EntryKey) -> Bounds {
-        let (entry, quorum) = (&memory[key], memory.network.quorum());
-        if self.horizon.replace(entry.horizon) != Some(entry.horizon) {
-            let none = || vec![Timestamp::ZERO; quorum.validators()];
-            (self.heads, self.typical) = (entry.horizon.map_or_else(none, |above| heads.usable(above)), None);
-        }
-        let reckon = || {
-            let votes = memory.votes(key);
-            (quorum.confirmed(&votes), quorum.sway(&votes, &self.heads))
-        };
-        let (timestamp, sway) =
-            if memory.is_typical(key) { *self.typical.get_or_insert_with(reckon) } else { reckon() };
-        (timestamp, entry.sway.narrowed_by(&sway))
-    }
-}
+use super::memory::{EntryKey, TallyKey};
+use super::ranking::{Bounds, Ranking};
+use crate::{Event, Seen, Timing};
 
 impl View {
     /// Goes through every bundle whose payments have gained votes.
     pub(super) fn list_and_confirm(&mut self, now: Timestamp) {
         self.heads.state_horizon(&mut self.report);
         for key in std::mem::take(&mut self.changed) {
-            let mut reckoner = Reckoner::default();
-            let mut open = std::mem::take(&mut self.memory[key].open);
-            open.retain(|&position| {
-                let entry =
-                    self.memory[key].residents[usize::from(position)].expect("only residents are open");
-                self.advance(entry, &mut reckoner);
-                !self.memory[entry].phase.is_decided()
-            });
+            self.advance(key);
             let tally = &mut self.memory[key];
-            (tally.open, tally.changed) = (open, false);
+            tally.changed = false;
             if tally.stampers > 0 {
                 tally.stamped_at.get_or_insert(self.heads.clock());
             }
@@ -65,18 +29,67 @@ impl View {
         }
     }
 
-    fn advance(&mut self, key: EntryKey, reckoner: &mut Reckoner) {
-        let votes = self.memory.votes_at_most(key);
-        if self.memory[key].phase == Phase::Unlisted && votes > 0 {
-            self.list(key);
+    /// Reports the confirmed residents whose ranges have narrowed.
+    pub(super) fn narrow(&mut self, key: TallyKey) {
+        let residents = self.memory[key].residents.iter().flatten().copied();
+        let confirmed: Vec<_> =
+            residents.filter(|&entry| self.memory[entry].phase == Phase::Confirmed).collect();
+        for (&entry, bounds) in confirmed.iter().zip(self.reckon(key, &confirmed)) {
+            if bounds.1 != self.memory[entry].sway {
+                self.report_bounds(entry, bounds, Event::Narrowed);
+            }
         }
-        if self.memory[key].phase.is_waiting()
-            && votes >= self.network.quorum().size()
-            && let (Some(timestamp), sway) = reckoner.bounds(&self.memory, &self.heads, key)
-        {
-            let entry = &mut self.memory[key];
-            (entry.phase, entry.timestamp, entry.sway) = (Phase::Confirmed, timestamp, sway);
-            self.report.push(Event::Confirmed(self.memory.seen(key), self.memory[key].timing()));
+    }
+
+    /// The bounds that the votes and heads now give for some residents of one bundle.
+    pub(super) fn reckon(&self, key: TallyKey, residents: &[EntryKey]) -> Vec<Bounds> {
+        let (quorum, mut all) = (self.network.quorum(), Vec::with_capacity(residents.len()));
+        let mut rankings: Vec<(Option<Timestamp>, Vec<Timestamp>, Ranking)> = Vec::new();
+        for &resident in residents {
+            let entry = &self.memory[resident];
+            let known =
+                rankings.iter().position(|(horizon, ..)| *horizon == entry.horizon).unwrap_or_else(|| {
+                    let none = || vec![Timestamp::ZERO; quorum.validators()];
+                    let heads = entry.horizon.map_or_else(none, |horizon| self.heads.usable(horizon));
+                    let ranking = Ranking::new(quorum, &self.memory[key], &heads);
+                    rankings.push((entry.horizon, heads, ranking));
+                    rankings.len() - 1
+                });
+            let (_, heads, ranking) = &rankings[known];
+            let (timestamp, sway) = if entry.rare().ballots.is_empty() {
+                ranking.bounds(entry.index())
+            } else {
+                let votes = self.memory.votes(resident);
+                (quorum.confirmed(&votes), quorum.sway(&votes, heads))
+            };
+            all.push((timestamp, entry.sway.narrowed_by(&sway)));
+        }
+        all
+    }
+
+    fn advance(&mut self, key: TallyKey) {
+        let tally = &self.memory[key];
+        // Most turns bring a bundle some more stamps that neither are its first nor complete a quorum.
+        if tally.all_listed && tally.watched.is_empty() && tally.stampers < self.network.quorum().size() {
+            return;
+        }
+        let (mut open, mut all_listed, mut ripe) =
+            (std::mem::take(&mut self.memory[key].open), true, Vec::new());
+        open.retain(|&entry| !self.memory[entry].phase.is_decided());
+        for &entry in &open {
+            let votes = self.memory.votes_at_most(entry);
+            if self.memory[entry].phase == Phase::Unlisted && votes > 0 {
+                self.list(entry);
+            }
+            let is_listed = self.memory[entry].phase.is_waiting();
+            all_listed &= is_listed;
+            if is_listed && votes >= self.network.quorum().size() {
+                ripe.push(entry);
+            }
+        }
+        (self.memory[key].open, self.memory[key].all_listed) = (open, all_listed);
+        for (&entry, bounds) in ripe.iter().zip(self.reckon(key, &ripe)) {
+            self.report_bounds(entry, bounds, Event::Confirmed);
         }
     }
 
@@ -92,19 +105,12 @@ impl View {
         }
     }
 
-    /// Reports the confirmed residents whose ranges have narrowed.
-    pub(super) fn narrow(&mut self, key: TallyKey) {
-        let mut reckoner = Reckoner::default();
-        for index in 0..self.memory[key].residents.len() {
-            let Some(resident) = self.memory[key].residents[index] else { continue };
-            if self.memory[resident].phase == Phase::Confirmed
-                && let (Some(timestamp), sway) = reckoner.bounds(&self.memory, &self.heads, resident)
-                && sway != self.memory[resident].sway
-            {
-                let entry = &mut self.memory[resident];
-                (entry.timestamp, entry.sway) = (timestamp, sway);
-                self.report.push(Event::Narrowed(self.memory.seen(resident), self.memory[resident].timing()));
-            }
+    /// Does nothing unless the votes are a quorum.
+    fn report_bounds(&mut self, key: EntryKey, bounds: Bounds, event: fn(Seen, Timing) -> Event) {
+        if let (Some(timestamp), sway) = bounds {
+            let entry = &mut self.memory[key];
+            (entry.phase, entry.timestamp, entry.sway) = (Phase::Confirmed, timestamp, sway);
+            self.report.push(event(self.memory.seen(key), self.memory[key].timing()));
         }
     }
 }

@@ -11,9 +11,12 @@ use super::claims::Claims;
 use super::entry::{Ballot, Entry, Origin, Phase};
 use super::tally::{Cast, Tally};
 use crate::Seen;
+use crate::sharded::Sharded;
 
 /// An entry, and its places in two hash tables that are on average half full.
 const ENTRY_BYTES: usize = size_of::<Entry>() + 200;
+/// A reader with this many makes room for all at once, since moving them later would be a long stall.
+const BUSY_ENTRIES: usize = 1 << 16;
 /// No honest payer makes rivals by the dozen, and each costs a pass over the votes at every review.
 pub(super) const MAX_RIVALS: usize = 32;
 
@@ -29,15 +32,25 @@ pub(super) struct Memory {
     tallies: Slab<Tally>,
     by_root: HashMap<BundleRoot, TallyKey>,
     entries: Slab<Entry>,
-    by_id: HashMap<PaymentId, EntryKey>,
+    by_id: Sharded<PaymentId, EntryKey>,
     claims: Claims,
     bytes: usize,
+    max_bytes: usize,
 }
 
 impl Memory {
-    pub(super) fn new(network: Arc<Network>) -> Self {
+    pub(super) fn new(network: Arc<Network>, max_bytes: usize) -> Self {
         let (by_root, by_id, claims) = Default::default();
-        Self { network, tallies: Slab::new(), by_root, entries: Slab::new(), by_id, claims, bytes: 0 }
+        Self {
+            network,
+            tallies: Slab::new(),
+            by_root,
+            entries: Slab::new(),
+            by_id,
+            claims,
+            bytes: 0,
+            max_bytes,
+        }
     }
 
     pub(super) fn tally_of(&self, root: &BundleRoot) -> Option<TallyKey> {
@@ -45,7 +58,7 @@ impl Memory {
     }
 
     pub(super) fn entry_of(&self, id: &PaymentId) -> Option<EntryKey> {
-        self.by_id.get(id).copied()
+        self.by_id.of(id).get(id).copied()
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -64,7 +77,7 @@ impl Memory {
         self.by_root.insert(bundle.root(), key);
         self.charge(key, size_of::<Tally>() + bundle.body().0.len() + validators * size_of::<Option<Cast>>());
         for (position, id) in (0..).zip(bundle.ids()) {
-            if self.by_id.contains_key(id) {
+            if self.entry_of(id).is_some() {
                 self[key].watched.push(position);
             } else {
                 self.house(key, position, *id);
@@ -75,10 +88,14 @@ impl Memory {
 
     /// Makes an entry for a payment that has none.
     pub(super) fn house(&mut self, home: TallyKey, position: u16, id: PaymentId) -> EntryKey {
+        if self.entries.len() == BUSY_ENTRIES {
+            self.entries.reserve((self.max_bytes / (2 * ENTRY_BYTES)).min(64 * BUSY_ENTRIES));
+        }
         let key = EntryKey(self.entries.insert(Entry::new(id, home, position)) as u32);
-        self.by_id.insert(id, key);
+        self.by_id.of_mut(&id).insert(id, key);
         self[home].residents[usize::from(position)] = Some(key);
-        self[home].open.push(position);
+        self[home].open.push(key);
+        self[home].all_listed = false;
         self.charge(home, ENTRY_BYTES);
         key
     }
@@ -96,7 +113,7 @@ impl Memory {
 
     pub(super) fn remove_entry(&mut self, key: EntryKey, terms: &Terms) {
         let entry = self.entries.remove(key.0 as usize);
-        self.by_id.remove(&entry.id);
+        self.by_id.of_mut(&entry.id).remove(&entry.id);
         self.claims.remove(&terms.payer, terms.range(), key);
         for &rival in &entry.rare().rivals {
             self[rival].rare_mut().rivals.retain(|&other| other != key);
@@ -127,17 +144,12 @@ impl Memory {
         self[entry.home].votes_for(entry.index()) + entry.rare().ballots.len()
     }
 
-    /// Whether the payment's votes are exactly its home bundle's stamps.
-    pub(super) fn is_typical(&self, key: EntryKey) -> bool {
-        let (entry, home) = (&self[key], &self[self[key].home]);
-        entry.rare().ballots.is_empty() && home.votes_for(entry.index()) == home.stampers
-    }
-
     /// The time of each validator's first vote for the payment.
     pub(super) fn votes(&self, key: EntryKey) -> Vec<Option<Timestamp>> {
         let entry = &self[key];
-        let casts = self[entry.home].casts_for(entry.index());
-        let mut votes: Vec<_> = casts.map(|cast| cast.map(|cast| cast.timestamp)).collect();
+        let vote =
+            |cast: &Option<Cast>| Some(cast.as_ref().filter(|cast| cast.covers(entry.index()))?.timestamp);
+        let mut votes: Vec<_> = self[entry.home].casts().iter().map(vote).collect();
         for ballot in &entry.rare().ballots {
             votes[ballot.validator.as_usize()] = Some(ballot.origin.timestamp());
         }

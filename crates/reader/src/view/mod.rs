@@ -20,6 +20,7 @@ mod intake;
 mod memory;
 mod proofs;
 mod query;
+mod ranking;
 mod report;
 mod resend;
 mod tally;
@@ -68,7 +69,7 @@ impl View {
             options: options.clone(),
             catching_up: false,
             heads: Heads::new(network.quorum(), horizon),
-            memory: Memory::new(network.clone()),
+            memory: Memory::new(network.clone(), options.memory_bytes),
             changed: Vec::new(),
             reviews: VecDeque::new(),
             unchecked: VecDeque::new(),

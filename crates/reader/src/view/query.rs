@@ -4,7 +4,6 @@
 use tallyline_protocol::{DeathProof, Order, PaymentId, Receipt, Sway, Timestamp};
 
 use super::View;
-use super::confirm::Reckoner;
 use super::entry::Phase;
 use super::memory::EntryKey;
 use crate::Timing;
@@ -35,7 +34,7 @@ impl View {
     pub fn status(&self, id: &PaymentId) -> Option<Status> {
         let key = self.reported(id)?;
         let entry = &self.memory[key];
-        let (timestamp, sway) = Reckoner::default().bounds(&self.memory, &self.heads, key);
+        let (timestamp, sway) = self.reckon(entry.home, &[key])[0];
         let state = match (entry.phase, timestamp) {
             (Phase::Confirmed, Some(timestamp)) => {
                 State::Confirmed(Timing { timestamp, sway, ..entry.timing() })

@@ -130,8 +130,7 @@ impl View {
     }
 
     fn stuck(&self, key: TallyKey) -> impl Iterator<Item = EntryKey> {
-        let tally = &self.memory[key];
-        tally.open.iter().filter_map(|&position| tally.residents[usize::from(position)]).filter(|&resident| {
+        self.memory[key].open.iter().copied().filter(|&resident| {
             // A few votes for a historical payment may be the stragglers of one confirmed and forgotten.
             let entry = &self.memory[resident];
             entry.phase.is_waiting()

@@ -25,7 +25,9 @@ pub(super) struct Tally {
     /// By position, the entry of each payment that is at home here: this is where it was first seen.
     pub(super) residents: Vec<Option<EntryKey>>,
     /// The residents that are neither confirmed nor dead, give or take the last turn.
-    pub(super) open: Vec<u16>,
+    pub(super) open: Vec<EntryKey>,
+    /// Whether all of those were listed when they were last looked at.
+    pub(super) all_listed: bool,
     /// The positions whose votes must be looked at one by one: payments that are at home elsewhere, and
     /// residents that have votes from elsewhere.
     pub(super) watched: Vec<u16>,
@@ -85,6 +87,7 @@ impl Tally {
             left_out: Vec::new(),
             residents: vec![None; bundle.ids().len()],
             open: Vec::with_capacity(bundle.ids().len()),
+            all_listed: false,
             watched: Vec::new(),
             invalid: None,
             stamped_at: None,
@@ -128,9 +131,8 @@ impl Tally {
         self.casts[validator.as_usize()].as_ref()
     }
 
-    /// For each validator, its stamp if that is a vote for the payment at `position`.
-    pub(super) fn casts_for(&self, position: usize) -> impl Iterator<Item = Option<&Cast>> {
-        self.casts.iter().map(move |cast| cast.as_ref().filter(|cast| cast.covers(position)))
+    pub(super) fn casts(&self) -> &[Option<Cast>] {
+        &self.casts
     }
 
     /// How many stamps are votes for the payment at `position`.
