@@ -8,6 +8,7 @@ mod client;
 mod crashes;
 mod devnet;
 mod examples;
+mod following;
 mod forming;
 mod gateway;
 mod money;

@@ -1,0 +1,39 @@
+//! `tallyline follow` against real validators.
+
+use tallyline_devnet::Role;
+
+use crate::program::Background;
+use crate::rig::Rig;
+
+#[test]
+fn a_payee_sees_only_its_own_payments_and_keeps_following_through_restarts() {
+    let mut rig = Rig::whole();
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let line = format!("follow --network network.toml --json --from now --payee {bob}");
+    let mut payee = Background::start(rig.devnet.dir(), &line);
+    let mut events = payee.events();
+    events.find(|event| event["event"] == "horizon").unwrap();
+
+    let validators = 0..rig.devnet.network().quorum().validators();
+    rig.kill(Role::Validator, validators.clone());
+    rig.restart(Role::Validator, validators);
+    rig.wait_ready();
+    rig.run("pay --dir . --from bob --to alice --amount 1").expect(0);
+    rig.run("pay --dir . --from alice --to bob --amount 100 --receipt paid").expect(0);
+    let receipt = rig.run("verify --network network.toml paid --json").json();
+
+    let mut payments = events.filter(|event| event["id"].is_string());
+    for name in ["pending", "confirmed"] {
+        let event = payments.next().unwrap();
+        assert_eq!((&event["event"], &event["id"]), (&name.into(), &receipt["id"]));
+        assert!(event["historical"].is_null());
+    }
+
+    let mut late = Background::start(rig.devnet.dir(), "follow --network network.toml --json --summary");
+    let mut confirmed = 0;
+    late.events().find(|event| {
+        confirmed += event["confirmed"].as_u64().unwrap_or(0);
+        confirmed >= 2
+    });
+    assert_eq!(confirmed, 2);
+}
