@@ -45,7 +45,8 @@ fn words(hash: &[u8; 32]) -> [u64; 4] {
 
 impl Index {
     pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self> {
-        let database = Database::builder(folder).cache_size(cache_bytes).worker_threads(2).open()?;
+        // With two workers, fjall's first spins on compactions that are queued while the second is busy.
+        let database = Database::builder(folder).cache_size(cache_bytes).worker_threads(1).open()?;
         Ok(Self {
             roots: Table::open(&database, "roots", true)?,
             tallies: Table::open(&database, "tallies", false)?,

@@ -58,7 +58,7 @@ impl Following {
         vitals.sample(&holdings, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
-            refill: Refill::start(&network, identity),
+            refill: Refill::start(&network, identity, links.now()),
             other_archives: ArchiveSeals::start(&network, Some(identity)),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
@@ -173,7 +173,8 @@ impl Following {
             self.vitals.monitor.set_ready();
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
-            let (needed, pruned) = (self.holdings.network.quorum().size(), self.refill.logs());
+            let (needed, pruned) =
+                (self.holdings.network.quorum().size(), self.refill.pruned(&self.follower));
             self.vitals.monitor.set_not_ready(format!(
                 "catching up: {connected} validators are connected and {needed} are needed; \
                  {pruned} logs are pruned and must come from another archive"

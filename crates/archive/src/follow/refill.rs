@@ -1,67 +1,70 @@
-//! Refilling from other archives what validators have pruned.
+//! Refilling from other archives what a validator has pruned, or cannot be asked for because it is away.
 //!
 //! Their records and bodies go into the follower just as a validator's do, and so meet the same checks. An
 //! archive never skips part of a log: if nobody has it, that one log waits, and the others go on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{FromValidator, MAX_BODY_REQUESTS};
+use rand::seq::SliceRandom;
+use tallyline_protocol::wire::MAX_BODY_REQUESTS;
 use tallyline_protocol::{BundleRoot, Network, Record, SecretKey, Sequence, Timestamp, ValidatorIndex};
 use tallyline_reader::Follower;
 
 use super::peers::{Order, Peers};
 
-/// While no log is pruned, a late body is nearly always about to come from a validator.
-const BODY_PAUSE: Duration = Duration::from_secs(1);
+/// Once no records have come for this long, the other archives are asked only this often. A late body is then
+/// nearly always about to come from a validator.
+const LULL: Duration = Duration::from_secs(2);
 
 pub(super) struct Refill {
     peers: Peers,
-    logs: BTreeMap<ValidatorIndex, PrunedLog>,
+    logs: Vec<Log>,
     asked_at: Timestamp,
 }
 
-struct PrunedLog {
-    /// The oldest record that the validator still has.
+#[derive(Default)]
+struct Log {
+    /// The oldest record that the validator says it has.
     first: Sequence,
-    /// The record after the last that was fetched.
-    next: Sequence,
     fetched: VecDeque<Record>,
+    /// The record after the last that was fetched, and when that was.
+    next: Sequence,
+    fetched_at: Timestamp,
 }
 
 impl Refill {
-    pub fn start(network: &Arc<Network>, identity: &SecretKey) -> Self {
-        Self { peers: Peers::start(network, identity), logs: BTreeMap::new(), asked_at: Timestamp::ZERO }
+    pub fn start(network: &Arc<Network>, identity: &SecretKey, now: Timestamp) -> Self {
+        let logs = network.validators().map(|_| Log::default()).collect();
+        Self { peers: Peers::start(network, identity), logs, asked_at: now }
     }
 
-    /// How many logs are being refilled.
-    pub fn logs(&self) -> usize {
-        self.logs.len()
+    /// How many logs cannot go on without another archive.
+    pub fn pruned(&self, follower: &Follower) -> usize {
+        self.logs().filter(|&(validator, log)| untaken(follower, validator) < log.first).count()
     }
 
-    /// The follower says this again whenever the log stalls, and we start over from what it has taken.
     pub fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence) {
-        let log = PrunedLog { first, next: Sequence(0), fetched: VecDeque::new() };
-        if self.logs.insert(validator, log).is_none() {
-            tracing::info!(%validator, %first, "the log is pruned; asking other archives for its start");
-        }
+        self.logs[validator.as_usize()].first = first;
     }
 
     /// Asks for the records that are needed next and for `bodies`, unless the last order is still out.
     pub fn ask(&mut self, follower: &Follower, mut bodies: Vec<BundleRoot>, now: Timestamp) {
-        let untaken = |validator| {
-            follower.progress(validator).taken.map_or(Sequence(0), |it| it.header.sequence.next())
-        };
-        self.logs.retain(|&validator, log| untaken(validator) < log.first);
-        if self.logs.is_empty() && now.since(self.asked_at) < BODY_PAUSE {
+        let flowing = self.logs.iter().any(|log| !log.fetched.is_empty() || now.since(log.fetched_at) < LULL);
+        if !flowing && now.since(self.asked_at) < LULL {
             return;
         }
-        let hungry = self.logs.iter().filter(|(_, log)| log.fetched.is_empty() && log.next < log.first);
-        let records: Vec<_> =
-            hungry.map(|(&validator, log)| (validator, log.next.max(untaken(validator)))).collect();
+        let wanted = |(validator, log): (ValidatorIndex, &Log)| {
+            let untaken = untaken(follower, validator);
+            // After a lull, what was fetched and not taken may have been forged, so it is fetched again.
+            let from = if now.since(log.fetched_at) < LULL { log.next.max(untaken) } else { untaken };
+            let needed = from < log.first || !follower.progress(validator).connected;
+            (needed && log.fetched.is_empty()).then_some((validator, from))
+        };
+        let records: Vec<_> = self.logs().filter_map(wanted).collect();
         // At random, so that bodies which nobody has cannot crowd out the rest for ever.
-        rand::seq::SliceRandom::shuffle(&mut bodies[..], &mut rand::rng());
+        bodies.shuffle(&mut rand::rng());
         bodies.truncate(MAX_BODY_REQUESTS);
         if !(records.is_empty() && bodies.is_empty()) {
             self.peers.order(Order { records, bodies });
@@ -74,18 +77,23 @@ impl Refill {
         if let Some(delivery) = self.peers.poll() {
             delivery.bundles.into_iter().for_each(|bundle| follower.supply(bundle));
             for (validator, records) in delivery.records {
-                if let (Some(log), Some(last)) = (self.logs.get_mut(&validator), records.last()) {
-                    log.next = last.seal.header.sequence.next();
-                    log.fetched = records.into();
-                }
+                let log = &mut self.logs[validator.as_usize()];
+                log.next = records.last().map_or(log.next, |last| last.seal.header.sequence.next());
+                (log.fetched, log.fetched_at) = (records.into(), now);
             }
         }
-        for (&validator, log) in &mut self.logs {
-            while follower.wants_records(validator)
-                && let Some(record) = log.fetched.pop_front()
-            {
-                follower.handle_message(validator, FromValidator::Record(Box::new(record)), now);
+        for (validator, log) in (0..).map(ValidatorIndex).zip(&mut self.logs) {
+            while let Some(record) = log.fetched.pop_front_if(|_| follower.wants_records(validator)) {
+                follower.supply_record(validator, record, now);
             }
         }
     }
+
+    fn logs(&self) -> impl Iterator<Item = (ValidatorIndex, &Log)> {
+        (0..).map(ValidatorIndex).zip(&self.logs)
+    }
+}
+
+fn untaken(follower: &Follower, validator: ValidatorIndex) -> Sequence {
+    follower.progress(validator).taken.map_or(Sequence(0), |seal| seal.header.sequence.next())
 }

@@ -3,7 +3,8 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +41,8 @@ pub struct LogState {
     /// The highest acknowledgement from any archive.
     pub archived: u64,
     pub submitted: Vec<BundleRoot>,
+    /// Whether it hangs up on new clients.
+    pub away: bool,
 }
 
 impl LogState {
@@ -117,6 +120,9 @@ impl Committee {
 
     async fn serve(self: Arc<Self>, validator: usize, link: Link) -> Result<()> {
         let (log, (mut requests, mut answers)) = (&self.logs[validator], link.split());
+        if log.state.lock().away {
+            return Ok(());
+        }
         let (mut grown, mut following) = (log.grown.subscribe(), None);
         loop {
             tokio::select! {
@@ -187,9 +193,11 @@ fn configure(folder: &Path, index: usize, tuning: Tuning) -> (PathBuf, ServiceIn
     (path, ServiceInfo { name, link_key: keys.link.public(), address, http })
 }
 
-/// Below the range from which the system picks, so that nothing takes it while its archive is down.
+/// Below the range from which the system picks, so that nothing takes it while its archive is down, and in turn,
+/// so that no two tests share one.
 fn free_port() -> SocketAddr {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
     let ports =
-        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], rand::random_range(10_000..32_000))));
+        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Ordering::Relaxed))));
     ports.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }

@@ -164,3 +164,15 @@ async fn a_hidden_vote_is_made_up_for_by_a_resend_or_a_receipt() {
     rig.follow_feed(&mut bank, |bank| bank.confirmed.contains(&rig.id(&last))).await;
     assert_eq!(bank.confirmed.len(), 2);
 }
+
+#[tokio::test]
+async fn a_fork_whose_sides_went_to_different_archives_is_found() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    rig.committee.seal(5, Vec::new());
+    let _other = rig.start(1).await;
+    *rig.committee.logs[5].state.lock() = Default::default();
+    rig.committee.seal(5, Vec::new());
+    let _archive = rig.start(0).await;
+    assert_eq!(accusations(&rig, 1).await, [(5, "fork".to_owned())]);
+}

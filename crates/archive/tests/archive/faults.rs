@@ -131,3 +131,13 @@ async fn an_empty_disk_waits_for_another_archive_to_refill_what_was_pruned() {
     rig.catch_up(0).await;
     assert_has_all(&rig, &mut bank, &payments).await;
 }
+
+#[tokio::test]
+async fn the_votes_of_a_validator_that_is_away_come_from_another_archive() {
+    let rig = Rig::new().await;
+    let (payments, _other) = (pay(&rig, 0), rig.start(1).await);
+    rig.committee.logs[4].state.lock().away = true;
+    let _archive = rig.start(0).await;
+    assert!(!rig.catch_up(0).await.validators[4].connected);
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}

@@ -19,7 +19,7 @@ use tempfile::TempDir;
 use crate::committee::Committee;
 use crate::process::{Process, become_archive_if_asked};
 
-pub const VALIDATORS: u16 = 6;
+const VALIDATORS: u16 = 6;
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Not a test: the way into the child process.
@@ -59,7 +59,7 @@ impl Rig {
     /// Checkpoints are tiny, so that most answers come from the tables on disk.
     pub async fn new() -> Self {
         let rig = Self::silent().await;
-        rig.start_heartbeats();
+        rig.start_heartbeats(0..VALIDATORS);
         rig
     }
 
@@ -70,11 +70,11 @@ impl Rig {
         Self { committee, http: reqwest::Client::builder().no_proxy().build().unwrap(), folder }
     }
 
-    pub fn start_heartbeats(&self) {
+    pub fn start_heartbeats(&self, validators: std::ops::Range<u16>) {
         let committee = self.committee.clone();
         tokio::spawn(async move {
             loop {
-                (0..VALIDATORS).for_each(|validator| committee.seal(validator, Vec::new()));
+                validators.clone().for_each(|validator| committee.seal(validator, Vec::new()));
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         });

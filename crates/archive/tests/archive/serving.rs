@@ -11,7 +11,11 @@ async fn histories_page_and_a_stream_resumes_where_it_stopped() {
     let rig = Rig::new().await;
     let archive = rig.start(0).await;
     let payments: Vec<_> = (0..101).map(|offset| rig.payment(0, 1, offset, 1)).collect();
-    payments[..100].chunks(25).for_each(|chunk| _ = rig.stamp(chunk, 0..6, &[]));
+    for chunk in payments[..100].chunks(25) {
+        rig.stamp(chunk, 0..6, &[]);
+        // Bundles that arrive together are announced in any order.
+        rig.catch_up(0).await;
+    }
     let (mut stream, mut seen, mut cursor) = (rig.stream(1, "").await, Vec::new(), String::new());
     for _ in 0..40 {
         let incoming = stream.next().await;
@@ -61,7 +65,7 @@ async fn logs_and_bodies_come_back_as_they_were_signed() {
     let rig = Rig::silent().await;
     let bundle = rig.stamp(&[rig.payment(0, 1, 0, 1)], 0..6, &[]);
     let first = rig.committee.logs[2].state.lock().last.clone().unwrap();
-    rig.start_heartbeats();
+    rig.start_heartbeats(0..6);
     let _archive = rig.start(0).await;
 
     let page: LogPage = rig.get("/v1/validators/2/log?limit=2").await.unwrap();

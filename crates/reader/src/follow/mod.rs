@@ -219,6 +219,14 @@ impl Follower {
         }
     }
 
+    /// Takes a record of `validator` from elsewhere, as if it had come on its link, even if that is down.
+    pub fn supply_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
+        let catching_up = self.is_catching_up();
+        if self.chains[validator.as_usize()].receive(&record, catching_up, now) {
+            self.unchecked.push(record);
+        }
+    }
+
     /// Says that the consumer already has this bundle, so that it is neither fetched nor yielded.
     pub fn hold(&mut self, root: BundleRoot) {
         self.bodies.hold(root);
