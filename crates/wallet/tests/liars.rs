@@ -1,18 +1,22 @@
-//! A courier and a till on real sockets, against gateways and archives that lie.
+//! Couriers, wallets and tills on real sockets, against servers that lie or refuse.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Listener;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
-    SecretKey, ServiceInfo,
+    Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
+    Reference, SecretKey, ServiceInfo,
 };
 use tallyline_service::api::archive::Incoming;
+use tallyline_service::api::bank::Standing;
 use tallyline_service::api::text::Base64;
-use tallyline_wallet::{Courier, CourierOptions, Full, Outcome, Route, Submission, Till};
+use tallyline_wallet::{
+    Courier, CourierOptions, Error, Full, Outcome, Route, Submission, Till, Wallet, WalletOptions,
+};
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,24 +27,52 @@ fn receipt(sample: &Sample, payment: Payment, votes: u16) -> Receipt {
     Receipt(sample.endorsement(&Bundle::new(&sample.network, vec![payment]), 0, 0..votes))
 }
 
-/// A gateway that answers every payment with so many votes.
-async fn gateway(sample: Sample, votes: u16) -> Route {
+fn receipts(sample: &Sample, payment: Payment, votes: u16) -> FromGateway {
+    let (id, part) = (payment.id(&sample.network), receipt(sample, payment, votes).0.parts.remove(0));
+    let certificates = vec![Certificate { bundle: part.place.bundle(&id).unwrap(), votes: part.votes }];
+    let entries = vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: part.place }] }];
+    FromGateway::Receipts(ReceiptBatch { certificates, entries })
+}
+
+async fn gateway(mut answer: impl FnMut(Payment) -> FromGateway + Send + 'static) -> Route {
     let key = SecretKey::generate();
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.unwrap();
     let address = listener.local_addr().to_string();
     tokio::spawn(async move {
         let (mut receiver, mut sender) = listener.accept().await.split();
         while let Ok(ToGateway::Submit(payments)) = receiver.next().await {
-            let (id, part) =
-                (payments[0].id(&sample.network), receipt(&sample, payments[0], votes).0.parts.remove(0));
-            let certificates =
-                vec![Certificate { bundle: part.place.bundle(&id).unwrap(), votes: part.votes }];
-            let entries =
-                vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: part.place }] }];
-            sender.send(&FromGateway::Receipts(ReceiptBatch { certificates, entries })).await.unwrap();
+            for payment in payments {
+                sender.feed(&wire::encode(&answer(payment))).await.unwrap();
+            }
+            sender.flush().await.unwrap();
         }
     });
     Route::Gateway(ServiceInfo { name: String::new(), link_key: key.public(), address, http: String::new() })
+}
+
+/// A gateway that answers every payment with so many votes.
+async fn voting_gateway(sample: Sample, votes: u16) -> Route {
+    gateway(move |payment| receipts(&sample, payment, votes)).await
+}
+
+/// The URL of a server with one answer for everything.
+async fn serve(body: String) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(async move || body)).await });
+    url
+}
+
+/// Wallet 0, whose bank hands out the allowance of wallet `funded`.
+async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wallet {
+    let (account, allowance) = (sample.account(0), sample.terms(funded, 1, 0, 1).allowance);
+    let (limit, signature) = (allowance.limit.0, allowance.signature);
+    let standing = Standing { account, deposited: limit.into(), received: 0, refunded: 0, limit, signature };
+    let mut file = sample.network.file().clone();
+    file.banks[0].http = Some(serve(serde_json::to_string(&standing).unwrap()).await);
+    Wallet::create(folder, account.bank, &sample.wallet(0)).unwrap();
+    let options = WalletOptions { routes: vec![route], ..WalletOptions::default() };
+    Wallet::open(folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap()
 }
 
 /// An archive whose stream is these payments, each with so many votes, from the start every time.
@@ -50,10 +82,7 @@ async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
         let incoming = Incoming { id: payment.id(&sample.network), cursor: "here".to_owned(), proof };
         format!(": ping\n\nevent: payment\ndata: {}\n\n", serde_json::to_string(&incoming).unwrap())
     };
-    let stream: String = events.iter().map(event).collect();
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let http = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(async move || stream)).await });
+    let http = serve(events.iter().map(event).collect()).await;
     ServiceInfo {
         name: String::new(),
         link_key: SecretKey::generate().public(),
@@ -65,7 +94,8 @@ async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
 #[tokio::test]
 async fn a_receipt_one_vote_short_sends_the_payment_elsewhere() {
     let sample = Sample::new(1, 6);
-    let routes = vec![gateway(sample.clone(), QUORUM - 1).await, gateway(sample.clone(), QUORUM).await];
+    let routes =
+        vec![voting_gateway(sample.clone(), QUORUM - 1).await, voting_gateway(sample.clone(), QUORUM).await];
     let options = CourierOptions { max_in_flight: 1, ..CourierOptions::default() };
     let (courier, mut deliveries) = Courier::start(Arc::new(sample.network.clone()), routes, options);
     courier.wait_connected(2).await;
@@ -105,4 +135,36 @@ async fn a_till_takes_each_real_payment_once_and_nothing_else() {
 
     let mut till = open(&[&honest], 1).await;
     assert_eq!([next(&mut till).await, next(&mut till).await], [(1, second), (2, last)]);
+}
+
+#[tokio::test]
+async fn a_wallet_fills_the_holes_it_is_told_of_and_outlasts_a_false_overlap() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (own, mut seen) = (sample.clone(), Vec::<Payment>::new());
+    let route = gateway(move |payment| {
+        seen.push(payment);
+        let times = |wanted| seen.iter().filter(|&&seen| seen == wanted).count();
+        let failure = match payment {
+            _ if times(payment) == 1 => Failure::Overlaps,
+            _ if payment != seen[0] && times(seen[0]) < 3 => {
+                Failure::TooManyHoles(vec![seen[0].terms.range()])
+            }
+            _ => return receipts(&own, payment, QUORUM),
+        };
+        FromGateway::Failed(vec![(payment.id(&own.network), failure)])
+    });
+    let wallet = wallet(&sample, folder.path(), 0, route.await).await;
+    for _ in 0..2 {
+        timeout(PATIENCE, wallet.pay(sample.account(1), Amount(5), Reference::EMPTY)).await.unwrap().unwrap();
+    }
+    assert_eq!(wallet.payments().len(), 2);
+}
+
+#[tokio::test]
+async fn a_wallet_refuses_anothers_allowance_and_a_second_opener() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let wallet = wallet(&sample, folder.path(), 3, voting_gateway(sample.clone(), QUORUM).await).await;
+    assert!(matches!(wallet.refresh().await, Err(Error::Bank(_))));
+    let impatient = WalletOptions { lock_patience: Duration::ZERO, ..WalletOptions::default() };
+    assert!(matches!(Wallet::open(&folder, Arc::new(sample.network), impatient).await, Err(Error::InUse(_))));
 }

@@ -1,0 +1,38 @@
+# The bank's ledger: exactly once, by names kept for ever
+
+**Problem.** A bank hears of each payment from several archives, any of which may repeat, reorder, omit or lie, and it
+can be killed at any step. Payments do not expire, so no window of recent ids is safe.
+
+**Exactly once.** A cursor alone would do with one honest archive that never loses its disk. Instead each sum is raised
+in the same atomic write as a permanent name: a deposit's name, a payment's id, a refund's points. Cursors only save
+work. Ids are stored behind their `issued_at`, so new keys sort together. The bank follows every archive at once, which
+verifies each payment once for each archive but needs no rule for when to give up on one.
+
+**Refunds.** Judging each proof alone misses an even split, where neither proof shows a refund without the other.
+Judging all of an account's stamps together costs more with each cancel that it has ever made. So stamps are kept in
+disputes: groups connected by overlap, each with its refunded points. A dispute keeps at most 256 payments. Forgetting
+one can withhold a refund, but never add one. A property test compares the result with the rule worked out point by
+point, under a lying validator and any order of the news.
+
+A point is refunded only when an archive shows a proof: a confirmed cancel, or proofs of death. A cancel that is itself
+contested earns nothing, even where the rule would allow it.
+
+**Deposits cannot be recomputed.** All else can be had again from the feeds. So the operator's orders go to a log of
+their own, with an optional mirror on another disk, and the books are derived. Either copy may be lost. Without a
+mirror, a lost disk gives limits that are too low, never too high, until the operator repeats the deposits. Orders are
+written one at a time, with three fsyncs each; their rate was not measured.
+
+**Catching up.** A bank answers only after it has reached the end of one archive's feed. An old limit would be safe to
+sign, but would tell a customer that money is missing. The price is that a bank which restarts while every archive is
+down gives no allowances, and wallets go on with those they hold.
+
+**Measured** on a devnet with two archives, on a machine with a load average of 120 on 32 cores; 20 probes each.
+
+| From the payer's receipt to the payee's raised allowance | Median | Worst |
+|---|---|---|
+| no other payments | 40 ms | 63 ms |
+| beside 20,000 payments a second | 160 ms | 850 ms |
+
+In that run the two banks credited 240,020 payments, exactly as many as were made, for 18 µs of CPU each and under
+140 MiB. Pages are taken at most every 50 ms, since each costs a quorum of signatures and an fsync. A bank was not
+measured with 150 validators, or with millions of accounts.
