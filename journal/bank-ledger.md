@@ -33,6 +33,6 @@ down gives no allowances, and wallets go on with those they hold.
 | no other payments | 40 ms | 63 ms |
 | beside 20,000 payments a second | 160 ms | 850 ms |
 
-In that run the two banks credited 240,020 payments, exactly as many as were made, for 18 µs of CPU each and under
-140 MiB. Pages are taken at most every 50 ms, since each costs a quorum of signatures and an fsync. A bank was not
-measured with 150 validators, or with millions of accounts.
+In that run the two banks credited 240,020 payments, exactly as many as were made, for 18 µs of CPU each and under 140
+MiB (with two compaction threads; there is now one). Pages are taken at most every 50 ms, since each costs a quorum of
+signatures and an fsync. A bank was not measured with 150 validators, or with millions of accounts.

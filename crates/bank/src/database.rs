@@ -32,7 +32,8 @@ pub struct Database {
 
 impl Database {
     pub fn open(folder: &Path) -> Result<Self, Error> {
-        let database = fjall::Database::builder(folder).worker_threads(2).cache_size(CACHE_BYTES).open()?;
+        // A second worker would spin whenever a compaction is queued behind another.
+        let database = fjall::Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES).open()?;
         // What a killed predecessor wrote may not have reached the disk, and is about to be signed for.
         database.persist(PersistMode::SyncAll)?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
