@@ -99,9 +99,8 @@ fn plan(network: &mut NetworkOptions, faults: &Faults, workload: &Workload) -> R
         eprintln!("so many validators share one disk that each seals only every {seal_interval_ms} ms");
         network.settings.push(format!("{SEAL_INTERVAL}={seal_interval_ms}"));
     }
-    let rate = workload.expected_orders as f64 / workload.duration.as_secs_f64().max(1.0);
     let plan = network.plan(|role| match role {
-        Role::Gateway => (2 + (rate / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
+        Role::Gateway => (2 + (workload.rate() / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
         _ => faults.needed(role),
     })?;
     faults.check_targets(&plan).map(|()| plan)

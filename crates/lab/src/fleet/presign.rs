@@ -1,7 +1,7 @@
 //! Signing ahead of time. A payment's `issued_at` is its due time, so the start is fixed before signing begins.
 //!
-//! Signers run as far ahead as a memory bound allows, at a low priority. A short run is all signed before it
-//! starts; in a long one they go on in the background. If they fall behind, payments are late and count as slow.
+//! Signers run as far ahead as a memory bound allows. A short run is all signed before it starts; in a long one,
+//! just enough of them go on in the background. If they fall behind, payments are late and count as slow.
 
 use std::num::NonZero;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
@@ -15,8 +15,9 @@ use crate::clock;
 use crate::workload::{Kind, Order, Row, Signed, Signer, Workload};
 
 const CHUNK_ORDERS: usize = 1024;
-const SIGNER_NICENESS: i32 = 10;
-/// Cores that share a machine with others, or with each other, are slower than the one that was timed.
+/// The most orders that each thread signs to find out how fast this machine is just now.
+const TRIAL_ORDERS: u64 = 4096;
+/// The machine may get busier than it was when it was timed.
 const CAUTION: f64 = 2.0;
 
 /// Signed payments, by due time.
@@ -32,17 +33,16 @@ impl Presigned {
     /// Starts signing, at most `ahead` payments ahead. With no `start`, it picks one that leaves time to do so.
     pub fn sign(workload: Workload, signer: Signer, start: Option<Timestamp>, ahead: u64) -> Result<Self> {
         let threads = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let start = start.unwrap_or_else(|| {
-            let orders = workload.expected_orders.min(ahead) as f64;
-            let lead = time_one(signer.clone()).mul_f64(orders * CAUTION / threads as f64);
-            clock::next_second(clock::now() + lead + Duration::from_millis(200))
-        });
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signer".into());
-        // On Linux this sets the calling thread's priority alone.
-        let lower_priority = |_| _ = rustix::process::setpriority_process(None, SIGNER_NICENESS);
+        let (pool, mut signers) = (pool.build()?, vec![signer; threads]);
+        let early = workload.expected_orders.min(ahead);
+        let trial = (early / 8 / threads as u64).clamp(8, TRIAL_ORDERS);
+        let a_second = pool.install(|| orders_a_second(&mut signers, trial)) / CAUTION;
+        let lead = Duration::from_secs_f64(early as f64 / a_second + 0.2);
+        let start = start.unwrap_or_else(|| clock::next_second(clock::now() + lead));
+        let needed = (workload.rate() / a_second * threads as f64).ceil().max(1.0) as usize;
         let (sender, chunks) = sync_channel(ahead as usize / CHUNK_ORDERS + 1);
-        let pool = pool.start_handler(lower_priority).build()?;
-        pool.spawn(move || sign_all(workload.orders, vec![signer; threads], start, &sender));
+        pool.spawn(move || sign_all(workload.orders, signers, (start, needed), &sender));
         Ok(Self { start, chunks, chunk: Vec::new(), taken: 0, finished: false })
     }
 
@@ -81,10 +81,14 @@ impl Presigned {
 fn sign_all(
     mut orders: impl Iterator<Item = Order>,
     mut signers: Vec<Signer>,
-    start: Timestamp,
+    (start, needed): (Timestamp, usize),
     chunks: &SyncSender<Vec<Signed>>,
 ) {
     loop {
+        // Taking every core for a moment would show in the latencies of whatever else runs here.
+        if clock::now() > start {
+            signers.truncate(needed);
+        }
         let round: Vec<_> = orders.by_ref().take(CHUNK_ORDERS * signers.len()).collect();
         let sign = |(signer, orders): (&mut Signer, &[Order])| {
             let mut signed = Vec::with_capacity(orders.len());
@@ -98,12 +102,13 @@ fn sign_all(
     }
 }
 
-fn time_one(mut signer: Signer) -> Duration {
-    const TRIALS: u32 = 200;
+fn orders_a_second(signers: &mut [Signer], each: u64) -> f64 {
     let began = Instant::now();
-    for payer in 0..u64::from(TRIALS) {
-        let row = Row { at_us: 0, payer, payee: 0, amount: 1, kind: Kind::Pay, gateway: None };
-        signer.sign(&Order { row, number: 0, offset: 0, limit: 1 }, Timestamp::ZERO, &mut Vec::new());
-    }
-    began.elapsed() / TRIALS
+    signers.par_iter_mut().for_each(|signer| {
+        for payer in 0..each {
+            let row = Row { at_us: 0, payer, payee: payer / 4, amount: 1, kind: Kind::Pay, gateway: None };
+            signer.sign(&Order { row, number: 0, offset: 0, limit: 1 }, Timestamp::ZERO, &mut Vec::new());
+        }
+    });
+    (each * signers.len() as u64) as f64 / began.elapsed().as_secs_f64()
 }

@@ -148,6 +148,11 @@ impl FromStr for Shard {
 }
 
 impl Workload {
+    /// The mean number of orders a second.
+    pub fn rate(&self) -> f64 {
+        self.expected_orders as f64 / self.duration.as_secs_f64().max(1.0)
+    }
+
     /// Prepares one shard of `source`. A trace is read through first, so a bad row stops the run before it starts.
     pub fn open(source: &Source, shard: Shard) -> Result<Self, Usage> {
         match source {
