@@ -34,8 +34,8 @@ use standalone::Standalone;
 /// Payments that fall due within this long of each other share a frame.
 const TICK: Duration = Duration::from_micros(250);
 const IDLE_TICK: Duration = Duration::from_millis(20);
-/// A flood of receipts after an outage must not hold up payments that are due.
-const NEWS_A_TICK: usize = 8192;
+/// Sending and taking receipts have turns of this many, so that a backlog of one does not hold up the other.
+const TURN: usize = 16_384;
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
@@ -104,14 +104,15 @@ impl Fleet {
         let mut progress_at = load.start() + PROGRESS_EVERY;
         loop {
             let now = clock::now();
-            load.take_due(now, |signed| self.ledger.handle_due(now, signed));
+            load.take_due(now, TURN, |signed| self.ledger.handle_due(now, signed));
             self.ledger.handle_timeout(now);
             self.send();
-            let pause = load.next_due().map_or(TICK, |due| due.since(clock::now()).clamp(TICK, IDLE_TICK));
-            if self.take_news() < NEWS_A_TICK {
-                std::thread::sleep(pause);
-            }
+            let has_more_news = self.take_news() >= TURN;
             self.ledger.poll_events().for_each(|event| history.record(event));
+            if !has_more_news {
+                let wake = load.next_due().unwrap_or(now).clamp(now + TICK, now + IDLE_TICK);
+                std::thread::sleep(wake.since(clock::now()));
+            }
             if load.is_finished() && (self.ledger.is_settled(now) || now > give_up_at) {
                 break;
             }
@@ -147,7 +148,7 @@ impl Fleet {
 
     fn take_news(&mut self) -> usize {
         let mut taken = 0;
-        while taken < NEWS_A_TICK
+        while taken < TURN
             && let Ok(batch) = self.news.try_recv()
         {
             taken += batch.len();

@@ -51,13 +51,14 @@ impl Presigned {
         self.start
     }
 
-    /// Hands over the payments that are due by `now`: a chunk's worth at most, so that receipts get their turn.
-    pub fn take_due(&mut self, now: Timestamp, take: impl FnMut(&Signed)) {
-        if self.next_due().is_some() {
+    /// Hands over the payments that are due by `now`, but no more than about `most`.
+    pub fn take_due(&mut self, now: Timestamp, most: usize, mut take: impl FnMut(&Signed)) {
+        let mut count = 0;
+        while count < most && self.next_due().is_some_and(|due| due <= now) {
             let rest = &self.chunk[self.taken..];
             let due = rest.partition_point(|signed| signed.due() <= now);
-            rest[..due].iter().for_each(take);
-            self.taken += due;
+            rest[..due].iter().for_each(&mut take);
+            (self.taken, count) = (self.taken + due, count + due);
         }
     }
 
