@@ -15,7 +15,7 @@ use tokio::time::Interval;
 
 use crate::clock::{self, second_of};
 use crate::history::{self, Writer};
-use crate::nodes::OwnMeter;
+use crate::nodes::Metered;
 use crate::report::Watched;
 use crate::workload::Kind;
 
@@ -39,7 +39,7 @@ pub struct Payee {
     network: Arc<Network>,
     reader: Reader,
     history: Writer,
-    meter: OwnMeter,
+    meter: Metered,
     ticks: Interval,
     /// Payments issued before this belong to some earlier load.
     since: Timestamp,
@@ -57,7 +57,7 @@ impl Payee {
             reader: Reader::start(network.clone(), options),
             network,
             history,
-            meter: OwnMeter::start(),
+            meter: Metered::start(std::process::id()),
             ticks: tokio::time::interval(SAMPLE_LAG_EVERY),
             since: clock::now(),
             past_perfect: Timestamp::ZERO,

@@ -1,18 +1,20 @@
 //! `load`: the fleet alone, against a network that somebody else runs.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use tallyline_devnet::Manifest;
 use tallyline_protocol::Timestamp;
 use tallyline_service::{config, load_network};
 
 use super::options::{LoadOptions, signer};
 use crate::clock::{self, parse_unix};
 use crate::fleet::Fleet;
-use crate::history::Writer;
+use crate::history::{Writer, unused_file};
+use crate::nodes::Metered;
 use crate::nodes::readers::Readers;
-use crate::report::{Part, Report};
+use crate::report::{Hosted, Part, Report};
 use crate::usage::Usage;
 use crate::workload::Shard;
 
@@ -63,17 +65,20 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let workload = load.workload(args.shard)?;
     let scratch = tempfile::tempdir()?;
     let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));
-    let file = history.map(|history| history.join(format!("fleet-{}.jsonl", args.shard.index)));
+    let file = history.map(|history| unused_file(history, &format!("fleet-{}", args.shard.index)));
 
     let readers = Readers::start(&args.network, args.readers, history).await?;
     let fleet = Fleet::connect(&network, args.shard, load.standalone_share()).await?;
     if args.start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }
+    let nodes = meter_devnet(&config::resolve(&args.network, ""));
     let patience = workload.duration + load.patience_s;
     let presigned = load.presign(workload, signer, args.start_at)?;
     let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
+    let nodes = nodes.into_iter().map(|(name, node)| (name, node.samples())).collect();
     let mut parts = readers.finish(&goal).await?;
+    parts.push(Part::Hosted(Hosted { nodes, crashed: Vec::new() }));
 
     let verdict = match history {
         Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),
@@ -86,4 +91,10 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let report = Report::merge(&parts, verdict);
     super::print(&report, json)?;
     Ok(report.is_success())
+}
+
+/// If the network is a devnet that runs on this machine, its nodes' cost can be read as well.
+fn meter_devnet(dir: &Path) -> Vec<(String, Metered)> {
+    let nodes = Manifest::load(dir).map(|manifest| manifest.nodes).unwrap_or_default();
+    nodes.into_iter().map(|node| (node.id.to_string(), Metered::start(node.pid))).collect()
 }

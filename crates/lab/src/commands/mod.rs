@@ -71,7 +71,7 @@ fn block_on<T>(workers: usize, work: impl Future<Output = Result<T>>) -> Result<
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = builder.worker_threads(workers.clamp(1, cores.max(2))).enable_all().build()?;
     let outcome = runtime.block_on(work);
-    // Not a plain drop, which would wait for a fleet that was interrupted, or for a read of stdin.
+    // Not a plain drop, which would wait for a read of stdin.
     runtime.shutdown_timeout(std::time::Duration::from_millis(200));
     outcome
 }

@@ -11,7 +11,7 @@ use tallyline_service::{Shutdown, load_network};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::clock::{self, parse_seconds};
-use crate::history::Writer;
+use crate::history::{Writer, unused_file};
 use crate::payee::Payee;
 use crate::report::{Part, Reader, Window};
 
@@ -47,7 +47,7 @@ pub struct Args {
 
 pub async fn run(args: Args, json: bool) -> Result<()> {
     let network = Arc::new(load_network(&args.network)?);
-    let file = args.history.as_ref().map(|history| history.join(format!("reader-{}.jsonl", args.name)));
+    let file = args.history.as_ref().map(|history| unused_file(history, &format!("reader-{}", args.name)));
     let start = clock::now();
     let begin = if args.from_oldest { Begin::Oldest } else { Begin::Horizon(start) };
     let mut payee =

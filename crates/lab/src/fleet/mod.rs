@@ -23,7 +23,7 @@ use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route, Subm
 
 use crate::clock;
 use crate::history::Writer;
-use crate::nodes::OwnMeter;
+use crate::nodes::Metered;
 use crate::payee::Goal;
 use crate::report::Paid;
 use crate::workload::{Kind, Shard};
@@ -92,10 +92,14 @@ impl Fleet {
     /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
     pub async fn pay(self, load: Presigned, patience: Duration, history: Writer) -> Result<(Paid, Goal)> {
         eprintln!("the load starts in {:.1} s", load.start().since(clock::now()).as_secs_f64());
-        let (meter, shard, give_up_at) = (OwnMeter::start(), self.shard, load.start() + patience);
+        let (meter, shard, give_up_at) =
+            (Metered::start(std::process::id()), self.shard, load.start() + patience);
         let rivals = self.rivals.clone();
         // A thread of its own keeps time more finely than the runtime's timers, and no task can delay it.
-        let paid = tokio::task::spawn_blocking(move || self.pace(load, give_up_at, history)).await??;
+        let (done, paid) = tokio::sync::oneshot::channel();
+        let pacer = std::thread::Builder::new().name("pacer".into());
+        pacer.spawn(move || _ = done.send(self.pace(load, give_up_at, history)))?;
+        let paid = paid.await??;
         let goal = Goal { honest: paid.tally.honest_confirmed, rivals: std::mem::take(&mut rivals.lock()) };
         Ok((Paid { shard, process: meter.samples(), ..paid }, goal))
     }

@@ -6,4 +6,4 @@ mod writer;
 
 pub use event::{Event, Line};
 pub use manifest::{Manifest, Outage};
-pub use writer::Writer;
+pub use writer::{Writer, unused_file};

@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
@@ -23,6 +23,13 @@ struct Open {
     batch: Vec<Event>,
     batches: SyncSender<Vec<Event>>,
     thread: JoinHandle<io::Result<()>>,
+}
+
+/// A path for the observer `name` in `folder`, which leaves the files of earlier loads alone.
+pub fn unused_file(folder: &Path, name: &str) -> PathBuf {
+    let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!("-{number}")));
+    let mut paths = suffixes.map(|suffix| folder.join(format!("{name}{suffix}.jsonl")));
+    paths.find(|path| !path.exists()).expect("there is no end of numbers")
 }
 
 impl Writer {

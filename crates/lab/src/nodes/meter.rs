@@ -21,8 +21,11 @@ pub struct Meter {
     earlier_cpu_us: u64,
 }
 
-/// Samples this very process while it lives.
-pub struct OwnMeter(Arc<Mutex<Meter>>);
+/// One process, which is sampled for as long as this lives.
+pub struct Metered {
+    pid: u32,
+    meter: Arc<Mutex<Meter>>,
+}
 
 impl Meter {
     /// Reads the process's figures now, if it is still there.
@@ -43,23 +46,23 @@ impl Meter {
     }
 }
 
-impl OwnMeter {
+impl Metered {
     /// Starts sampling. Needs a Tokio runtime.
-    pub fn start() -> Self {
+    pub fn start(pid: u32) -> Self {
         let meter = Arc::new(Mutex::new(Meter::default()));
         let weak = Arc::downgrade(&meter);
         tokio::spawn(async move {
-            while weak.upgrade().map(|meter| meter.lock().sample(std::process::id())).is_some() {
+            while weak.upgrade().map(|meter| meter.lock().sample(pid)).is_some() {
                 tokio::time::sleep(SAMPLE_EVERY).await;
             }
         });
-        Self(meter)
+        Self { pid, meter }
     }
 
     /// All samples, up to this moment.
     pub fn samples(&self) -> Samples {
-        let mut meter = self.0.lock();
-        meter.sample(std::process::id());
+        let mut meter = self.meter.lock();
+        meter.sample(self.pid);
         meter.samples()
     }
 }

@@ -22,7 +22,7 @@ use crate::clock;
 use crate::faults::Faults;
 use crate::report::Hosted;
 use crate::usage::Usage;
-pub use meter::OwnMeter;
+pub use meter::Metered;
 use meter::{Meter, SAMPLE_EVERY};
 
 /// Marks a node whose log has been created, so that a wiped one is never given a fresh log by mistake.

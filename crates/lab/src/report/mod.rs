@@ -132,7 +132,7 @@ impl Report {
         let readers: Vec<_> =
             watchers.iter().map(|watched| Reader::of(watched, window, tally.honest)).collect();
 
-        let nodes = hosts.iter().flat_map(|host| &host.nodes);
+        let nodes = hosts.iter().flat_map(|host| &host.nodes).filter(|(_, samples)| !samples.0.is_empty());
         let processes: Vec<_> = (nodes
             .map(|(name, samples)| (name.split('-').next().unwrap_or(name), samples)))
         .chain(fleets.iter().map(|fleet| ("fleet", &fleet.process)))
