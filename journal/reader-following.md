@@ -1,0 +1,44 @@
+# Following 150 logs
+
+## The problem
+
+A record is no use until the reader has the bodies that it names. Fetching them must add nothing to the payee's wait,
+although any validator may withhold them, and any gateway may invent them.
+
+## Who is asked for a body
+
+- Waiting for β + 1 stamps would keep out invented bundles. But a validator's lone stamp must be read too, or its head
+  never moves again. Not measured.
+- **Ask the first validator to show a stamp.** It is nearly always a near one, so the body arrives about 45 ms after the
+  broadcast, and the quorum's last vote about 89 ms after. Kept.
+
+A validator that keeps the reader waiting for more than two near round trips and 40 ms is passed over, until that fades
+some seconds later. With 29 near validators withholding every body, the modelled p99 goes from 89 to 132 ms. "Near" is
+the round trip that β + 1 validators match, since an average is something that liars could creep upward.
+
+Bundles with no more than β stamps cost their validator's budget, 256 kB a second. Charging every body and refunding it
+later needs a count for each root; charging only those still lone when they arrive needs nothing. The price is that one
+validator which falls more than about seven minutes behind at peak cannot be caught up with. A reader then jumps ahead
+in that log, and an archive supplies the old bodies from its own disk.
+
+## Two connections to each validator
+
+With one, a reader that is behind cannot stop reading records, because the bodies that it waits for are queued behind
+them. It would have to drop records and ask again. With two, TCP holds back the log and the bodies still come. The core
+does not know: it drops what it has no room for, and asks again after two silent seconds, so a lossy link is safe too.
+
+## Catching up in step
+
+Left alone, the quickest validator's whole history arrives first, and all of it stays pending. So no log is read more
+than 500 ms beyond the point that a quorum has reached. A log that is current, or has not moved for two seconds, is not
+waited for. This costs nothing at the live edge, where clocks may differ by seconds, because no log is behind there.
+
+## A liar's log is still read
+
+After a broken link or a reversed time, the reader reports evidence and goes on taking that validator's records in
+sequence, and its head is the greatest timestamp taken. This relaxes "the timestamp of the last record". Stopping would
+be as safe, but a validator that once misbehaved would then count as down for ever, and the reader could lack a quorum
+that payers have.
+
+A fork whose sides go to different readers is found by asking each archive for its newest seals once a second. A reader
+keeps each log's last 1,024 seals to compare with, so an archive that is further behind than that shows nothing.
