@@ -1,10 +1,17 @@
 //! Writes the shared history in every format under `corpus/`, for the fuzzers to start from.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
-use tallyline_fuzz::{HISTORY, History, LIAR, network};
+use tallyline_audit::{Cut, Progress, Statement, settle};
+use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
+use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace};
 use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
+use tallyline_service::api::archive::FeedPage;
+use tallyline_service::api::text::Base64;
+use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
 
 fn write(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
@@ -67,6 +74,43 @@ fn batch(indexes: &[usize]) -> ReceiptBatch {
     ReceiptBatch { certificates, entries: indexes.iter().map(entry).collect() }
 }
 
+const STATUS: WitnessStatus = WitnessStatus { clock: sample::Sample::EPOCH, short_of_room: false };
+
+/// An entry with a stamp and a checkpoint, and a heartbeat after it.
+fn entries() -> Vec<Entry> {
+    let memory = Memory::replay(&identity(), &pace(), chain().history()).unwrap();
+    let mut stamper = Stamper::new(identity(), pace(), memory, STATUS, Duration::ZERO);
+    stamper.handle_bundle(Client(0), Arc::new(HISTORY.bundle.clone()).verify(network()).unwrap());
+    let moment = |second| Moment { wall: STATUS.clock, uptime: Duration::from_secs(second) };
+    (0..2).map(|second| stamper.poll_entry(moment(second)).unwrap()).collect()
+}
+
+fn write_witness_link() {
+    let extent = Extent { first: Sequence(0), next: Sequence(3), owed: Sequence(0) };
+    let hello = ToWitness::Hello { network: network().id(), next: extent.next };
+    let requests =
+        vec![hello, ToWitness::Refill(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
+    let hashes = vec![(Sequence(0), chain().history().hash(Sequence(0)).unwrap())];
+    let replies =
+        vec![FromWitness::Holds { extent, hashes, status: STATUS }, FromWitness::Entries(entries())];
+    write("witness_link", [encode(&requests), encode(&replies)]);
+}
+
+/// The first has a receipt and an empty cut, and the second has every log.
+fn statements() -> Vec<Statement> {
+    let whole = Cut {
+        network: network().id(),
+        heads: HISTORY.logs.iter().map(|[_, last]| Some(last.seal)).collect(),
+    };
+    let mut statements = Vec::new();
+    for cut in [Cut::empty(network()), whole] {
+        let inputs = (&cut, &[Receipt(endorsement(0))][..]);
+        let settlement = settle(network(), &statements, inputs, &*HISTORY, &Progress::default()).unwrap();
+        statements.push(settlement.statement().clone());
+    }
+    statements
+}
+
 fn main() {
     let History { bundle, rejected, logs, fork, .. } = &*HISTORY;
     let records: Vec<_> = logs.iter().map(|[first, _]| first.clone()).chain([fork.clone()]).collect();
@@ -93,4 +137,15 @@ fn main() {
     write("extract", (0..4).map(|index| encode(&extract(index))));
     write("refund", (0..4).map(|index| encode(&RefundProof { payments: vec![endorsement(index)] })));
     write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
+    write("replay", [encode(&entries())]);
+    write("statement", [serde_json::to_string(&statements()).unwrap()]);
+    write_witness_link();
+    let page = |(index, proof): (usize, &ProofFile)| FeedPage {
+        cursor: String::new(),
+        more: false,
+        caught_up_to: Timestamp::ZERO,
+        extract: Base64(encode(&extract(index % 4)).into()),
+        proofs: vec![Base64(proof.encode(network()).into())],
+    };
+    write("feed_page", proofs().iter().enumerate().map(|proof| serde_json::to_string(&page(proof)).unwrap()));
 }

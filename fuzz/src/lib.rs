@@ -4,10 +4,14 @@
 //! check more than "no panic": whatever verifies must be true of the history. `examples/seeds.rs` writes it
 //! out in every format, as the corpus to start from.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use tallyline_audit::{Fault, Records, Source, Wanted};
+use tallyline_chain::Chain;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::*;
+use tallyline_store::{MemoryDisk, Options};
+use tallyline_validator::rules::{Identity, Pace};
 
 /// The one validator that breaks the rules.
 pub const LIAR: u16 = 5;
@@ -65,4 +69,33 @@ where
     let value = wire::decode(bytes).ok()?;
     assert_eq!(wire::decode::<T>(&wire::encode(&value)).as_ref(), Ok(&value));
     Some(value)
+}
+
+/// A new copy of validator 0's log.
+pub fn chain() -> Chain {
+    let (disk, options) = (Arc::new(MemoryDisk::new()), Options { segment_bytes: 200 });
+    let mut chain = Chain::open(disk, options, Arc::new(network().clone()), ValidatorIndex(0)).unwrap();
+    chain.create().unwrap();
+    chain
+}
+
+/// Validator 0.
+pub fn identity() -> Identity {
+    let key = HISTORY.sample.validators[0].clone();
+    Identity { network: Arc::new(network().clone()), index: ValidatorIndex(0), key }
+}
+
+/// Small, and with a checkpoint in every entry.
+pub fn pace() -> Pace {
+    Pace { recent_payments: 64, checkpoint_cycle_bytes: 1, shard_bits: 1, ..Pace::default() }
+}
+
+impl Source for History {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        Ok(Box::new(self.logs[validator.as_usize()].iter().skip(from.0 as usize).cloned().map(Ok)))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        Ok(vec![Some(self.bundle.body().clone()); wanted.len()])
+    }
 }

@@ -1,0 +1,13 @@
+//! A page of an archive's feed gives a bank only confirmed payments.
+#![no_main]
+
+use tallyline_fuzz::{assert_confirmed, network};
+use tallyline_service::api::archive::FeedPage;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Ok(page) = serde_json::from_slice::<FeedPage>(bytes) else { return };
+    for (confirmation, payment) in page.verify(network()).unwrap_or_default().confirmed {
+        assert_confirmed(&confirmation);
+        assert_eq!(payment.id(network()), confirmation.id());
+    }
+});

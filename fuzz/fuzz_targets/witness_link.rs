@@ -1,0 +1,33 @@
+//! Whatever either end is sent, neither panics, and the witness never replaces an entry.
+#![no_main]
+
+use tallyline_chain::{FromWitness, ToWitness};
+use tallyline_fuzz::{chain, decode};
+use tallyline_protocol::{Sequence, Timestamp};
+use tallyline_validator::rules::{Phase, Reconciler, Step};
+use tallyline_witness::{Session, Witness};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Some(requests) = decode::<Vec<ToWitness>>(bytes) {
+        let mut witness = Witness::new(chain(), 0);
+        for request in requests {
+            let held = witness.chain().history().newest().unwrap().map(|head| head.header);
+            witness.handle(Session(0), request, Timestamp::ZERO).unwrap();
+            let history = witness.chain().history();
+            if let Some(held) = held.filter(|held| held.sequence >= history.first()) {
+                assert_eq!(history.head(held.sequence).unwrap().header, held);
+            }
+        }
+    }
+    if let Some(replies) = decode::<Vec<FromWitness>>(bytes) {
+        let mut chain = chain();
+        let (mut reconciler, _) = Reconciler::start(Phase::Starting, &chain);
+        for reply in replies {
+            match reconciler.handle(&mut chain, reply) {
+                Ok(Step::Send(_)) => {}
+                Ok(Step::Done(..)) => return assert!(chain.extent().reach() > Sequence(0)),
+                Err(_) => return,
+            }
+        }
+    }
+});
