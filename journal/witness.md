@@ -25,6 +25,12 @@ it is owed, and no validator starts while neither copy reaches that far.
 saved after the successor has compared logs. That is safe, but the successor's first seal would be rejected and it
 would exit for no reason.
 
+**Terms say which copy has gone back.** At first the witness always won where the two differed. The simulator showed
+that to be wrong: the witness saves an entry that the validator loses in a crash; the witness is backed up and then
+loses its disk; the validator signs another seal with that number; and the backup is restored. The validator would drop
+its *signed* seal and sign a fork. Now every comparison ends with both entering a new term, the witness first, and a
+witness from an earlier term drops its own tail instead. It costs one round trip and two folder syncs a comparison.
+
 **Only eight entries may differ.** No more are ever in flight, so a longer difference is not an unsigned tail but
 another history, and the validator stops instead of dropping it.
 

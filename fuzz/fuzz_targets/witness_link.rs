@@ -1,4 +1,4 @@
-//! Whatever either end is sent, neither panics, and the witness never replaces an entry.
+//! Whatever either end is sent, neither panics, and the witness replaces no entry unasked.
 #![no_main]
 
 use tallyline_chain::{FromWitness, ToWitness};
@@ -12,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let mut witness = Witness::new(chain(), 0);
         for request in requests {
             let held = witness.chain().history().newest().unwrap().map(|head| head.header);
+            let held = held.filter(|_| !matches!(request, ToWitness::Discard { .. }));
             witness.handle(Session(0), request, Timestamp::ZERO).unwrap();
             let history = witness.chain().history();
             if let Some(held) = held.filter(|held| held.sequence >= history.first()) {

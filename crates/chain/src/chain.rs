@@ -35,6 +35,9 @@ pub struct Extent {
     pub next: Sequence,
     /// The log is known to have reached this once. A copy that ends sooner is only partly refilled.
     pub owed: Sequence,
+    /// Rises each time that the two copies are found equal, and before any new entry is made. Where they
+    /// differ, it says which of them has gone back in time.
+    pub term: u64,
 }
 
 impl Extent {
@@ -95,6 +98,7 @@ impl Chain {
             first: Sequence(self.log.first()),
             next: Sequence(self.log.next()),
             owed: Sequence(self.log.owed()),
+            term: self.log.term(),
         }
     }
 
@@ -137,6 +141,11 @@ impl Chain {
     pub fn truncate(&mut self, next: Sequence) -> Result<(), Error> {
         self.log.truncate(next.0)?;
         self.find_tip()
+    }
+
+    /// Durably raises [`Extent::term`].
+    pub fn enter_term(&mut self, term: u64) -> Result<(), Error> {
+        Ok(self.log.enter_term(term)?)
     }
 
     /// Gets ready to be refilled from the longer copy `source`.

@@ -31,6 +31,15 @@ pub enum ToWitness {
     Append(Vec<Entry>),
     /// Allows the witness to drop the entries before this.
     Prune(Sequence),
+    /// Says that the copies are equal, and asks the witness to enter this term. The validator does so second.
+    Agree(u64),
+    /// Says that the witness is on a disk from an earlier term, whose last entries never became part of the log.
+    Discard {
+        /// The first of those entries.
+        from: Sequence,
+        /// The validator's term.
+        term: u64,
+    },
 }
 
 /// What every acknowledgement says about the witness.

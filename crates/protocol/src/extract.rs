@@ -36,7 +36,6 @@ impl Extract {
         }
         let confirm = |(terms, places): (Terms, Vec<Place>)| {
             let id = terms.id(network);
-            let signature = places.first().ok_or(ProofError::NoVotes)?.signature;
             let mut timestamps = vec![None; network.quorum().validators()];
             for place in &places {
                 for (seal, exclusions) in stamps.get(&place.bundle(&id)?).ok_or(ProofError::NoVotes)? {
@@ -46,8 +45,16 @@ impl Extract {
                 }
             }
             let confirmation = Confirmation::from_checked_votes(network.quorum(), id, &timestamps)?;
-            Ok((confirmation, Payment { terms, signature }))
+            Ok((confirmation, valid_copy(network, terms, &places)?))
         };
         self.payments.into_iter().map(confirm).collect()
     }
+}
+
+/// The id leaves out the signature, so a bundle that only liars stamped may hold a forged copy. Where all copies
+/// are the same, the quorum vouches for it.
+fn valid_copy(network: &Network, terms: Terms, places: &[Place]) -> Result<Payment, ProofError> {
+    let all_same = places.windows(2).all(|pair| pair[0].signature == pair[1].signature);
+    let mut copies = places.iter().map(|place| Payment { terms, signature: place.signature });
+    copies.find(|copy| all_same || copy.verify(network).is_ok()).ok_or(ProofError::NoVotes)
 }

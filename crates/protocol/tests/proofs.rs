@@ -122,3 +122,17 @@ fn a_record_is_bound_to_its_stamps_and_their_order() {
     let signer = ValidatorIndex(2);
     assert_eq!(errors, [Some(ProofError::WrongStamps(signer)), None, Some(ProofError::BadSignature(signer))]);
 }
+
+#[test]
+fn an_extract_gives_the_valid_copy_of_a_payment_though_a_liar_stamped_a_forged_one() {
+    let (sample, bundle) = setting();
+    let payment = bundle.payments()[0];
+    let forged = Bundle::new(&sample.network, vec![Payment { signature: Signature([1; 64]), ..payment }]);
+    let record = |voter| {
+        let stamped = if voter == 0 { &forged } else { &bundle };
+        sample.record(voter, None, Sample::EPOCH, vec![stamp(stamped, &[])])
+    };
+    let payments = vec![(payment.terms, vec![forged.place(0), bundle.place(0)])];
+    let confirmed = Extract { records: (0..5).map(record).collect(), payments }.verify(&sample.network);
+    assert_eq!(confirmed.unwrap()[0].1, payment);
+}

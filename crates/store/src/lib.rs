@@ -27,6 +27,7 @@ mod catalog;
 mod disk;
 mod error;
 mod log;
+mod mark;
 mod memory_disk;
 mod name;
 mod pruner;

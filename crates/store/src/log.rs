@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Shared};
-use crate::name::{SegmentId, debt_name};
+use crate::mark::Mark;
+use crate::name::SegmentId;
 use crate::record::Header;
 use crate::recovery::recover;
 use crate::segment::{MAX_RECORDS, Segment};
@@ -38,7 +39,8 @@ pub struct Log {
     synced: u64,
     /// The end of the last segment, not yet written.
     buffer: Vec<u8>,
-    owed: u64,
+    owed: Mark,
+    term: Mark,
     torn_bytes: u64,
 }
 
@@ -56,6 +58,7 @@ impl Log {
             last,
             buffer: Vec::new(),
             owed: recovered.owed,
+            term: recovered.term,
             torn_bytes: recovered.torn_bytes,
         })
     }
@@ -82,7 +85,12 @@ impl Log {
 
     /// The highest value ever given to [`owe`](Self::owe), or 0.
     pub fn owed(&self) -> u64 {
-        self.owed
+        self.owed.value
+    }
+
+    /// The highest value ever given to [`enter_term`](Self::enter_term), or 0.
+    pub fn term(&self) -> u64 {
+        self.term.value
     }
 
     /// The size of the records kept.
@@ -185,17 +193,13 @@ impl Log {
     /// Durably notes that this log is being refilled, and is not whole until it reaches `next`. The note
     /// only ever rises, and survives [`reset`](Self::reset) and [`truncate`](Self::truncate).
     pub fn owe(&mut self, next: u64) -> Result<()> {
-        self.change(|log| {
-            if next > log.owed {
-                log.shared.disk.create(&debt_name(next))?;
-                log.shared.disk.sync()?;
-                let superseded = std::mem::replace(&mut log.owed, next);
-                if superseded > 0 {
-                    log.shared.disk.remove(&debt_name(superseded))?;
-                }
-            }
-            Ok(())
-        })
+        self.change(|log| log.owed.raise(&*log.shared.disk, next))
+    }
+
+    /// Durably raises a second number that is kept like [`owe`](Self::owe)'s. Two copies of a log can use it to
+    /// tell which of them is the newer.
+    pub fn enter_term(&mut self, term: u64) -> Result<()> {
+        self.change(|log| log.term.raise(&*log.shared.disk, term))
     }
 
     fn change<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -1,7 +1,7 @@
 //! File names, which hold all of a log's metadata.
 //!
 //! A name appears whole or not at all, so nothing here can be torn. Starting a log afresh is the creation
-//! of one segment with a higher epoch, and a debt is one empty file. Other names are left alone.
+//! of one segment with a higher epoch, and a mark is one empty file. Other names are left alone.
 
 /// Which segment a file holds. They sort from oldest to newest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,12 +21,4 @@ impl SegmentId {
         let (epoch, first) = name.strip_suffix(".log")?.split_once('-')?;
         Some(Self { epoch: epoch.parse().ok()?, first: first.parse().ok()? }).filter(|id| id.name() == name)
     }
-}
-
-pub(crate) fn debt_name(next: u64) -> String {
-    format!("{next:020}.owed")
-}
-
-pub(crate) fn parse_debt(name: &str) -> Option<u64> {
-    name.strip_suffix(".owed")?.parse().ok().filter(|&next| debt_name(next) == name)
 }

@@ -9,13 +9,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Closed};
-use crate::name::{SegmentId, debt_name, parse_debt};
+use crate::mark::Mark;
+use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::{Disk, Result};
 
 pub(crate) struct Recovered {
     pub catalog: Catalog,
-    pub owed: u64,
+    pub owed: Mark,
+    pub term: Mark,
     pub torn_bytes: u64,
 }
 
@@ -41,13 +43,9 @@ pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
             disk.remove(&id.name())?;
         }
     }
-    let debts = || names.iter().filter_map(|name| parse_debt(name));
-    let owed = debts().max().unwrap_or(0);
-    for superseded in debts().filter(|&debt| debt < owed) {
-        disk.remove(&debt_name(superseded))?;
-    }
+    let (owed, term) = (Mark::recover(disk, &names, "owed")?, Mark::recover(disk, &names, "term")?);
     let torn_bytes = found_bytes - last.end();
-    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, torn_bytes })
+    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term, torn_bytes })
 }
 
 fn drop_torn_tail(last: &Segment) -> Result<()> {

@@ -3,6 +3,9 @@
 //! It acknowledges an entry only once it is on disk, and never replaces one. Two copies of a validator can
 //! therefore never both get an acknowledgement for different seals with one sequence number, and since
 //! neither signs without one, they cannot sign a fork.
+//!
+//! The one exception is after its own disk has gone back. It enters each term before the validator does, so
+//! only then can a validator show it a higher term, and have it discard a few entries.
 
 use tallyline_chain::{Chain, Entry, Error, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
 use tallyline_protocol::{NetworkId, Sequence, Timestamp};
@@ -50,6 +53,11 @@ impl Witness {
             ToWitness::Refill(source) => self.refill(source, now),
             ToWitness::Append(entries) => self.append(&entries, now),
             ToWitness::Prune(before) => self.allow_pruning(before, now),
+            ToWitness::Agree(term) => {
+                self.chain.enter_term(term)?;
+                Ok(FromWitness::Saved { through: None, status: self.status(now) })
+            }
+            ToWitness::Discard { from, term } => self.discard(from, term, now),
         }
     }
 
@@ -87,6 +95,16 @@ impl Witness {
             return Ok(FromWitness::OutOfStep);
         }
         self.chain.prepare_refill(source)?;
+        Ok(FromWitness::Saved { through: None, status: self.status(now) })
+    }
+
+    fn discard(&mut self, from: Sequence, term: u64, now: Timestamp) -> Result<FromWitness, Error> {
+        let held = self.chain.extent();
+        let is_tail = (held.first..held.next).contains(&from) && held.next.0 - from.0 <= MAX_UNSIGNED;
+        if term <= held.term || !is_tail {
+            return Ok(FromWitness::Rejected(from));
+        }
+        self.chain.truncate(from)?;
         Ok(FromWitness::Saved { through: None, status: self.status(now) })
     }
 

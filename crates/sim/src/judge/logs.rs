@@ -29,8 +29,10 @@ pub(super) struct SignedLog {
     seals: BTreeMap<Sequence, (SealHeader, SealHash)>,
     /// What seals and votes say of each sequence number, whichever was signed first.
     timestamps: BTreeMap<Sequence, Timestamp>,
-    /// Who made each entry, when, and whether an absence was still undeclared after it.
-    entries: HashMap<SealHash, (Process, Duration, Timestamp, bool)>,
+    /// The timestamp of every entry made, signed or not.
+    entries: BTreeMap<SealHash, Timestamp>,
+    /// When each process last made an entry, and whether an absence was still undeclared after it.
+    makers: HashMap<Process, (Duration, bool)>,
 }
 
 impl SignedLog {
@@ -49,12 +51,10 @@ impl Judge {
     /// An entry has been made. It declares a gap if its validator has been away, once time has moved on.
     pub fn made(&mut self, header: &SealHeader, by: Process, now: Duration) {
         let log = &mut self.logs[header.validator.as_usize()];
-        let (from, was_away) = match log.entries.get(&header.previous) {
-            Some(&(maker, at, from, undeclared)) => (from, undeclared || maker != by || now - at > ABSENCE),
-            None => (Timestamp::ZERO, true),
-        };
-        let undeclared = was_away && header.gap.is_none();
-        log.entries.insert(header.hash(&self.scenario.network), (by, now, header.timestamp, undeclared));
+        let from = log.entries.get(&header.previous).copied().unwrap_or_default();
+        let was_away = log.makers.get(&by).is_none_or(|&(at, undeclared)| undeclared || now - at > ABSENCE);
+        log.entries.insert(header.hash(&self.scenario.network), header.timestamp);
+        log.makers.insert(by, (now, was_away && header.gap.is_none()));
         let holds = match header.gap {
             Some(gap) => gap == Gap { from, to: header.timestamp },
             None => !was_away || header.timestamp == from,

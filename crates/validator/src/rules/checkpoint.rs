@@ -34,8 +34,10 @@ pub(super) struct Checkpoint {
 }
 
 impl Slices {
-    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        if bytes.is_empty() { Some(Self::default()) } else { wire::decode(bytes).ok() }
+    /// `None` unless these are slices of a table with this many shards.
+    pub(super) fn decode(bytes: &[u8], shards: usize) -> Option<Self> {
+        let slices: Self = if bytes.is_empty() { Self::default() } else { wire::decode(bytes).ok()? };
+        slices.0.iter().all(|(shard, _)| usize::from(*shard) < shards).then_some(slices)
     }
 }
 

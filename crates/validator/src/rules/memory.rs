@@ -60,7 +60,7 @@ impl Memory {
         let recent_from = recent_from(history, pace.recent_payments)?;
         for sequence in (newest.replay_from.min(recent_from).0..history.next().0).map(Sequence) {
             let entry = history.entry(sequence)?;
-            let digested = digest(identity, memory.salt, &entry, sequence >= recent_from);
+            let digested = digest(identity, pace, memory.salt, &entry, sequence >= recent_from);
             memory.restore(digested.ok_or(Error::Foreign(sequence))?);
         }
         Ok(memory)
@@ -136,7 +136,7 @@ fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
     Ok(from)
 }
 
-fn digest(identity: &Identity, salt: Salt, entry: &Entry, is_recent: bool) -> Option<Digested> {
+fn digest(identity: &Identity, pace: &Pace, salt: Salt, entry: &Entry, is_recent: bool) -> Option<Digested> {
     let SealHeader { sequence, timestamp, .. } = entry.head.header;
     let (mut claims, mut recent) = (Vec::with_capacity(entry.head.payments()), Vec::new());
     for (stamp, body) in entry.bodies() {
@@ -150,5 +150,5 @@ fn digest(identity: &Identity, salt: Salt, entry: &Entry, is_recent: bool) -> Op
             recent.push((Logged::new(stamp.clone(), sequence, timestamp), ids));
         }
     }
-    Some(Digested { sequence, claims, recent, slices: Slices::decode(entry.slices())? })
+    Some(Digested { sequence, claims, recent, slices: Slices::decode(entry.slices(), 1 << pace.shard_bits)? })
 }

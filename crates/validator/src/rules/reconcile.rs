@@ -3,6 +3,10 @@
 //! Every seal that was ever signed reached both copies. Unless both have since been lost, the longer copy has
 //! them all, so the longer fills the shorter. Where the two differ, the witness never acknowledged the local
 //! entry, so it was never signed and can be dropped.
+//!
+//! That last step fails if the witness was restored from a backup which ends in an entry that was lost before
+//! it could be signed. So each comparison ends with both copies entering a new term, the witness first. A witness
+//! in an earlier term than the validator has gone back, and it is the witness's tail that is dropped.
 
 use tallyline_chain::{Chain, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
 use tallyline_protocol::{SealHash, Sequence};
@@ -65,21 +69,47 @@ pub struct Reconciler {
     phase: Phase,
     /// How far the witness's log reaches and how the witness is, once it has said so.
     witness: Option<(Sequence, WitnessStatus)>,
+    /// The term after both copies' own.
+    term: u64,
+    asked: Option<Asked>,
+}
+
+/// The requests whose acknowledgement needs more than copying on.
+#[derive(Clone, Copy, Debug)]
+enum Asked {
+    Discard,
+    Agree,
 }
 
 impl Reconciler {
     /// Starts a comparison, and gives the first request.
     pub fn start(phase: Phase, chain: &Chain) -> (Self, ToWitness) {
         let hello = ToWitness::Hello { network: chain.history().network().id(), next: chain.extent().next };
-        (Self { phase, witness: None }, hello)
+        (Self { phase, witness: None, term: 0, asked: None }, hello)
     }
 
     /// Takes the reply to the last request.
     pub fn handle(&mut self, chain: &mut Chain, reply: FromWitness) -> Result<Step, ReconcileError> {
         match (reply, self.witness) {
             (FromWitness::Holds { extent, hashes, status }, None) => {
-                self.drop_differing_tail(chain, &hashes)?;
+                let differs_at = first_difference(chain, &hashes)?;
+                if let Some(discard) = discard(chain.extent(), extent, differs_at) {
+                    self.asked = Some(Asked::Discard);
+                    return Ok(Step::Send(discard));
+                }
+                differs_at.map_or(Ok(()), |sequence| self.drop_local_tail(chain, sequence))?;
                 return self.plan(chain, extent, status);
+            }
+            (FromWitness::Saved { .. }, None) if matches!(self.asked, Some(Asked::Discard)) => {
+                let hello;
+                (*self, hello) = Self::start(self.phase, chain);
+                return Ok(Step::Send(hello));
+            }
+            (FromWitness::Saved { status, .. }, Some((next, _)))
+                if matches!(self.asked, Some(Asked::Agree)) =>
+            {
+                chain.enter_term(self.term)?;
+                return Ok(Step::Done(next, status));
             }
             (FromWitness::Entries(entries), Some(_))
                 if !entries.is_empty() && self.phase == Phase::Starting =>
@@ -97,30 +127,12 @@ impl Reconciler {
         self.copy(chain)
     }
 
-    fn drop_differing_tail(
-        &self,
-        chain: &mut Chain,
-        hashes: &[(Sequence, SealHash)],
-    ) -> Result<(), ReconcileError> {
-        let local = chain.extent();
-        for &(sequence, hash) in
-            hashes.iter().filter(|(sequence, _)| (local.first..local.next).contains(sequence))
-        {
-            match chain.history().hash(sequence) {
-                Err(error) if error.is_pruned() => continue,
-                ours => {
-                    if ours? == hash {
-                        continue;
-                    }
-                }
-            }
-            return match self.phase {
-                Phase::Running => Err(ReconcileError::Fenced(sequence)),
-                Phase::Starting if local.next.0 - sequence.0 > MAX_UNSIGNED => Err(ReconcileError::Diverged),
-                Phase::Starting => Ok(chain.truncate(sequence)?),
-            };
+    fn drop_local_tail(&self, chain: &mut Chain, from: Sequence) -> Result<(), ReconcileError> {
+        match self.phase {
+            Phase::Running => Err(ReconcileError::Fenced(from)),
+            Phase::Starting if chain.extent().next.0 - from.0 > MAX_UNSIGNED => Err(ReconcileError::Diverged),
+            Phase::Starting => Ok(chain.truncate(from)?),
         }
-        Ok(())
     }
 
     fn plan(
@@ -138,6 +150,7 @@ impl Reconciler {
             return Err(ReconcileError::NoLog);
         }
         self.witness = Some((witness.next, status));
+        self.term = local.term.max(witness.term).saturating_add(1);
         if witness.reach() > local.reach() {
             if self.phase == Phase::Running {
                 return Err(ReconcileError::Fenced(local.next));
@@ -152,18 +165,47 @@ impl Reconciler {
         self.copy(chain)
     }
 
-    fn copy(&self, chain: &Chain) -> Result<Step, ReconcileError> {
-        let (theirs, status) = self.witness.expect("the witness has said what it holds");
+    fn copy(&mut self, chain: &Chain) -> Result<Step, ReconcileError> {
+        let (theirs, _) = self.witness.expect("the witness has said what it holds");
         let ours = chain.extent().next;
         Ok(match theirs.cmp(&ours) {
             std::cmp::Ordering::Greater => Step::Send(ToWitness::Fetch(ours)),
-            std::cmp::Ordering::Equal => Step::Done(ours, status),
+            std::cmp::Ordering::Equal => {
+                self.asked = Some(Asked::Agree);
+                Step::Send(ToWitness::Agree(self.term))
+            }
             std::cmp::Ordering::Less => match chain.history().run(theirs) {
                 Err(error) if error.is_pruned() => return Err(ReconcileError::OutOfStep),
                 entries => Step::Send(ToWitness::Append(entries?)),
             },
         })
     }
+}
+
+/// The first of the witness's `hashes` that is not the local log's.
+fn first_difference(
+    chain: &Chain,
+    hashes: &[(Sequence, SealHash)],
+) -> Result<Option<Sequence>, ReconcileError> {
+    let local = chain.extent();
+    for &(sequence, hash) in
+        hashes.iter().filter(|(sequence, _)| (local.first..local.next).contains(sequence))
+    {
+        match chain.history().hash(sequence) {
+            Ok(ours) if ours != hash => return Ok(Some(sequence)),
+            Err(error) if !error.is_pruned() => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+/// A whole copy has every seal that was signed before its term. So whatever else a witness from an earlier term
+/// holds was never signed.
+fn discard(local: Extent, witness: Extent, differs_at: Option<Sequence>) -> Option<ToWitness> {
+    let has_gone_back = witness.term < local.term && local.reach() >= local.owed && !local.is_empty();
+    let from = differs_at.or((witness.reach() > local.next).then_some(local.next))?;
+    has_gone_back.then_some(ToWitness::Discard { from, term: local.term })
 }
 
 /// Whether `shorter` lacks more than the last few entries, which a crash alone would explain.

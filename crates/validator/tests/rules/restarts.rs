@@ -3,9 +3,9 @@
 use tallyline_chain::{FromWitness, ToWitness};
 use tallyline_protocol::{Sequence, Utterance};
 use tallyline_store::MemoryDisk;
-use tallyline_validator::rules::{Amnesia, Phase, ReconcileError, check_shown};
+use tallyline_validator::rules::{Amnesia, Memory, Phase, ReconcileError, check_shown};
 
-use crate::rig::{Running, Site, open};
+use crate::rig::{PACE, Running, Site, open};
 
 /// A validator that has stamped the first ten points of forty accounts, and pruned all that it may.
 fn busy_site() -> (Site, Running) {
@@ -172,4 +172,36 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
 fn a_log_cannot_be_created_twice() {
     let site = Site::new();
     assert!(open(&site.identity, &site.disk).create().is_err());
+}
+
+#[test]
+fn an_unsigned_entry_in_a_witness_backup_does_not_replace_a_signed_one() {
+    let (mut site, mut running) = busy_site();
+    let earlier = site.witness_disk.snapshot();
+    let orphan = site.entry(&mut running, &[site.sample.payment(50, 2, 0, 10)]);
+    site.save_at_witness(&mut running, &orphan);
+    let with_orphan = site.witness_disk.snapshot();
+    let restore_witness = |site: &mut Site, backup| {
+        site.witness_disk.restore(backup);
+        site.restart_witness_on(site.witness_disk.clone());
+    };
+
+    restore_witness(&mut site, &earlier);
+    let mut running = site.start().unwrap();
+    let signed = site.heartbeat(&mut running);
+    assert_eq!(signed.seal.header.sequence, orphan.sequence());
+    restore_witness(&mut site, &with_orphan);
+    assert_remembers(&mut site, signed);
+}
+
+#[test]
+fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let mut entry = site.entry(&mut running, &[]);
+    // One slice, of shard 9, with no accounts of either kind.
+    entry.payload = vec![1, 9, 0, 0].into();
+    site.save_locally(&mut running, &entry);
+    let replayed = Memory::replay(&site.identity, &PACE, running.chain.history());
+    assert!(matches!(replayed, Err(tallyline_chain::Error::Foreign(_))));
 }

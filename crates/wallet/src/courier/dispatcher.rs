@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::Failure;
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch};
+use tallyline_protocol::{
+    BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch,
+};
 
 use super::flight::{Attempt, Flight, Wait};
 use super::routes::Routes;
@@ -118,8 +120,18 @@ impl Dispatcher {
                 self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + 1);
             }
             if let Some(flight) = flight {
-                let confirmed = Confirmed { payment: flight.payment.clone(), batch: batch.clone(), entry };
-                self.finish(id, flight, Outcome::Confirmed(confirmed));
+                // The id leaves out the signature, so this may be a forged copy of the payment that is final.
+                let is_the_copy = |placed: &BatchPlace| placed.place.signature == flight.payment.signature;
+                let is_vouched_for = batch.entries[entry].places.iter().all(is_the_copy);
+                let outcome = match (!is_vouched_for).then(|| flight.payment.verify(&self.network)) {
+                    Some(Err(reason)) => Outcome::Invalid(reason),
+                    _ => Outcome::Confirmed(Confirmed {
+                        payment: flight.payment.clone(),
+                        batch: batch.clone(),
+                        entry,
+                    }),
+                };
+                self.finish(id, flight, outcome);
             }
         }
         self.send_retries(now);

@@ -1,0 +1,39 @@
+//! A durable number that only ever rises, kept as the name of an empty file.
+
+use crate::{Disk, Result};
+
+pub(crate) struct Mark {
+    extension: &'static str,
+    pub value: u64,
+}
+
+impl Mark {
+    /// Finds the mark among `names`. A crash may have left lower ones beside it.
+    pub fn recover(disk: &dyn Disk, names: &[String], extension: &'static str) -> Result<Self> {
+        let mut mark = Self { extension, value: 0 };
+        let parse = |name: &String| name.split_once('.')?.0.parse().ok().filter(|&at| mark.name(at) == *name);
+        let mut values: Vec<u64> = names.iter().filter_map(parse).collect();
+        values.sort_unstable();
+        mark.value = values.pop().unwrap_or(0);
+        for superseded in values {
+            disk.remove(&mark.name(superseded))?;
+        }
+        Ok(mark)
+    }
+
+    pub fn raise(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
+        if to > self.value {
+            disk.create(&self.name(to))?;
+            disk.sync()?;
+            let superseded = std::mem::replace(&mut self.value, to);
+            if superseded > 0 {
+                disk.remove(&self.name(superseded))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn name(&self, value: u64) -> String {
+        format!("{value:020}.{}", self.extension)
+    }
+}
