@@ -61,7 +61,7 @@ impl View {
         }
         self.heads.handle_seal(header);
         self.crosscheck.handle_record(record, &mut self.report);
-        self.report.handle_gap(header.validator, header.gap);
+        self.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
     }
 
     fn take_stamp(&mut self, key: TallyKey, validator: ValidatorIndex, cast: Cast, now: Timestamp) {

@@ -35,8 +35,8 @@ impl Report {
     }
 
     /// Takes what each seal declares. A validator with no clients declares a gap in every heartbeat, so
-    /// adjacent gaps are reported as one.
-    pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>) {
+    /// adjacent gaps are reported as one, up to any seal that has stamps.
+    pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>, has_stamps: bool) {
         let open = &mut self.gaps[validator.as_usize()];
         let ended = match (open.as_mut(), declared) {
             (Some(gap), Some(more)) if gap.to == more.from => {
@@ -45,8 +45,8 @@ impl Report {
             }
             _ => std::mem::replace(open, declared),
         };
-        let long = open.take_if(|gap| gap.to.since(gap.from) >= GAP_PIECE);
-        self.events.extend(ended.into_iter().chain(long).map(|gap| Event::Gap(validator, gap)));
+        let closed = open.take_if(|gap| has_stamps || gap.to.since(gap.from) >= GAP_PIECE);
+        self.events.extend(ended.into_iter().chain(closed).map(|gap| Event::Gap(validator, gap)));
     }
 
     /// Whether more evidence of this [`Evidence::kind`] would be dropped, and so is not worth building.

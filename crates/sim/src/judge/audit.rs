@@ -59,6 +59,7 @@ impl Judge {
             Err(error) => return self.require(false, Promise::P7, || format!("the audit failed: {error}")),
         };
         log.evidence().iter().for_each(|evidence| self.accused(Address::Auditor, evidence));
+        log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
         for id in scenario.payments.iter().map(|planned| planned.id) {
             let Some(entry) = log.entry(&id) else {
                 self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect())));

@@ -149,8 +149,8 @@ impl Judge {
         if let Some((reader, _)) = self.readers.iter().find(|(_, reader)| reader.past_perfect < recovered) {
             return Some(format!("the past-perfect point of {reader:?} has stopped"));
         }
-        if let Some((index, sequence)) =
-            self.votes.seals().find(|&(index, at)| !self.archived.holds(index, at))
+        if let Some((index, sequence, _)) =
+            self.votes.seals().find(|&(index, at, _)| !self.archived.holds(index, at))
         {
             return Some(format!("the archive lacks seal {sequence} of validator {index}"));
         }

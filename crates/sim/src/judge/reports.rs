@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::{Confirmation, Evidence, PaymentId, Sway, Timestamp};
+use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Sway, Timestamp, ValidatorIndex};
 use tallyline_reader::{Event, Timing};
 
 use super::{Judge, Promise};
@@ -17,6 +17,7 @@ const PROMPT: Duration = ms(1000);
 #[derive(Debug)]
 pub(super) enum Report {
     Timed(Timestamp, Sway),
+    Ranged(Sway),
     Dead,
     /// The payment was still unseen when this reader reported this past-perfect point.
     Unseen(Timestamp),
@@ -57,6 +58,10 @@ impl Judge {
         }
     }
 
+    pub fn ranged(&mut self, by: Address, id: PaymentId, sway: Sway) {
+        self.reports.push((by, id, Report::Ranged(sway)));
+    }
+
     pub fn reported(&mut self, by: Process, event: Event) {
         if let Some(seen) = event.seen() {
             let is_valid = self
@@ -95,7 +100,8 @@ impl Judge {
             Event::Horizon(horizon) => self.reader(by).horizon = horizon,
             Event::Evidence(evidence) => self.accused(by.address, &evidence),
             Event::Contested(_) => self.count("contested payments"),
-            Event::Abandoned(_) | Event::Gap(..) => {}
+            Event::Gap(index, gap) => self.shown_gap(by.address, index, gap),
+            Event::Abandoned(_) => {}
         }
     }
 
@@ -112,6 +118,7 @@ impl Judge {
                     let is_within = (earliest..=latest).contains(&timestamp);
                     (is_within && sway.contains(earliest) && sway.contains(latest), Promise::P1)
                 }
+                Report::Ranged(sway) => (sway.contains(earliest) && sway.contains(latest), Promise::P1),
                 Report::Dead => (false, Promise::P8),
                 Report::Unseen(past_perfect) => (past_perfect <= earliest, Promise::P3),
             };
@@ -161,6 +168,14 @@ impl Judge {
         let detail = || format!("{by:?} confirms {id:?}, which has {honest} honest votes");
         self.require(self.votes.is_confirmable(&id), Promise::P1, detail);
         self.reports.push((by, id, Report::Timed(timestamp, sway)));
+    }
+
+    pub(super) fn shown_gap(&mut self, by: Address, index: ValidatorIndex, gap: Gap) {
+        let is_empty =
+            !self.votes.seals().any(|(voter, _, at)| voter == index && gap.from < at && at < gap.to);
+        self.require(is_empty, Promise::P6, || {
+            format!("{by:?} shows {gap:?} of {index}, with a stamp in it")
+        });
     }
 
     pub(super) fn accused(&mut self, by: Address, evidence: &Evidence) {

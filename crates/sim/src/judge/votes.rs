@@ -41,8 +41,8 @@ impl Votes {
     }
 
     /// Each vote's validator and seal.
-    pub fn seals(&self) -> impl Iterator<Item = (ValidatorIndex, Sequence)> {
-        self.cast.values().flatten().map(|(&validator, &(sequence, ..))| (validator, sequence))
+    pub fn seals(&self) -> impl Iterator<Item = Position> {
+        self.cast.values().flatten().map(|(&validator, &(sequence, at, _))| (validator, sequence, at))
     }
 
     pub fn honest(&self, id: &PaymentId) -> usize {

@@ -35,6 +35,9 @@ impl Reader {
             if dice.percent(25) {
                 (options.retention, options.pending_retention) = (dice.spell(ms(2000)), dice.spell(ms(4000)));
             }
+            if dice.percent(15) {
+                options.memory_bytes = dice.roll(1..=30_000) as usize;
+            }
         }
         context.trace(&options);
         let me = context.me;
@@ -44,6 +47,16 @@ impl Reader {
             validators: Dialer::to_validators(context),
             turns_at: context.now,
             acknowledges_at: context.scenario.setting.retention.filter(|_| is_archive),
+        }
+    }
+
+    /// A payment has a range before it is confirmed, which is asked for and not reported.
+    fn ask_status(&self, context: &mut Context) {
+        let scenario = context.scenario.clone();
+        let id = scenario.payments[context.dice().index(scenario.payments.len())].id;
+        if let Some(status) = self.core.view.status(&id) {
+            let me = context.me.address;
+            context.judge().ranged(me, id, status.sway);
         }
     }
 
@@ -100,6 +113,7 @@ impl Node for Reader {
             let me = context.me;
             context.judge().reported(me, event);
         }
+        self.ask_status(context);
         Ok(Some(self.turns_at))
     }
 }
