@@ -19,7 +19,7 @@ use crate::{Config, http, links};
 pub const THREADS: usize = 2;
 
 /// A batch is a few milliseconds of the logs, or a few megabytes while catching up.
-const QUEUED_BATCHES: usize = 32;
+const QUEUED_BATCHES: usize = 8;
 const QUEUED_RESENDS: usize = 128;
 
 /// Runs an archive until `shutdown`.

@@ -86,13 +86,15 @@ fn feed(writer: &mut Writer, script: &Script, most: usize) {
         let record = Arc::new(record.clone().verify(&writer.holdings.network).unwrap());
         let now = Duration::from_secs(second);
         writer.take(&[Followed::Bundle(bundle.clone()), Followed::Record(record)], now).unwrap();
-        examine_all(writer, now);
+        // In every other life the docket falls behind, so that stamps overtake examinations.
+        examine(writer, now, if most.is_multiple_of(2) { usize::MAX } else { 1 });
         writer.checkpoint_if_due().unwrap();
     }
 }
 
-fn examine_all(writer: &mut Writer, now: Duration) {
-    while let Some(bundle) = writer.poll_due(now) {
+fn examine(writer: &mut Writer, now: Duration, most: usize) {
+    for _ in 0..most {
+        let Some(bundle) = writer.poll_due(now) else { break };
         writer.examine(bundle).unwrap();
     }
 }
@@ -130,7 +132,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
         }
         let mut writer = open(&sample, &disk, folder.path()).unwrap();
         feed(&mut writer, &script, usize::MAX);
-        examine_all(&mut writer, Duration::from_secs(3600));
+        examine(&mut writer, Duration::from_secs(3600), usize::MAX);
         bank.read(&writer);
         assert_eq!(BTreeSet::from_iter(bank.confirmed), script.confirmed, "seed {seed}");
         assert_eq!(BTreeSet::from_iter(bank.dead), script.dead, "seed {seed}");
@@ -151,4 +153,26 @@ fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
     assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
     open(&theirs, &disk, folder.path()).unwrap().close().unwrap();
     assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
+}
+
+#[test]
+fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
+    let [minor, major] =
+        [vec![payment, other], vec![payment]].map(|all| Arc::new(Bundle::new(&sample.network, all)));
+    let stamp = |writer: &mut Writer, bundle: &Arc<Bundle>, validator| {
+        let stamps = vec![Stamp { bundle: bundle.root(), exclusions: Default::default() }];
+        let record = sample.record(validator, None, Sample::EPOCH, stamps).verify(&sample.network).unwrap();
+        writer
+            .take(&[Followed::Bundle(bundle.clone()), Followed::Record(Arc::new(record))], Duration::ZERO)
+            .unwrap();
+    };
+    stamp(&mut writer, &minor, 5);
+    (0..4).for_each(|validator| stamp(&mut writer, &major, validator));
+    examine(&mut writer, Duration::from_secs(1), 1);
+    assert_eq!(writer.holdings.summary.read().confirmed, 1);
+    stamp(&mut writer, &major, 4);
+    assert_eq!(writer.holdings.summary.read().confirmed, 1);
 }
