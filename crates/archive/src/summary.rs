@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Evidence, Gap, Network, Payment, Quorum, Seal, Sequence, Timestamp, ValidatorIndex,
+    Evidence, Gap, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp, ValidatorIndex,
 };
 
 use crate::address::Address;
@@ -88,11 +88,13 @@ impl Summary {
 
     pub fn add_seal(&mut self, seal: &Seal) {
         let standing = &mut self.validators[seal.header.validator.as_usize()];
-        standing.head = Some(*seal);
+        let previous = standing.head.replace(*seal).map(|previous| previous.header);
+        let was_idle =
+            || previous.is_some_and(|it| it.gap.is_some() && it.stamps == SealHeader::stamps_root(&[]));
         match (seal.header.gap, standing.gaps.back_mut()) {
             (None, _) => {}
-            // A validator with no clients declares a gap in every heartbeat.
-            (Some(gap), Some(last)) if last.to == gap.from => last.to = gap.to,
+            // A validator with no clients declares a gap in every heartbeat. No stamp may end up inside one.
+            (Some(gap), Some(last)) if last.to == gap.from && was_idle() => last.to = gap.to,
             (Some(gap), _) => {
                 standing.gap_count += 1;
                 standing.gaps.push_back(gap);
