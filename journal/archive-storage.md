@@ -42,8 +42,11 @@ unconfined at load 110, was stopped when it was 37 s behind.
 | 127, under `perf` | 3.0 M | 78,500 | 10.9 s | 1.29 | 16.4 | 777 MiB | 13 / 1,392 ms |
 | 85–120 | 28.8 M | 107,300 | 31 s | 2.17 | 20.2 | 1,386 MiB | 5.6 / 64 ms |
 | 56–64 | 7.2 M | 112,100 | 4.3 s | 2.19 | 19.5 | 762 MiB | 2.4 / 28 ms |
+| 50–70 | 4.8 M | 102,400 | 6.4 s | 2.01 | 19.7 | 809 MiB | 4.6 / 45 ms |
 
 The rate includes the time to drain at the end, so a run that keeps up shows a little under 120,000.
+So 120,000 a second was held only for stretches of half a minute, and **the p99 of 10 ms has not been shown**. The CPU
+cost comes to 2.3 or 2.4 cores at peak, which should fit in three that are its own.
 
 A payment takes **427 bytes** after 28.8 million: 337 in the journal, about 100 of them the validators' records, and 90
 in the index. With compaction, 638 were written. Of the 20 µs in that run, about 5 were the writer's, 5 the
