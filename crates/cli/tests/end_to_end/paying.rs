@@ -88,10 +88,13 @@ fn of_two_payments_for_the_same_money_at_most_one_confirms() {
 
 #[test]
 fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
-    let rig = Rig::whole();
+    let mut rig = Rig::whole();
     let (one, other) = (rig.payment(0, 10), rig.payment(0, 10));
+    // On a slow machine, a running archive would re-send the first to every validator before the second arrived.
+    rig.kill(Role::Archive, 0..2);
     rig.stamp_at(0..3, one);
     rig.stamp_at(3..6, other);
+    rig.restart(Role::Archive, 0..2);
     let dead = eventually("an archive has the proof", || {
         Some(rig.submit(0, &one).unwrap_err()).filter(|it| it.code == "dead")
     });
