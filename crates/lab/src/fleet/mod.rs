@@ -36,6 +36,8 @@ const TICK: Duration = Duration::from_micros(250);
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// Sending and taking receipts have turns of this many, so that a backlog of one does not hold up the other.
 const TURN: usize = 16_384;
+/// The courier takes no receipts while it takes submissions, so it gets only so many at once.
+const SLICE: usize = 256;
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
@@ -117,7 +119,7 @@ impl Fleet {
                 let wake = load.next_due().unwrap_or(now).clamp(now + TICK, now + IDLE_TICK);
                 std::thread::sleep(wake.since(clock::now()));
             }
-            if load.is_finished() && (self.ledger.is_settled(now) || now > give_up_at) {
+            if load.is_finished() && !has_more_news && (self.ledger.is_settled(now) || now > give_up_at) {
                 break;
             }
             if now >= progress_at {
@@ -143,9 +145,9 @@ impl Fleet {
             }
         }
         for (courier, submissions) in [(&self.courier, honest), (&self.cheats, dishonest)] {
-            // With millions already unanswered, these stay unanswered too, and count as infinitely slow.
-            if !submissions.is_empty() && courier.submit(submissions).is_err() {
-                tracing::debug!("the courier is full");
+            for slice in submissions.chunks(SLICE) {
+                // With millions already unanswered, these stay unanswered too, and count as infinitely slow.
+                let _full = courier.submit(slice.iter().copied());
             }
         }
     }
