@@ -1,0 +1,27 @@
+# Faults from outside the product
+
+**Problem.** The promises must be tested against skewed clocks, lost writes and liars, on real processes, and the product
+must have no code that lies. None of the options below was measured; the choice was by what each can show.
+
+**Liars.** A second, dishonest validator would drift from the real one, and hooks would put lies in the product. Instead a
+relay that holds the validator's keys stands before an honest one and re-signs what it says. It keeps one false chain for
+each client, so it needs no state that outlives a link. Its limit: it cannot put into a log a stamp whose body the honest
+validator refused, so its votes for double spends go to submitters only.
+
+**Power loss.** `kill -9` loses nothing, since the kernel has the writes. A device mapper needs root. So the validator gets
+a `Disk` that keeps what each write replaced until a sync has returned, and puts it back on a signal. Holding writes back
+until the sync was the other way, but then reads need an overlay. Only validators have this; for other nodes it is a kill.
+
+**Cuts.** A firewall needs root too. A proxy that stops moving bytes, and closes nothing, leaves each side to find out for
+itself. The proxy's kernel still acknowledges until its buffer is full, so this is not quite a pulled cable.
+
+**Control.** A wrapped validator reads the faults and the start time from two files, and works out its own condition from
+the clock. So faults survive its restarts, and work the same on many machines with no channel between them.
+
+**The checker** compares no pairs of payments for P2: if every observer's timestamp lies in every observer's range, they all
+agree on the order. So it is linear. Three files of 960,000 payments (1 GB) took 3.9 s, and 9 s of CPU, on a busy machine.
+
+**A wrong guess.** The first run with an equivocator ended with both readers lacking one confirmation. That fits a double
+spend whose receipt holds a vote that the liar put in no log, which no reader can get by asking validators. The design's
+answer is that readers accept receipts, and the lab had given them none. It now shows them the receipts of double spends
+that they have not confirmed, and reports how many. Honest payments are never shown: readers must find those alone.
