@@ -22,7 +22,7 @@ that others had at a load average of 60 to 75:
 | The pacing thread, with its book-keeping | 3.3 |
 | The courier's tasks | 7.1 |
 | Stand-alone wallets, 1% | 3.3 |
-| Writing the fleet's history | 0.4 |
+| Writing the fleet's history | 0.4 with hand-written JSON; 1.1 in a later run with serde, which was kept |
 | Checking three observers' histories, afterwards | 8.5 |
 
 Payments left 0.2 ms late at the median, 16 ms at p99 and 48 ms at worst. With 150 validators receipts cost more to check.
@@ -32,6 +32,6 @@ guess was that the signers, which ran at a low priority, had starved. With norma
 pacer took one chunk of 1,024 payments a turn and then slept, and on a busy machine each sleep lasts many times what was
 asked. It now takes up to 16,384 and does not sleep when behind. That made the run on the same starved machine worse: it
 ended with 42% of its receipts, while readers had 82% of the payments. A long submission holds the courier's lock, which
-receipts also need, so backlogs now go in slices of 256. Whether that was the cause is not established: the run was given
-about seven cores of the twenty or so that it needs, and has not been repeated on such a machine. In every case the report
-said that the generator was late, and by how much.
+receipts also need, so backlogs now go in slices of 256. The next run confirmed everything, though 5.7 s late: it was given about
+ten cores of the twenty or so that it needs. That is one run, on a less busy machine, so the cause is likely and not
+proved. In every case the report said that the generator was late, and by how much.

@@ -10,7 +10,7 @@ use anyhow::Result;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp};
-use tallyline_reader::{Event, Options, Reader, Seen, Timing};
+use tallyline_reader::{Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
 use crate::clock::{self, second_of};
@@ -143,9 +143,7 @@ impl Payee {
             Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),
             _ => {}
         }
-        if let Some(event) = line(event) {
-            self.history.record(event);
-        }
+        self.history.record(history::Event::Read((&event).into()));
     }
 
     fn count(&mut self, now: Timestamp, seen: &Seen) {
@@ -160,21 +158,4 @@ impl Payee {
             _ => {}
         }
     }
-}
-
-fn line(event: Event) -> Option<history::Event> {
-    use history::Event as Line;
-    Some(match event {
-        Event::Pending(seen) => Line::Pending { id: seen.id() },
-        Event::Confirmed(seen, timing) | Event::Narrowed(seen, timing) => {
-            let Timing { timestamp, sway, historical } = timing;
-            Line::Confirmed { id: seen.id(), timestamp, sway, historical }
-        }
-        Event::Dead(seen, _) => Line::Dead { id: seen.id() },
-        Event::PastPerfect(timestamp) => Line::PastPerfect { timestamp },
-        Event::Horizon(timestamp) => Line::Horizon { timestamp },
-        Event::Gap(validator, gap) => Line::Gap { validator, from: gap.from, to: gap.to },
-        Event::Evidence(evidence) => Line::Evidence { validator: evidence.accused() },
-        Event::Contested(_) | Event::Abandoned(_) => return None,
-    })
 }

@@ -74,8 +74,7 @@ pub fn check(observers: &[Observer], sent: &Sent, others_paid: bool) -> Findings
     let mut furthest: Option<(&Id, &Claim)> = None;
     for (id, claim) in confirmed {
         if claim.kind.is_invalid() {
-            findings
-                .add(Promise::P8, format_args!("{id} is confirmed, and its kind is {}", claim.kind.name()));
+            findings.add(Promise::P8, format_args!("{id} is confirmed, and its kind is {:?}", claim.kind));
         } else if claim.end() > u128::from(claim.limit) {
             findings.add(Promise::P8, format_args!("{id} is confirmed beyond its allowance"));
         }

@@ -157,30 +157,32 @@ fn damage_is_an_error_unless_it_is_an_unfinished_last_line() {
 }
 
 #[test]
-fn the_checker_reads_what_the_writer_writes_and_so_does_the_product() {
+fn the_writer_writes_the_published_format() {
     let folder = tempfile::tempdir().unwrap();
     let (id, timestamp, validator) = (PaymentId([0xab; 32]), Timestamp(7), ValidatorIndex(3));
-    let sway = Sway { min: Timestamp(8), max: None };
-    let write = |name: &str, events: &[Event]| {
-        let mut writer = Writer::create(Some(&folder.path().join(name))).unwrap();
-        events.iter().for_each(|event| writer.record(*event));
-        writer.finish().unwrap();
-        std::fs::read_to_string(folder.path().join(name)).unwrap()
-    };
-    let sent = Event::Sent { id, payer: 1, offset: 2, amount: 3, limit: 4, kind: Kind::Pay, due: timestamp };
-    write("fleet-0.jsonl", &[sent, Event::Receipt { id, timestamp, sway, at: timestamp }]);
-    let seen = [
-        Event::Pending { id },
-        Event::Confirmed { id, timestamp, sway, historical: true },
-        Event::Dead { id },
-        Event::PastPerfect { timestamp },
-        Event::Horizon { timestamp },
-        Event::Gap { validator, from: timestamp, to: timestamp },
-        Event::Evidence { validator },
+    let events = [
+        Event::Read(tallyline_reader::Line::Pending { id }),
+        Event::Sent {
+            id,
+            payer: 1,
+            offset: 2,
+            amount: 3,
+            limit: 5,
+            kind: Kind::DoubleSpend,
+            due_us: timestamp,
+        },
+        Event::Receipt { id, timestamp, sway: Sway { min: Timestamp(6), max: None }, at_us: Timestamp(9) },
+        Event::Head { validator, timestamp },
     ];
-    for line in write("reader-0.jsonl", &seen).lines() {
-        serde_json::from_str::<tallyline_reader::Line>(line).unwrap();
-    }
-    let verdict = check(folder.path(), false).unwrap();
-    assert_eq!((verdict.honest_confirmed, verdict.findings.broken), (1, [(P1, 3), (P8, 1)].into()));
+    let path = folder.path().join("fleet-0.jsonl");
+    let mut writer = Writer::create(Some(&path)).unwrap();
+    events.into_iter().for_each(|event| writer.record(event));
+    writer.finish().unwrap();
+    let expected = r#"{"event":"pending","id":"ID"}
+{"event":"sent","id":"ID","payer":1,"offset":2,"amount":3,"limit":5,"kind":"double_spend","due_us":7}
+{"event":"receipt","id":"ID","timestamp":7,"min":6,"max":null,"at_us":9}
+{"event":"head","validator":3,"timestamp":7}
+"#;
+    assert_eq!(std::fs::read_to_string(path).unwrap(), expected.replace("ID", &"ab".repeat(32)));
+    assert_eq!(check(folder.path(), false).unwrap().findings.violations, 0);
 }

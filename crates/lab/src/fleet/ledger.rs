@@ -166,7 +166,7 @@ impl Ledger {
     fn count_due(&mut self, now: Timestamp, signed: &Signed, standalone: bool) {
         let Signed { id, payer, kind, payment: Payment { terms, .. }, .. } = *signed;
         let (offset, amount, limit) = (terms.offset.0, terms.amount.0, terms.allowance.limit.0);
-        self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due: signed.due() });
+        self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due_us: signed.due() });
         self.last_sent = now;
         self.paid.lateness.record(now.since(signed.due()));
         self.paid.tally.standalone += u64::from(standalone);
@@ -180,7 +180,7 @@ impl Ledger {
 
     fn record_receipt(&mut self, at: Timestamp, confirmation: &Confirmation) {
         let (id, timestamp, sway) = (confirmation.id(), confirmation.timestamp(), confirmation.sway());
-        self.events.push(Event::Receipt { id, timestamp, sway, at });
+        self.events.push(Event::Receipt { id, timestamp, sway, at_us: at });
     }
 
     fn count_confirmed(&mut self, at: Timestamp, kind: Kind, due: Timestamp, standalone: bool) {

@@ -41,7 +41,10 @@ impl Writer {
         let (batches, queued) = sync_channel::<Vec<Event>>(QUEUED_BATCHES);
         let thread = std::thread::Builder::new().name("history".into()).spawn(move || {
             let mut out = BufWriter::with_capacity(1 << 20, file);
-            queued.into_iter().flatten().try_for_each(|event| event.write(&mut out))?;
+            for event in queued.into_iter().flatten() {
+                serde_json::to_writer(&mut out, &event)?;
+                out.write_all(b"\n")?;
+            }
             out.flush()
         })?;
         Ok(Self(Some(Open { batch: Vec::new(), batches, thread })))

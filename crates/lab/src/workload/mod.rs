@@ -101,11 +101,6 @@ impl Kind {
         matches!(self, Self::Overdraft | Self::Forged)
     }
 
-    /// The name in traces and histories.
-    pub fn name(self) -> &'static str {
-        ["pay", "resend", "hedge", "double_spend", "overdraft", "forged"][self as usize]
-    }
-
     /// A reference that makes a payment's id unique, and lets a reader tell the fleet's payments apart.
     fn reference(self, row: u64, rival: bool) -> Reference {
         let mut bytes = [b'L', self as u8, u8::from(rival), 0, 0, 0, 0, 0];
