@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// A group of machines for a role: names, ranges such as node0..9, or @FILE. Without one for witnesses, each
-    /// goes on the next machine of its validator's group
+    /// goes on another machine of its validator's group
     #[arg(long = "on", value_name = "ROLE=HOSTS", required = true)]
     groups: Vec<Group>,
     /// The first port; each node takes three

@@ -48,24 +48,29 @@ fn expand(item: &str) -> Result<Vec<String>, String> {
 }
 
 /// Spreads each role over its machines in runs of consecutive indexes. Unless witnesses have machines of their own,
-/// each goes on the next machine of its validator's group, so that it is near but does not share its fate.
+/// each goes on another machine of its validator's group, so that it is near but does not share its fate.
 pub fn place(plan: &Plan, groups: &[Group]) -> Result<BTreeMap<NodeId, String>, Usage> {
-    let hosts_of = |role: Role, shift: usize| -> Vec<&String> {
+    // Each machine of a role, as its group and its position in that group.
+    let seats_of = |role: Role| -> Vec<(&Group, usize)> {
         let groups = groups.iter().filter(|group| group.role == role);
-        groups.flat_map(|group| group.hosts.iter().cycle().skip(shift).take(group.hosts.len())).collect()
+        groups.flat_map(|group| (0..group.hosts.len()).map(move |position| (group, position))).collect()
     };
     let mut placed = BTreeMap::new();
     for role in Role::ALL {
-        let mut hosts = hosts_of(role, 0);
-        if hosts.is_empty() && role == Role::Witness {
-            hosts = hosts_of(Role::Validator, 1);
-        }
-        let count = plan.count(role);
-        if hosts.is_empty() && count > 0 {
-            let name = if role == Role::Witness { Role::Validator } else { role }.name();
+        let beside_validators = role == Role::Witness && seats_of(role).is_empty();
+        let host_role = if beside_validators { Role::Validator } else { role };
+        let (seats, count) = (seats_of(host_role), plan.count(role));
+        if seats.is_empty() && count > 0 {
+            let name = host_role.name();
             return Err(Usage(format!("say where each {name} goes, with --on {name}=HOSTS")));
         }
-        placed.extend((0..count).map(|index| (role.node(index), hosts[index * hosts.len() / count].clone())));
+        for index in 0..count {
+            let (group, position) = seats[index * seats.len() / count];
+            // One machine's validators have their witnesses on different ones, or one stalled link would stop them all.
+            let spread = count.div_ceil(seats.len()).min(group.hosts.len() - 1).max(1);
+            let shift = if beside_validators { 1 + index % spread } else { 0 };
+            placed.insert(role.node(index), group.hosts[(position + shift) % group.hosts.len()].clone());
+        }
     }
     Ok(placed)
 }
