@@ -1,0 +1,23 @@
+# A report of `tallyline-lab run` on one line.
+#
+#   ms     the payer's p50/p99/slowest; then the payee's p99, and the p99 of the load generator's own lateness
+#   us     CPU a payment in one validator/witness/gateway/reader/archive/the load generator
+#   cores  of the busiest validator/reader
+#   MiB    of a validator/reader/archive
+#   slow   the payments that took over a second, and the second from which none did
+
+def brief: if . == null then "-" elif . < 100 then (. * 10 | round) / 10 else round end;
+def list(values): [values | brief | tostring] | join("/");
+def slow_until: [.seconds[] | select(.due > 0 and (.max_ms // infinite) > 1000) | .at_s + 1] | max;
+
+[
+  "\($name): ms \(list(.p50_ms, .p99_ms, .max_ms)) payee \(.payee_p99_ms | brief) late \(.fleet_lateness.p99_ms | brief)",
+  "us \(list(.cpu_us_per_payment | .validator, .witness, .gateway, .reader, .archive, .fleet))",
+  "cores \([.busiest_cores | .validator, .reader | tostring] | join("/"))",
+  "MiB \(list(.rss_mib | .validator, .reader, .archive | if . then round else . end))",
+  "violations \(.violations)",
+  (select(.over_1s > 0) | "slow \(.over_1s) until \(slow_until)"),
+  (select($status != "0")
+    | "FAILED unconfirmed \(.honest - .honest_confirmed) readers \([.honest - .readers[].confirmed])"
+      + " archives \([.honest - .archives[].confirmed]) crashed \(.crashed)")
+] | join(" ")

@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Runs the cases of docs/performance-one-machine.md, and prints one line for each. Needs Linux and jq.
+#
+#   cargo build --release --workspace && bench/one-machine.sh small wide peak wide-busy
+#
+# A case is one of the names below, or a quoted string of options for `tallyline-lab run`. The programs are taken
+# from $PROGRAMS, by default the current folder's target/release, so this script can measure another checkout.
+# Each run's whole report and log are left in $REPORTS.
+set -euo pipefail
+
+programs=${PROGRAMS:-target/release}
+reports=${REPORTS:-target/reports}
+seconds=${SECONDS_TO_RUN:-10}
+fault_rate=${FAULT_RATE:-60000}
+here=$(dirname "$0")
+
+# Faults strike 11 validators, of which two may fail, from the third second to the sixth.
+fault() {
+    jq -n "[{at_s: 3, for_s: 3, $1}]" >"$reports/faults.json"
+    echo "--validators 11 --rate $fault_rate --seconds 12 --faults $reports/faults.json"
+}
+
+options() {
+    local peak="--validators 6 --rate 120000 --seconds $seconds"
+    case $1 in
+    small) echo "--validators 11 --rate 20000 --seconds 20" ;;
+    wide) echo "--validators 150 --rate 1000 --seconds 20" ;;
+    peak) echo "$peak" ;;
+    wide-busy) echo "--validators 150 --rate 5000 --seconds $seconds" ;;
+    hot-payer | hot-merchant | hot-gateway | burst | new-payers) echo "$peak --shape $1" ;;
+    trickle) echo "--validators 6 --rate 20 --seconds $seconds" ;;
+    rate-*) echo "--validators 6 --rate ${1#rate-} --seconds $seconds" ;;
+    no-fault) echo "--validators 11 --rate $fault_rate --seconds 12" ;;
+    kill | pause | cut | empty_disk) fault "kind: \"$1\", validators: [0, 1]" ;;
+    old_disk) fault 'kind: "old_disk", validators: [0, 1], snapshot_at_s: 1' ;;
+    lie)
+        echo "$(fault 'kind: "equivocate", validators: [0]},
+            {at_s: 3, for_s: 3, kind: "backdate", validators: [1], offset_ms: 5000') --mischief-percent 1"
+        ;;
+    skew)
+        fault 'kind: "skew", validators: [0], offset_ms: 2000},
+            {at_s: 3, for_s: 3, kind: "skew", validators: [1], offset_ms: -2000'
+        ;;
+    kill-gateway) echo "$(fault 'kind: "kill_entry_point", entry_points: [0]') --shape hot-gateway" ;;
+    no-quorum) fault 'kind: "kill", validators: [0, 1, 2, 3]' ;;
+    blackout) fault 'kind: "power_loss", validators: [range(11)], witnesses: [range(11)]' ;;
+    --*) echo "$1" ;;
+    *) echo "no such case: $1" >&2 && exit 2 ;;
+    esac
+}
+
+mkdir -p "$reports"
+failed=0
+for name in "$@"; do
+    arguments=$(options "$name")
+    report=$(mktemp -p "$reports" --suffix .json "$(date +%H%M%S)-XXX")
+    status=0
+    # shellcheck disable=SC2086 # The options are meant to be split.
+    "$programs/tallyline-lab" run $arguments --json >"$report" 2>"$report.log" || status=$?
+    if [ -s "$report" ]; then
+        tail -n 1 "$report" | jq -r --arg name "${name##*.}" --arg status "$status" -f "$here/line.jq"
+    else
+        echo "$name: no report: $(tail -n 1 "$report.log")"
+    fi
+    [ "$status" = 0 ] || failed=1
+done
+exit "$failed"
