@@ -18,5 +18,6 @@ cd "$copy"
 detection='is_x86_feature_detected!("avx512ifma")'
 grep -qF "$detection" library/src/curve/avx512.rs
 sed -i "s/$detection/false/" library/src/curve/avx512.rs
+sed -i '/^warnings = "deny"/d' library/Cargo.toml
 sed -i '/^members = /a exclude = ["library"]' Cargo.toml
 cargo build --release --workspace --config "patch.crates-io.$library.path='library'"
