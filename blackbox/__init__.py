@@ -1,0 +1,1 @@
+"""An independent check of Tallyline's promises, written from its documents alone."""

@@ -1,0 +1,76 @@
+"""Checks Tallyline's promises from outside. Exits with 1 if one was broken. See blackbox/README.md."""
+
+import argparse
+import asyncio
+import os
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import local
+from .check import judge
+from .local.scenarios import SCENARIOS
+from .record import record
+
+
+def _record(options) -> bool:
+    keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
+    asyncio.run(record(options.network, keys, options.out, tallyline, options.seconds, options.rate, options.seed))
+    return True
+
+
+def _check(options) -> bool:
+    return all([judge(folder) for folder in options.folders])
+
+
+def _local(options) -> bool:
+    out = options.out or Path(tempfile.mkdtemp(prefix="blackbox-"))
+    print(f"Records go in {out}", flush=True)
+
+    def run(name: str) -> bool:
+        local.run(SCENARIOS[name], out / name, options.bin, options.seed)
+        # In its own process, so that it cannot hold up another scenario's faults.
+        return subprocess.run([sys.executable, "-m", "blackbox", "check", out / name]).returncode == 0
+
+    with ThreadPoolExecutor(options.at_once) as pool:
+        return all(list(pool.map(run, options.only or SCENARIOS)))
+
+
+def main() -> int:
+    def path(text: str) -> Path:
+        return Path(text).resolve()
+
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("--bin", type=path, default="target/release", help="the folder of the programs")
+    shared.add_argument("--seed", type=int, default=1)
+    parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("local", parents=[shared], help="run, record and check every scenario here")
+    command.set_defaults(run=_local)
+    command.add_argument("--out", type=path, help="the folder to make for the records")
+    command.add_argument("--only", action="append", choices=SCENARIOS)
+    command.add_argument("--at-once", type=int, default=2 if os.cpu_count() >= 16 else 1, help="scenarios side by side")
+
+    command = commands.add_parser("record", parents=[shared], help="use a running network, and write down what happens")
+    command.set_defaults(run=_record)
+    command.add_argument("--network", type=path, required=True)
+    command.add_argument(
+        "--keys", type=path, help="the folder of bank-N.token [default: keys, beside the network file]"
+    )
+    command.add_argument("--out", type=path, required=True)
+    command.add_argument("--seconds", type=float, required=True)
+    command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
+
+    command = commands.add_parser("check", help="judge records")
+    command.set_defaults(run=_check)
+    command.add_argument("folders", type=path, nargs="+")
+
+    options = parser.parse_args()
+    return 0 if options.run(options) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,50 @@
+"""Judges a record against each promise."""
+
+import json
+from pathlib import Path
+
+from . import auditing, finality, liveness, money, validators  # noqa: F401 (they register their checks)
+from .history import History
+from .registry import CHECKS, SLOW, STUCK, WRONG
+
+EXAMPLES = 3
+
+
+def judge(folder: Path) -> bool:
+    """Prints a verdict, saves all of it in the record, and says whether every promise was kept."""
+    history = History(folder)
+    findings = {name: list(check.run(history)) for name, check in CHECKS.items()}
+    figures = _figures(history)
+    for failure in (WRONG, STUCK, SLOW):
+        figures[failure] = sum(len(found) for name, found in findings.items() if CHECKS[name].failure == failure)
+    (folder / "verdict.json").write_text(json.dumps(figures | {"findings": findings}, indent=1))
+    lines = [f"{folder.name}: {sum(not found for found in findings.values())} of {len(CHECKS)} checks pass"]
+    lines.append("  " + ", ".join(f"{name} {value}" for name, value in figures.items()))
+    for name, found in findings.items():
+        if found:
+            lines.append(f"  {CHECKS[name].failure.upper()} {CHECKS[name].promise} {name}: {len(found)}")
+            lines += [f"      {finding}" for finding in found[:EXAMPLES]]
+    print("\n".join(lines), flush=True)
+    return not any(findings.values())
+
+
+def _figures(h: History) -> dict:
+    outages = liveness.outages(h)
+    timed = sorted(
+        latency
+        for sent, latency in liveness.latencies(h)
+        if not any(start - liveness.LIMIT <= sent["due"] <= end for start, end in outages)
+    )
+    return {
+        "sent": len(h.events["sent"]),
+        "confirmed_in_log": len(h.ledger.confirmed),
+        "dead_in_log": sum(map(h.ledger.is_dead, h.ledger.payments)),
+        "proofs": sum("proof" in answer for answer in h.answers),
+        "seals": sum(map(len, h.export.logs)),
+        "statements": len(h.statements),
+        "accused": sorted(validators.accused(h)),
+        "timed": len(timed),
+        "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
+        "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
+        "load_average": round(max((load["average"] for load in h.events["load"]), default=0)),
+    }

@@ -1,0 +1,70 @@
+"""P7, and settlement."""
+
+from collections import Counter
+
+from ..protocol.bounds import Timing
+from ..protocol.log import cut_lengths
+from .history import History
+from .ledger import Ledger
+from .registry import STUCK, check
+
+
+@check("P7")
+def the_audit_is_the_log_that_the_definitions_give(h: History):
+    ledger, rows = h.ledger, {row["id"]: row for row in h.audit}
+    yield from (f"the audit and the logs differ on whether {id} exists" for id in rows.keys() ^ ledger.payments.keys())
+    for id in rows.keys() & ledger.payments.keys():
+        state = "confirmed" if id in ledger.confirmed else "dead" if ledger.is_dead(id) else "open"
+        row = rows[id]
+        said = "open" if row["state"] in ("pending", "contested") else row["state"]
+        if (said, Timing.of(row), row["votes"]) != (state, ledger.timing(id), len(ledger.votes[id])):
+            yield f"the audit has {row}, and the logs {state} with {ledger.timing(id)}"
+    expected = h.quorum.past_perfect(ledger.heads), len(ledger.confirmed)
+    for line in (line for command in h.commands("audit") for line in command["lines"]):
+        if (line["past_perfect"], line["confirmed"]) != expected:
+            yield f"the audit's past-perfect time and count are not {expected}"
+
+
+@check("P7")
+def one_cut_has_one_digest(h: History):
+    digests = {line["digest"] for c in h.commands("audit") + h.commands("same cut") for line in c["lines"]}
+    if len(digests) > 1:
+        yield f"one cut gave {sorted(digests)}"
+
+
+@check("P7", STUCK)
+def every_source_can_be_audited(h: History):
+    """A source that holds the other side of a liar's fork cannot have the cut, and must say whose fault that is."""
+    for step in ("settle", "audit", "same cut", "newest", "recheck"):
+        if not h.commands(step):
+            yield f"the step '{step}' never ran"
+        for command in h.commands(step):
+            forked = any(f"validator {v}" in command["error"] for v in h.validators_in("equivocate"))
+            if command["code"] and not (step == "same cut" and forked):
+                yield f"{' '.join(command['arguments'])}: {command['error']}"
+
+
+@check("P7")
+def spoiled_files_are_refused(h: History):
+    for command in h.commands("spoiled"):
+        if command["code"] != 1:
+            yield f"{' '.join(command['arguments'])} exited with {command['code']}"
+
+
+@check("settlement")
+def each_payment_is_settled_once(h: History):
+    settled, previous, lengths = set(), None, [0] * h.quorum.n
+    for statement in h.statements:
+        before, lengths = lengths, cut_lengths(statement["cut"])
+        if statement["previous"] != previous or any(new < old for new, old in zip(lengths, before)):
+            yield f"statement {statement['number']} does not follow the one before"
+        confirmed = Ledger(h.network, h.export, lengths).confirmed
+        new = [payment for id, payment in confirmed.items() if id not in settled]
+        net = Counter()
+        for payment in new:
+            net[payment.payer.bank] -= payment.amount
+            net[payment.payee.bank] += payment.amount
+        stated = Counter({position["bank"]: int(position["net"]) for position in statement["positions"]})
+        if statement["payments"] != len(new) or stated != net:
+            yield f"statement {statement['number']} should have {len(new)} payments and the positions {dict(net)}"
+        settled, previous = settled | confirmed.keys(), statement["hash"]

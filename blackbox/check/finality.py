@@ -1,0 +1,150 @@
+"""P1, P2 and P3: what confirmed means, the order, and past-perfect time."""
+
+import itertools
+import math
+from collections import defaultdict
+
+from ..protocol.bounds import Timing
+from ..protocol.proof import Death, Endorsement
+from .history import History
+from .registry import STUCK, check
+
+
+@check("P1")
+def every_proof_holds_and_answers_the_question(h: History):
+    for answer in h.answers:
+        body, id, proof = answer["body"], answer["payment"].id, answer.get("proof")
+        said = "confirmed" if "receipt" in body else body.get("state") or body.get("code")
+        expected = {"confirmed": Endorsement, "dead": Death}.get(said)
+        if expected and not (isinstance(proof, expected) and proof.payment.id == id):
+            yield f"{id} was called {said} without its proof: {answer.get('refused', 'missing, or of something else')}"
+
+
+@check("P1")
+def nobody_confirms_without_a_quorum(h: History):
+    needed = h.quorum.alpha - len(h.unreliable)
+    for id, reports in h.timings.items():
+        if id not in h.confirmed and len(h.ledger.votes.get(id, {}).keys() - h.unreliable) < needed:
+            yield f"{reports[0][0]} confirmed {id}, which has {len(h.ledger.votes.get(id, {}))} votes in the logs"
+
+
+@check("P1")
+def every_timestamp_lies_in_every_range(h: History):
+    for id, reports in h.timings.items():
+        for (one, stamped), (other, ranged) in itertools.product(set(reports), repeat=2):
+            if not ranged.min <= stamped.timestamp <= ranged.max:
+                yield f"{id}: {one} has {stamped}, and {other} has {ranged}"
+                break
+
+
+@check("P1")
+def a_reader_only_narrows(h: History):
+    for name, events in h.readers.items():
+        last: dict[str, Timing] = {}
+        for event in events:
+            before = last.get(event.get("id"))
+            if event["event"] == "confirmed" and not event.get("historical"):
+                last[event["id"]] = timing = Timing.of(event)
+                if before and (timing.min < before.min or timing.max > before.max):
+                    yield f"{name} widened {event['id']} from {before} to {timing}"
+            elif before and event["event"] != "confirmed" and not event.get("historical"):
+                yield f"{name} said {event['event']} of {event['id']} after confirming it"
+
+
+@check("P1")
+def an_archive_takes_nothing_back(h: History):
+    """It may say that it is catching up. Once it answers, a confirmed or dead payment must still be so."""
+    final: dict[tuple, dict] = {}
+    for lookup in h.events["lookup"]:
+        key, state = (lookup["archive"], lookup["payment"]), lookup["body"].get("state")
+        before = final.get(key)
+        if before and lookup["asked"] > before["at"] and lookup["status"] in (200, 404):
+            if state != before["body"]["state"]:
+                said = state or lookup["body"].get("code")
+                yield f"archive-{key[0]}: {key[1].id} was {before['body']['state']}, and at {lookup['at']} is {said}"
+        elif state in ("confirmed", "dead"):
+            final.setdefault(key, lookup)
+
+
+@check("P1", STUCK)
+def everyone_ends_with_every_confirmed_payment(h: History):
+    expected = {id: payment for id, payment in h.confirmed.items() if h.must_converge(id)}
+    for id in expected.keys() - h.ledger.confirmed.keys():
+        yield f"{id} has a receipt, and no quorum in the logs"
+    for name, events in h.readers.items():
+        held, horizon = {event["id"] for event in events if event["event"] == "confirmed"}, h.horizon(name)
+        yield from (f"{name} lacks {id}" for id, p in expected.items() if p.issued_at > horizon and id not in held)
+    for lookup in h.events["lookup"]:
+        payment = lookup["payment"]
+        if lookup.get("last") and expected.get(payment.id) == payment and lookup["body"].get("state") != "confirmed":
+            yield f"archive-{lookup['archive']} ends with {lookup['body'].get('state')} for {payment.id}"
+
+
+@check("P1")
+def liars_keep_timestamps_among_the_honest_ones(h: History):
+    for id, reports in h.timings.items():
+        votes = [t for validator, t in h.ledger.votes.get(id, {}).items() if validator not in h.unreliable]
+        for name, timing in reports:
+            if votes and not min(votes) <= timing.timestamp <= max(votes):
+                yield f"{name} dates {id} at {timing.timestamp}, outside the honest {min(votes)}..{max(votes)}"
+
+
+@check("P2")
+def no_two_observers_order_payments_differently(h: History):
+    views: dict[str, dict[str, tuple]] = defaultdict(dict)
+    for id, reports in h.timings.items():
+        for name, timing in reports:
+            low, high = views[name].get(id, (0, math.inf))
+            views[name][id] = max(low, timing.min), min(high, timing.max)
+    for (one, first), (other, second) in itertools.combinations(views.items(), 2):
+        shared = first.keys() & second.keys()
+        unswept = sorted(shared, key=lambda id: first[id][1], reverse=True)
+        latest = (0, "")  # of the payments that `one` puts before this one, the last in the eyes of `other`
+        for id in sorted(shared, key=lambda id: first[id][0]):
+            while unswept and first[unswept[-1]][1] < first[id][0]:
+                earlier = unswept.pop()
+                latest = max(latest, (second[earlier][0], earlier))
+            if second[id][1] < latest[0]:
+                yield f"{one} puts {latest[1]} before {id}, and {other} after"
+
+
+@check("P3")
+def nothing_appears_below_past_perfect(h: History):
+    """Whoever dates a payment below a reader's past-perfect time, that reader must have listed it already."""
+    for name, events in h.readers.items():
+        past_perfect, horizon, when_seen = 0, h.horizon(name), {}
+        for event in events:
+            if event["event"] == "past_perfect":
+                if event["timestamp"] < past_perfect:
+                    yield f"{name} went back from {past_perfect} to {event['timestamp']}"
+                past_perfect = event["timestamp"]
+            elif "id" in event:
+                seen = when_seen.setdefault(event["id"], past_perfect)
+                if event.get("min", seen) < seen and not event.get("historical"):
+                    yield f"{name} first saw {event['id']} after {seen}, and gives it the minimum {event['min']}"
+        for id, payment in h.confirmed.items():
+            earliest = min((timing.timestamp for _, timing in h.timings.get(id, [])), default=math.inf)
+            if payment.issued_at > horizon and earliest < when_seen.get(id, past_perfect):
+                yield f"{name} reported {when_seen.get(id, past_perfect)} without listing {id}, dated {earliest}"
+
+
+@check("P3", STUCK)
+def past_perfect_keeps_up(h: History):
+    for name, events in h.readers.items():
+        reached = max((event["timestamp"] for event in events if event["event"] == "past_perfect"), default=0)
+        if reached < h.events["started"][0]["until"]:
+            yield f"{name} stopped at {reached}"
+
+
+@check("P3")
+def an_archive_knows_all_below_its_past_perfect(h: History):
+    claims = defaultdict(list)
+    for status in h.events["status"]:
+        if status["body"].get("ready"):
+            claims[status["archive"]].append((status["at"], status["body"]["past_perfect"]))
+    for lookup in h.events["lookup"]:
+        payment = lookup["payment"]
+        if lookup["status"] == 404 and h.confirmed.get(payment.id) == payment and payment.id in h.timings:
+            claimed = max((r for at, r in claims[lookup["archive"]] if at < lookup["asked"]), default=0)
+            if min(timing.timestamp for _, timing in h.timings[payment.id]) < claimed:
+                yield f"archive-{lookup['archive']} had reported {claimed}, and at {lookup['at']} lacks {payment.id}"

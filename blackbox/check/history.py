@@ -1,0 +1,132 @@
+"""A record, read and verified. The checks see only this."""
+
+import base64
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from .. import journal
+from ..journal import SECOND
+from ..protocol import proof
+from ..protocol.bounds import Timing
+from ..protocol.log import Export
+from ..protocol.network import Network
+from ..protocol.payment import Payment
+from ..protocol.wire import Refused, decode
+from .ledger import Ledger
+
+LIES = {"backdate", "postdate", "equivocate", "withhold"}
+# The host's validators restart for these, and it does not say when they are back.
+RESTARTS = {"kill", "power_loss", "old_disk", "empty_disk"}
+RESTART_S = 2
+
+
+@dataclass
+class Fault:
+    kind: str
+    nodes: list[str]
+    start: int
+    end: float
+
+
+def indexes(nodes: list[str], *roles: str) -> set[int]:
+    return {int(index) for role, _, index in (node.partition("-") for node in nodes) if role in roles}
+
+
+class History:
+    def __init__(self, folder: Path):
+        self.network = Network.load(folder / "network.toml")
+        self.quorum = self.network.quorum
+        self.events: dict[str, list[dict]] = defaultdict(list)
+        for event in journal.read(folder / "clients.jsonl") + journal.read(folder / "faults.jsonl"):
+            if "payment" in event:
+                event["payment"] = decode(base64.b64decode(event["payment"]), lambda d: Payment.decode(self.network, d))
+            self.events[event["event"]].append(event)
+        self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
+        self.till = journal.read(folder / "till.jsonl")
+        self.audit = journal.read(folder / "audit.jsonl")
+        self.background = journal.read(folder / "background.json")
+        self.statements = [json.loads(file.read_text()) for file in sorted(folder.glob("books/statement-*.json"))]
+        self.export = Export([[] for _ in range(self.quorum.n)], {})
+        if self.statements:
+            self.export = Export.load(self.network, folder / "books" / "log")
+
+    def commands(self, step: str) -> list[dict]:
+        return [command for command in self.events["command"] if command.get("step") == step]
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        return Ledger(self.network, self.export)
+
+    @cached_property
+    def answers(self) -> list[dict]:
+        """Those of gateways and archives. One that carried a proof gains `proof`, or else `refused`."""
+        answers = self.events["answer"] + self.events["lookup"]
+        for answer in answers:
+            if file := answer["body"].get("receipt") or answer["body"].get("proof"):
+                try:
+                    answer["proof"] = proof.verify(self.network, base64.b64decode(file))
+                except Refused as error:
+                    answer["refused"] = str(error)
+        return answers
+
+    def proofs(self, kind: type) -> list:
+        return [answer["proof"] for answer in self.answers if isinstance(answer.get("proof"), kind)]
+
+    @cached_property
+    def confirmed(self) -> dict[str, Payment]:
+        """Every payment for which the checker has itself seen a quorum of votes."""
+        return self.ledger.confirmed | {r.payment.id: r.payment for r in self.proofs(proof.Endorsement)}
+
+    @cached_property
+    def timings(self) -> dict[str, list[tuple[str, Timing]]]:
+        """For each payment, every timestamp and range that anyone reported for it as confirmed, and who did."""
+        timings = defaultdict(list)
+        for receipt in self.proofs(proof.Endorsement):
+            votes = {validator: vote.timestamp for validator, vote in receipt.votes.items()}
+            timings[receipt.payment.id].append(("receipts", self.quorum.timing(votes)))
+        reports = [(name, e) for name, events in self.readers.items() for e in events if e["event"] == "confirmed"]
+        states = [(f"archive-{lookup['archive']}", lookup["body"]) for lookup in self.events["lookup"]]
+        states += [("audit", row) for row in self.audit]
+        states += [("wallet", line) for c in self.events["command"] if "bill" in c for line in c["lines"]]
+        reports += [(name, state) for name, state in states if state.get("state") == "confirmed" and "min" in state]
+        for name, report in reports:
+            timings[report["id"]].append((name, Timing.of(report)))
+        return dict(timings)
+
+    @cached_property
+    def faults(self) -> list[Fault]:
+        faults = [Fault(e["kind"], e["nodes"], e["start"], e["end"] or math.inf) for e in self.events["fault"]]
+        for schedule in self.events["schedule"]:
+            for fault in schedule["faults"]:
+                start = schedule["zero"] + fault["at_s"] * SECOND
+                seconds = fault["for_s"] + (RESTART_S if fault["kind"] in RESTARTS else 0)
+                nodes = [f"validator-{index}" for index in fault["validators"]]
+                faults.append(Fault(fault["kind"], nodes, start, start + seconds * SECOND))
+        return faults
+
+    def validators_in(self, *kinds: str) -> set[int]:
+        return {v for fault in self.faults if fault.kind in kinds for v in indexes(fault.nodes, "validator")}
+
+    @cached_property
+    def liars(self) -> set[int]:
+        return self.validators_in(*LIES)
+
+    @cached_property
+    def honest(self) -> list[int]:
+        return [validator for validator in range(self.quorum.n) if validator not in self.liars]
+
+    @cached_property
+    def unreliable(self) -> set[int]:
+        """Validators that may have given a vote which is in no log."""
+        return self.liars | self.validators_in("both disks rolled back")
+
+    def must_converge(self, id: str) -> bool:
+        """Whether every reader can confirm this confirmed payment without being handed its receipt."""
+        return self.quorum.n - len(self.unreliable | self.ledger.against[id]) >= self.quorum.alpha
+
+    def horizon(self, reader: str) -> int:
+        return max((e["timestamp"] for e in self.readers[reader] if e["event"] == "horizon"), default=0)

@@ -1,0 +1,88 @@
+"""P4, and the other promises about time."""
+
+import math
+
+from ..journal import SECOND
+from ..protocol.proof import Endorsement
+from .history import History, indexes
+from .registry import SLOW, STUCK, check
+
+LIMIT = SECOND
+RECOVERY = 5 * SECOND
+
+
+def outages(h: History) -> list[tuple[int, float]]:
+    """The times with more than f validators faulty, or no sound gateway, each with the time allowed to recover."""
+    edges = sorted({edge for fault in h.faults for edge in (fault.start, fault.end)})
+    found = []
+    for start, end in zip(edges, edges[1:]):
+        nodes = [node for fault in h.faults if fault.start <= start < fault.end for node in fault.nodes]
+        too_many = len(indexes(nodes, "validator", "witness")) > h.quorum.beta
+        if too_many or len(indexes(nodes, "gateway")) == len(h.network.gateways):
+            found.append((start, end + RECOVERY))
+    return found
+
+
+def latencies(h: History) -> list[tuple[dict, float]]:
+    """Each honest payment, and how long after it was due a receipt came that proved good."""
+    first: dict[str, int] = {}
+    for answer in h.answers:
+        if answer["event"] == "answer" and isinstance(answer.get("proof"), Endorsement):
+            first.setdefault(answer["proof"].payment.id, answer["at"])
+    honest = [sent for sent in h.events["sent"] if sent["kind"] == "honest"]
+    return [(sent, first.get(sent["payment"].id, math.inf) - sent["due"]) for sent in honest]
+
+
+def _circumstances(h: History, time: int) -> str:
+    near = [load for load in h.events["load"] if abs(load["due"] - time) < 2 * SECOND]
+    faults = [fault.kind for fault in h.faults if fault.start - LIMIT <= time <= fault.end + LIMIT]
+    return (
+        f"at {(time - h.events['started'][0]['at']) / SECOND:.1f} s, during {faults}; "
+        f"load average {max((load['average'] for load in near), default=0):.0f}, and the recorder itself up to "
+        f"{max((load['at'] - load['due'] for load in near), default=0) // 1000} ms late"
+    )
+
+
+@check("P4", STUCK)
+def every_honest_payment_confirms(h: History):
+    yield from (f"{sent['payment'].id} has no receipt" for sent, latency in latencies(h) if latency == math.inf)
+    for report in h.background:
+        if report["honest_confirmed"] != report["honest"]:
+            yield f"the background load has {report['honest_confirmed']} receipts for {report['honest']} payments"
+
+
+@check("P4", STUCK)
+def everything_comes_back_and_the_recording_ends(h: History):
+    yield from (f"{event['nodes']} not ready after {event['kind']}" for event in h.events["not back"])
+    yield from (f"{event['name']} quit with {event['code']}" for event in h.events["quit"])
+    if h.events["out of patience"] or not h.events["finished"]:
+        yield "some client never finished"
+    if any(fault.start > h.events["started"][0]["until"] for fault in h.faults):
+        yield "the load ended before the last fault began"
+
+
+@check("P4", SLOW)
+def honest_payments_take_a_second_at_most(h: History):
+    """One that meets an outage has until the recovery's end, and then its second."""
+    excused = outages(h)
+    for sent, latency in latencies(h):
+        deadline = sent["due"] + LIMIT
+        for start, end in excused:
+            if start <= deadline:
+                deadline = max(deadline, end + LIMIT)
+        if deadline < sent["due"] + latency < math.inf:
+            yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {_circumstances(h, sent['due'])}"
+
+
+@check("bank", SLOW)
+def received_money_can_be_spent_within_a_second(h: History):
+    """Claimed only while the banks and an archive are sound."""
+    excused = outages(h) + [
+        (fault.start, fault.end + RECOVERY)
+        for fault in h.faults
+        if indexes(fault.nodes, "bank") or len(indexes(fault.nodes, "archive")) == len(h.network.archives)
+    ]
+    for event in h.events["spendable"]:
+        took = event["at"] - event["paid"]
+        if took > LIMIT and not any(start - LIMIT <= event["paid"] <= end for start, end in excused):
+            yield f"{event['id'][:12]} took {took // 1000} ms {_circumstances(h, event['paid'])}"

@@ -1,0 +1,123 @@
+"""P5 and P6: what honest validators sign, whatever was done to them."""
+
+from collections import Counter
+
+from ..journal import SECOND
+from ..protocol.proof import Death, Endorsement
+from .history import History, indexes
+from .ledger import rival_pairs, stamped
+from .registry import STUCK, check
+
+MOST_AHEAD = 30 * SECOND
+MOST_LEAP = 5 * SECOND
+
+
+@check("P5")
+def each_log_is_one_signed_chain(h: History):
+    for validator, log in enumerate(h.export.logs):
+        previous, time = bytes(32), 0
+        for sequence, record in enumerate(log):
+            seal = record.seal
+            if (seal.validator, seal.sequence, seal.previous) != (validator, sequence, previous):
+                yield f"validator {validator} breaks its chain at {sequence}"
+            elif not record.holds(h.network) or any(stamp.bundle not in h.export.bodies for stamp in record.stamps):
+                yield f"validator {validator}'s record {sequence} does not hold, or lacks a body"
+            elif seal.timestamp < time and validator in h.honest:
+                yield f"validator {validator} goes back in time at {sequence}"
+            previous, time = seal.hash(h.network), seal.timestamp
+
+
+@check("P5")
+def every_vote_given_out_is_in_the_log(h: History):
+    endorsements = h.proofs(Endorsement) + [rival for death in h.proofs(Death) for rival in death.rivals]
+    given = {item for endorsement in endorsements for item in endorsement.votes.items() if item[0] in h.honest}
+    for validator, vote in given:
+        log = h.export.logs[validator]
+        if vote.sequence >= len(log):
+            if validator not in h.unreliable:
+                yield f"validator {validator} voted at {vote.sequence}, and its log ends at {len(log)}"
+        elif log[vote.sequence].seal.timestamp != vote.timestamp or vote.stamp not in log[vote.sequence].stamps:
+            yield f"validator {validator} gave out a vote at {vote.sequence} that its log contradicts"
+
+
+@check("P5")
+def honest_validators_stamp_by_the_rules(h: History):
+    for validator in h.honest:
+        votes = list(stamped(h.export, validator))
+        for seal, payment in votes:
+            if not payment.is_valid(h.network) or payment.issued_at > seal.timestamp + MOST_AHEAD:
+                yield f"validator {validator} stamped {payment.id}, which is invalid or early"
+        counts = Counter(payment.id for _, payment in votes)
+        yield from (f"validator {validator} stamped {id} twice" for id, count in counts.items() if count > 1)
+        for one, other in rival_pairs(payment for _, payment in votes):
+            yield f"validator {validator} stamped the rivals {one.id} and {other.id}"
+
+
+@check("P5")
+def no_clock_leap_is_followed_alone(h: History):
+    for finished in h.events["finished"]:
+        for validator in h.honest:
+            if h.ledger.heads[validator] > finished["at"] + MOST_LEAP:
+                yield f"validator {validator} signed the future time {h.ledger.heads[validator]}"
+
+
+def accused(h: History) -> set[int]:
+    found = {e["validator"] for events in h.readers.values() for e in events if e["event"] == "evidence"}
+    return found | {line["validator"] for c in h.commands("evidence") if c["code"] == 0 for line in c["lines"]}
+
+
+@check("P5")
+def evidence_verifies_and_names_only_liars(h: History):
+    yield from (f"honest validator {validator} is accused" for validator in accused(h) - h.liars)
+    yield from (f"{c['arguments'][1]} does not verify: {c['error']}" for c in h.commands("evidence") if c["code"])
+
+
+@check("P5", STUCK)
+def whoever_forks_is_caught(h: History):
+    yield from (f"no evidence against validator {v}" for v in h.validators_in("equivocate") - accused(h))
+
+
+@check("P5")
+def a_second_copy_and_a_forgetful_validator_stop(h: History):
+    yield from ("both copies of a validator kept running" for event in h.events["twins"] if event["alive"] > 1)
+    yield from (f"{e['nodes']} ran on two old disks" for e in h.events["both disks"] if not e["stopped"])
+
+
+def _covered(gaps: list[tuple[int, int]], start: int, end: int) -> bool:
+    for low, high in sorted(gaps):
+        if low <= start:
+            start = max(start, high)
+    return start >= end
+
+
+def absences(h: History) -> list[tuple[int, int, int]]:
+    """Times in which a validator with a right clock was dead or frozen. The host's are trimmed, as it may act late."""
+    found = [(v, e["start"], e["end"]) for e in h.events["away"] for v in indexes(e["nodes"], "validator")]
+    for fault in h.faults:
+        if fault.kind == "power_loss":
+            found += [(v, fault.start + SECOND // 2, fault.start + SECOND) for v in indexes(fault.nodes, "validator")]
+    return [absence for absence in found if absence[0] not in h.liars]
+
+
+@check("P6")
+def every_absence_is_declared_and_shown(h: History):
+    shown = {name: events for name, events in h.readers.items() if not h.horizon(name)}
+    shown |= {c["arguments"][0]: line["gaps"] for c in h.commands("audit") for line in c["lines"]}
+    for validator, start, end in absences(h):
+        if not _covered([seal.gap for seal, _ in h.export.logs[validator] if seal.gap], start, end):
+            yield f"validator {validator} declared no gap for {start}..{end}"
+            continue
+        for name, events in shown.items():
+            gaps = [(e["from"], e["to"]) for e in events if "to" in e and e["validator"] == validator]
+            if not _covered(gaps, start, end):
+                yield f"{name} shows no gap of validator {validator} for {start}..{end}"
+
+
+@check("P6")
+def nothing_is_stamped_into_a_gap(h: History):
+    for validator in h.honest:
+        log = h.export.logs[validator]
+        gaps = [seal.gap for seal, _ in log if seal.gap]
+        for seal, stamps in log:
+            if stamps and any(low < seal.timestamp < high for low, high in gaps):
+                yield f"validator {validator} has stamps at {seal.sequence}, inside a gap"

@@ -1,0 +1,30 @@
+"""The files of a record: JSON lines, each with the time at which it was written."""
+
+import json
+import time
+import weakref
+from pathlib import Path
+
+SECOND = 1_000_000
+
+
+def now() -> int:
+    return time.time_ns() // 1000
+
+
+class Journal:
+    def __init__(self, path: Path):
+        self._file = path.open("a", buffering=1)
+        weakref.finalize(self, self._file.close)
+
+    def write(self, event: str, **fields) -> None:
+        self._file.write(json.dumps({"event": event, "at": now(), **fields}) + "\n")
+
+
+def json_lines(text: str) -> list[dict]:
+    """The whole lines of `text`. A program that was killed may have left half of one."""
+    return [json.loads(line) for line in text.splitlines(keepends=True) if line.endswith("\n") and line.strip()]
+
+
+def read(path: Path) -> list[dict]:
+    return json_lines(path.read_text()) if path.exists() else []

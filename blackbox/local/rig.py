@@ -1,0 +1,181 @@
+"""The processes of a local network, and what can be done to them from outside. Every fault goes in the journal."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..journal import Journal, now
+
+PATIENCE_S = 60
+
+
+@dataclass
+class Node:
+    role: str
+    index: int
+    pid: int
+    argv: list[str]
+    data: str
+    http: str
+
+    def __str__(self) -> str:
+        return f"{self.role}-{self.index}"
+
+    def is_ready(self) -> bool:
+        return is_ready(self.http)
+
+    def is_alive(self) -> bool:
+        try:
+            threads = list(Path(f"/proc/{self.pid}/task").iterdir())
+            return any((thread / "stat").read_text().rpartition(")")[2].split()[0] not in "ZX" for thread in threads)
+        except OSError:
+            return Path(f"/proc/{self.pid}").exists()
+
+
+def is_ready(url: str) -> bool:
+    try:
+        with urllib.request.urlopen(f"{url}/ready", timeout=1):
+            return True
+    except OSError:
+        return False
+
+
+def wait_until(condition, patience_s: float = PATIENCE_S) -> bool:
+    deadline = time.monotonic() + patience_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+def free_ports(count: int) -> int:
+    """The first of `count` ports that nothing listens on, below those that outgoing connections take."""
+    while True:
+        base = random.randrange(10_000, 32_000 - count)
+        with contextlib.suppress(OSError):
+            for port in range(base, base + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+
+
+class Rig:
+    def __init__(self, folder: Path, programs: Path, journal: Journal):
+        self.folder = folder
+        self.network = folder / "network.toml"
+        self.tallyline, self.lab = programs / "tallyline", programs / "tallyline-lab"
+        self.journal = journal
+        self.nodes: dict[str, Node] = {}
+        self.retired: set[str] = set()
+        self._children: list[subprocess.Popen] = []
+
+    def __enter__(self) -> "Rig":
+        return self
+
+    def __exit__(self, *_) -> None:
+        for child in self._children:
+            child.terminate()
+            child.send_signal(signal.SIGCONT)
+        for child in self._children:
+            try:
+                child.wait(10)
+            except subprocess.TimeoutExpired:
+                child.kill()
+            if child.stdout:
+                child.stdout.close()
+
+    def spawn(self, name: str, argv: list, **streams) -> subprocess.Popen:
+        logs = self.folder / "logs"
+        with ((logs if logs.exists() else self.folder.parent) / f"{name}.log").open("a") as log:
+            self._children.append(subprocess.Popen(list(map(str, argv)), **({"stdout": log, "stderr": log} | streams)))
+        return self._children[-1]
+
+    def start_devnet(self, validators: int) -> None:
+        self.spawn("devnet", [self.tallyline, "devnet", "--dir", self.folder, "--validators", validators])
+        manifest = self.folder / "devnet.json"
+        if not wait_until(manifest.exists):
+            raise RuntimeError(f"the devnet did not start: see {self.folder.parent}/devnet.log")
+        for entry in json.loads(manifest.read_text())["nodes"]:
+            node = Node(**{field: entry[field] for field in Node.__annotations__})
+            self.nodes[str(node)] = node
+
+    def named(self, role: str, *indexes: int) -> list[Node]:
+        return [node for node in self.nodes.values() if node.role == role and (not indexes or node.index in indexes)]
+
+    @contextlib.contextmanager
+    def fault(self, kind: str, nodes: list[Node], **notes):
+        """A fault lasts from before its first act until all of its nodes say that they are ready again."""
+        start = now()
+        yield
+        returning = [node for node in nodes if str(node) not in self.retired]
+        if not wait_until(lambda: all(node.is_ready() for node in returning), 30):
+            self.journal.write("not back", nodes=[str(node) for node in returning if not node.is_ready()], kind=kind)
+        self.journal.write("fault", kind=kind, nodes=list(map(str, nodes)), start=start, end=now(), **notes)
+
+    def stay_away(self, nodes: list[Node], seconds: float) -> None:
+        """Waits, and records a time in which these nodes certainly received nothing."""
+        time.sleep(0.1)
+        start = now()
+        time.sleep(seconds)
+        self.journal.write("away", nodes=list(map(str, nodes)), start=start, end=now())
+
+    def signal(self, nodes: list[Node], number: int) -> None:
+        for node in nodes:
+            if node.is_alive():
+                os.kill(node.pid, number)
+
+    def kill(self, nodes: list[Node]) -> None:
+        self.signal(nodes, signal.SIGKILL)
+        wait_until(lambda: not any(node.is_alive() for node in nodes))
+
+    def start(self, nodes: list[Node], config: Path | None = None) -> None:
+        for node in nodes:
+            node.pid = self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv).pid
+
+    def snapshot(self, nodes: list[Node]) -> None:
+        """Copies their disks as they are at one instant."""
+        with self.fault("snapshot", nodes):
+            self.signal(nodes, signal.SIGSTOP)
+            time.sleep(0.05)
+            for node in nodes:
+                shutil.copytree(node.data, f"{node.data}.old")
+            self.signal(nodes, signal.SIGCONT)
+
+    def roll_back(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            shutil.rmtree(node.data)
+            os.rename(f"{node.data}.old", node.data)
+
+    def wipe(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            shutil.rmtree(node.data)
+            os.mkdir(node.data)
+
+    def edited_config(self, node: Node, edits: dict[str, str], network_edits: dict[str, str] | None = None) -> Path:
+        """A copy of a node's config, and of the network file as that node sees it, with some text replaced."""
+        config = self.folder / "config" / f"{node}-edited.toml"
+        network = self.folder / f"network-of-{node}.toml"
+        _copy_edited(self.network, network, network_edits or {})
+        _copy_edited(Path(node.argv[-1]), config, edits | {"network.toml": network.name})
+        return config
+
+    def note_who_is_not_ready(self) -> None:
+        missing = [name for name, node in self.nodes.items() if name not in self.retired and not node.is_ready()]
+        if missing:
+            self.journal.write("not back", nodes=missing, kind="the end")
+
+
+def _copy_edited(source: Path, target: Path, edits: dict[str, str]) -> None:
+    text = source.read_text()
+    for old, new in edits.items():
+        text = text.replace(old, new)
+    target.write_text(text)

@@ -1,0 +1,87 @@
+"""Stamps, seals, and the exported folders that hold them (protocol.md, section 6, and auditing.md)."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from .network import Network
+from .payment import Payment
+from .signatures import digest, holds, merkle_root
+from .wire import Decoder, decode, frames, integer, require, sized
+
+
+def decode_exclusions(d: Decoder) -> bytes:
+    exclusions = d.sized(128)
+    require(not exclusions.endswith(b"\0"), "malformed")
+    return exclusions
+
+
+def decode_gap(d: Decoder) -> tuple[int, int] | None:
+    return d.optional(lambda d: (d.integer(), d.integer()))
+
+
+class Stamp(NamedTuple):
+    bundle: bytes
+    exclusions: bytes
+
+    def leaf(self) -> bytes:
+        return digest(b"tl/leaf/stamp", self.bundle + sized(self.exclusions))
+
+    def covers(self, index: int) -> bool:
+        return not int.from_bytes(self.exclusions, "little") >> index & 1
+
+
+class Seal(NamedTuple):
+    validator: int
+    sequence: int
+    timestamp: int
+    previous: bytes
+    stamps: bytes
+    gap: tuple[int, int] | None
+    signature: bytes
+
+    def hash(self, network: Network) -> bytes:
+        numbers = b"".join(map(integer, (self.validator, self.sequence, self.timestamp)))
+        gap = b"\1" + b"".join(map(integer, self.gap)) if self.gap else b"\0"
+        return digest(b"tl/seal", network.id + numbers + self.previous + self.stamps + gap)
+
+    def holds(self, network: Network) -> bool:
+        return holds(network.validator_keys[self.validator], b"tl/seal", self.hash(network), self.signature)
+
+
+class Record(NamedTuple):
+    seal: Seal
+    stamps: list[Stamp]
+
+    @staticmethod
+    def decode(d: Decoder) -> "Record":
+        seal = Seal(d.integer(16), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
+        return Record(seal, d.list(lambda d: Stamp(d.raw(32), decode_exclusions(d))))
+
+    def holds(self, network: Network) -> bool:
+        return self.seal.stamps == merkle_root([stamp.leaf() for stamp in self.stamps]) and self.seal.holds(network)
+
+
+@dataclass
+class Export:
+    logs: list[list[Record]]
+    # By the root that each really has, whatever the export calls it.
+    bodies: dict[bytes, list[Payment]]
+
+    @staticmethod
+    def load(network: Network, folder: Path) -> "Export":
+        logs = []
+        for validator, length in enumerate(cut_lengths(json.loads((folder / "export.json").read_text())["cut"])):
+            content = (folder / "logs" / f"{validator}.bin").read_bytes() if length else b""
+            logs.append([decode(frame, Record.decode) for _, frame in zip(range(length), frames(content))])
+        bodies = {}
+        for frame in frames((folder / "bodies.bin").read_bytes()):
+            payments = decode(frame[32:], lambda d: d.list(lambda d: Payment.decode(network, d)))
+            bodies[merkle_root([payment.leaf(payment.signature) for payment in payments])] = payments
+        return Export(logs, bodies)
+
+
+def cut_lengths(cut: dict) -> list[int]:
+    """How many records of each validator's log lie under a cut."""
+    return [head["header"]["sequence"] + 1 if head else 0 for head in cut["heads"]]

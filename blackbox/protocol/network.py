@@ -1,0 +1,31 @@
+"""The network file (protocol.md, section 3)."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+from .bounds import Quorum
+from .signatures import digest
+from .wire import integer, sized
+
+
+@dataclass
+class Network:
+    id: bytes
+    quorum: Quorum
+    validator_keys: list[bytes]
+    bank_keys: list[bytes]
+    # The base URLs of their HTTP APIs.
+    banks: list[str | None]
+    gateways: list[str]
+    archives: list[str]
+
+    @staticmethod
+    def load(path: Path) -> "Network":
+        file = tomllib.loads(path.read_text())
+        keys = [[bytes.fromhex(member["key"]) for member in file[role]] for role in ("validators", "banks")]
+        urls = [[member.get("http") for member in file.get(role, [])] for role in ("banks", "gateways", "archives")]
+        quorum = Quorum(len(keys[0]), file["byzantine"], file["omission"])
+        content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
+        content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
+        return Network(digest(b"tl/network", content), quorum, *keys, *urls)

@@ -1,0 +1,85 @@
+"""Payments (protocol.md, section 4)."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import NamedTuple
+
+from .network import Network
+from .signatures import SecretKey, digest, holds, is_weak
+from .wire import Decoder, integer, sized
+
+
+class Account(NamedTuple):
+    bank: int
+    key: bytes
+
+    def __str__(self) -> str:
+        return f"{self.bank}:{self.key.hex()}"
+
+    def encode(self) -> bytes:
+        return integer(self.bank) + self.key
+
+
+@dataclass(frozen=True)
+class Payment:
+    network_id: bytes  # of the network that it is judged in; not encoded
+    prefix: bytes
+    payer: Account
+    payee: Account
+    offset: int
+    amount: int
+    floor: int
+    issued_at: int
+    reference: bytes
+    limit: int
+    allowance: bytes
+    signature: bytes
+
+    @staticmethod
+    def signed(network: Network, key: SecretKey, **terms) -> "Payment":
+        unsigned = Payment(network.id, network.id[:4], signature=b"", **terms)
+        return replace(unsigned, signature=key.sign(b"tl/payment", bytes.fromhex(unsigned.id)))
+
+    @staticmethod
+    def decode(network: Network, d: Decoder) -> "Payment":
+        prefix = d.raw(4)
+        accounts = [Account(d.integer(16), d.raw(32)) for _ in range(2)]
+        numbers = [d.integer() for _ in range(4)]
+        return Payment(network.id, prefix, *accounts, *numbers, d.sized(35), d.integer(), d.raw(64), d.raw(64))
+
+    def encode(self) -> bytes:
+        return self._terms() + self.signature
+
+    def _terms(self) -> bytes:
+        numbers = b"".join(map(integer, (self.offset, self.amount, self.floor, self.issued_at)))
+        parties = self.payer.encode() + self.payee.encode()
+        return self.prefix + parties + numbers + sized(self.reference) + integer(self.limit) + self.allowance
+
+    @cached_property
+    def id(self) -> str:
+        return digest(b"tl/payment", self.network_id + self._terms()).hex()
+
+    @property
+    def end(self) -> int:
+        return self.offset + self.amount
+
+    def leaf(self, signature: bytes) -> bytes:
+        return digest(b"tl/leaf/pay", bytes.fromhex(self.id) + signature)
+
+    def is_rival(self, other: "Payment") -> bool:
+        shared = max(self.offset, other.offset) < min(self.end, other.end)
+        return shared and self.payer == other.payer and self.id != other.id
+
+    def is_valid(self, network: Network) -> bool:
+        return (
+            self.prefix == network.id[:4]
+            and all(bank < len(network.bank_keys) and not is_weak(key) for bank, key in (self.payer, self.payee))
+            and self.floor <= self.offset < self.end <= self.limit < 2**64
+            and holds(self.payer.key, b"tl/payment", bytes.fromhex(self.id), self.signature)
+            and allowance_holds(network, self.payer, self.limit, self.allowance)
+        )
+
+
+def allowance_holds(network: Network, account: Account, limit: int, signature: bytes) -> bool:
+    hashed = digest(b"tl/allowance", network.id + account.encode() + integer(limit))
+    return holds(network.bank_keys[account.bank], b"tl/allowance", hashed, signature)

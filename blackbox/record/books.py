@@ -1,0 +1,79 @@
+"""The auditor: statements and cuts while the faults last, then one cut from every source, then spoiled copies."""
+
+import asyncio
+import base64
+import json
+import shutil
+
+from .http import call
+from .session import Session
+
+SETTLE_EVERY_S = 8
+SPOILED_RECEIPTS = 12
+
+
+async def settle_meanwhile(session: Session) -> None:
+    """These may fail while nodes are down. What they do return is signed, and must still stand at the end."""
+    while session.running():
+        await asyncio.sleep(SETTLE_EVERY_S)
+        await session.command("settle", "--statements", "books", timeout_s=20)
+
+
+async def close(session: Session) -> None:
+    run, folder = session.command, session.folder
+    await run("settle", "--statements", "books", step="settle")
+    statements = sorted(folder.glob("books/statement-*.json"))
+    if not statements:
+        return
+    (folder / "cut.json").write_text(json.dumps(json.loads(statements[-1].read_text())["cut"]))
+    sources = ["network", *(f"archive-{i}" for i in range(len(session.network.archives)))]
+    await asyncio.gather(
+        run("audit", "--cut", "cut.json", "--from", "books/log", "--jsonl", "audit.jsonl", step="audit"),
+        *(run("audit", "--cut", "cut.json", "--from", source, step="same cut") for source in sources),
+        *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
+        run("settle", "--statements", "books", "--check", step="recheck"),
+        _spoil_books(session),
+        _spoil_receipts(session),
+    )
+
+
+async def verify_evidence(session: Session) -> None:
+    folder = session.folder / "evidence"
+    folder.mkdir(exist_ok=True)
+    for index, archive in enumerate(session.network.archives):
+        answer = await call("GET", f"{archive}/v1/evidence")
+        for number, accusation in enumerate(answer.body if answer.status == 200 else []):
+            (folder / f"archive-{index}-{number}.evidence").write_bytes(base64.b64decode(accusation["proof"]))
+    for file in sorted(folder.rglob("*.evidence")):
+        await session.command("verify", file, step="evidence")
+
+
+def _flip_a_bit(session: Session, content: bytes) -> bytes:
+    spoiled = bytearray(content)
+    spoiled[session.random.randrange(len(spoiled))] ^= 1 << session.random.randrange(8)
+    return bytes(spoiled)
+
+
+async def _spoil_books(session: Session) -> None:
+    copy = session.folder / "spoiled"
+    shutil.copytree(session.folder / "books", copy)
+    newest = max(copy.glob("statement-*.json"))
+    statement = json.loads(newest.read_text())
+    statement["payments"] += 1
+    newest.write_text(json.dumps(statement))
+    await session.command("settle", "--statements", copy, "--check", step="spoiled")
+    log = session.random.choice(sorted(copy.glob("log/logs/*.bin")))
+    content = log.read_bytes()
+    half = len(content) // 2
+    log.write_bytes(_flip_a_bit(session, content[:half]) + content[half:])
+    await session.command("audit", "--from", copy / "log", step="spoiled")
+    shutil.rmtree(copy)
+
+
+async def _spoil_receipts(session: Session) -> None:
+    for number, payment in enumerate(session.confirmed[:SPOILED_RECEIPTS]):
+        answer = await session.submit(payment, number)
+        if answer.status == 200:
+            file = session.folder / "spoiled.receipt"
+            file.write_bytes(_flip_a_bit(session, base64.b64decode(answer.body["receipt"])))
+            await session.command("verify", file, step="spoiled")

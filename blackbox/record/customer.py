@@ -1,0 +1,71 @@
+"""An account that the checker signs for itself, and its dealings with its bank."""
+
+import asyncio
+
+from ..journal import now
+from ..protocol.payment import Account, Payment
+from ..protocol.signatures import SecretKey
+from .http import Answer, call
+from .session import Session
+
+
+async def ask_bank(session: Session, account: str, method="GET", path="", body=None, **notes) -> Answer:
+    bank = int(account.split(":")[0])
+    asked = now()
+    url = f"{session.network.banks[bank]}/v1/accounts/{account}{path}"
+    answer = await call(method, url, body, None if notes.get("stranger") else session.tokens[bank], timeout_s=2)
+    session.journal.write("bank", account=account, asked=asked, **vars(answer), **notes)
+    return answer
+
+
+async def insist(session: Session, account: str, *request, **notes) -> dict:
+    while (answer := await ask_bank(session, account, *request, **notes)).status != 200:
+        await asyncio.sleep(0.2)
+    return answer.body
+
+
+async def deposit(session: Session, account: str, name: str, amount: int) -> dict:
+    await insist(session, account, "PUT")
+    session.journal.write("deposit", account=account, name=name, amount=amount)
+    return await insist(session, account, "PUT", f"/deposits/{name}", {"amount": str(amount)}, deposit=name)
+
+
+class Customer:
+    def __init__(self, session: Session):
+        self.session = session
+        self.key = SecretKey()
+        self.account = Account(session.random.choice(sorted(session.tokens)), self.key.public)
+        self.offset = 0
+        self.limit = 0
+        self.allowance = b""
+
+    async def open(self, amount: int = 0) -> "Customer":
+        name = str(self.account)
+        opening = deposit(self.session, name, "opening", amount) if amount else insist(self.session, name, "PUT")
+        self._take(await opening)
+        return self
+
+    async def refresh(self) -> None:
+        self._take(await insist(self.session, str(self.account)))
+
+    def _take(self, standing: dict) -> None:
+        self.limit, self.allowance = int(standing["limit"]), bytes.fromhex(standing["signature"])
+
+    def claim(self, amount: int) -> int:
+        """The offset of the next `amount` of the account's line."""
+        self.offset += amount
+        return self.offset - amount
+
+    def sign(self, payee: Account, offset: int, amount: int, network=None, **changes) -> Payment:
+        terms = {
+            "payer": self.account,
+            "payee": payee,
+            "offset": offset,
+            "amount": amount,
+            "floor": 0,
+            "issued_at": now(),
+            "reference": self.session.random.randbytes(4),
+            "limit": self.limit,
+            "allowance": self.allowance,
+        }
+        return Payment.signed(network or self.session.network, self.key, **(terms | changes))

@@ -1,0 +1,41 @@
+"""One HTTP request on one connection, so that no answer can be taken for another's."""
+
+import asyncio
+import json
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+
+@dataclass
+class Answer:
+    status: int  # 0 if there was none
+    body: dict | list
+
+
+async def call(method: str, url: str, body=None, token: str | None = None, timeout_s: float = 8) -> Answer:
+    try:
+        raw = await asyncio.wait_for(_exchange(method, url, body, token), timeout_s)
+        head, _, content = raw.partition(b"\r\n\r\n")
+        return Answer(int(head.split()[1]), json.loads(content))
+    except (OSError, ValueError, IndexError):
+        return Answer(0, {})
+
+
+async def _exchange(method: str, url: str, body, token: str | None) -> bytes:
+    parts = urlsplit(url)
+    secure = parts.scheme == "https"
+    content = b"" if body is None else json.dumps(body).encode()
+    head = [
+        f"{method} {parts.path}{'?' if parts.query else ''}{parts.query} HTTP/1.0",
+        f"Host: {parts.netloc}",
+        "Content-Type: application/json",
+        f"Content-Length: {len(content)}",
+    ]
+    if token:
+        head.append(f"Authorization: Bearer {token}")
+    reader, writer = await asyncio.open_connection(parts.hostname, parts.port or (443 if secure else 80), ssl=secure)
+    try:
+        writer.write("\r\n".join(head).encode() + b"\r\n\r\n" + content)
+        return await reader.read()
+    finally:
+        writer.close()

@@ -1,0 +1,61 @@
+"""Those who only look: readers, a till, and someone who keeps asking the archives and banks."""
+
+import asyncio
+import os
+
+from ..journal import now
+from .customer import ask_bank
+from .http import call
+from .session import Session, encoded
+
+
+class Observers:
+    def __init__(self, session: Session):
+        self.session = session
+        self.followers: dict[str, asyncio.subprocess.Process] = {}
+
+    async def follow(self, name: str, *arguments) -> None:
+        folder = self.session.folder
+        with (folder / f"{name}.jsonl").open("w") as out, (folder / f"{name}.log").open("w") as log:
+            self.followers[name] = await self.session.start(*arguments, stdout=out, stderr=log)
+
+    async def reader(self, name: str, start: str, after_s: float = 0) -> None:
+        await asyncio.sleep(after_s)
+        await self.follow(f"reader-{name}", "follow", "--from", start, "--evidence", f"evidence/{name}")
+
+    async def stop(self) -> None:
+        for name, process in self.followers.items():
+            if process.returncode is None:
+                process.terminate()
+                await process.wait()
+            else:
+                self.session.journal.write("quit", name=name, code=process.returncode)
+        self.followers.clear()
+
+    async def look_up(self, payment, archive: int, **notes) -> None:
+        url = f"{self.session.network.archives[archive]}/v1/payments/lookup"
+        asked = now()
+        answer = await call("POST", url, {"payment": encoded(payment)})
+        self.session.journal.write(
+            "lookup", payment=encoded(payment), archive=archive, asked=asked, **vars(answer), **notes
+        )
+
+    async def ask_archives(self, _due: int) -> None:
+        """About one of the last few payments, one of the first few again and again, or any."""
+        sent, chance = self.session.sent, self.session.random
+        if sent:
+            payment = chance.choice(chance.choice([sent[-10:], sent[:10], sent]))
+            await asyncio.gather(*(self.look_up(payment, i) for i in range(len(self.session.network.archives))))
+
+    async def ask_status(self, _due: int) -> None:
+        for archive, url in enumerate(self.session.network.archives):
+            answer = await call("GET", f"{url}/v1/status")
+            answer.body.pop("validators", None)
+            self.session.journal.write("status", archive=archive, **vars(answer))
+
+    async def ask_banks(self, _due: int) -> None:
+        if self.session.sent:
+            await ask_bank(self.session, str(self.session.random.choice(self.session.sent).payer))
+
+    async def note_load(self, due: int) -> None:
+        self.session.journal.write("load", average=os.getloadavg()[0], cores=os.cpu_count(), due=due)

@@ -1,0 +1,98 @@
+"""What every part of a recording shares: the network, the journal, and the ways to reach the system."""
+
+import asyncio
+import base64
+import random
+from pathlib import Path
+
+from ..journal import SECOND, Journal, json_lines, now
+from ..protocol.network import Network
+from ..protocol.payment import Payment
+from .http import Answer, call
+
+HEDGE_AFTER_S = 0.25
+RETRY_AFTER_S = 0.25
+
+
+class Session:
+    def __init__(self, folder: Path, tallyline: str, tokens: dict[int, str], seed: int):
+        self.folder = folder
+        self.network_file = folder / "network.toml"
+        self.network = Network.load(self.network_file)
+        self.tallyline = tallyline
+        self.tokens = tokens
+        self.random = random.Random(seed)
+        self.journal = Journal(folder / "clients.jsonl")
+        self.confirmed: list[Payment] = []
+        self.sent: list[Payment] = []
+        self.until = 0
+
+    def running(self) -> bool:
+        return now() < self.until
+
+    async def every(self, interval_s: float, story) -> None:
+        """Starts `story` at a fixed rate whatever becomes of the earlier ones, then waits for them all."""
+        due = now()
+        async with asyncio.TaskGroup() as stories:
+            while due < self.until:
+                await asyncio.sleep((due - now()) / SECOND)
+                stories.create_task(story(due))
+                due += int(interval_s * SECOND)
+
+    def announce(self, payment: Payment, kind: str, due: int | None = None) -> None:
+        self.sent.append(payment)
+        self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now())
+
+    async def submit(self, payment: Payment, gateway: int) -> Answer:
+        gateway %= len(self.network.gateways)
+        answer = await call("POST", f"{self.network.gateways[gateway]}/v1/payments", {"payment": encoded(payment)})
+        if answer.status:
+            self.journal.write("answer", payment=encoded(payment), gateway=gateway, **vars(answer))
+        return answer
+
+    async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
+        """As a wallet does: the same bytes to one gateway after another, hedged, until there is a receipt."""
+        gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
+        copies: dict[int, asyncio.Task] = {}
+        try:
+            while not any(copy.done() and copy.result().status == 200 for copy in copies.values()):
+                gateway %= len(self.network.gateways)
+                if gateway not in copies or copies[gateway].done():
+                    copies[gateway] = asyncio.create_task(self._attempt(payment, gateway))
+                gateway += 1
+                waiting = [copy for copy in copies.values() if not copy.done()]
+                await asyncio.wait(waiting, timeout=HEDGE_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for copy in copies.values():
+                copy.cancel()
+        self.confirmed.append(payment)
+
+    async def _attempt(self, payment: Payment, gateway: int) -> Answer:
+        answer = await self.submit(payment, gateway)
+        if answer.status != 200:
+            await asyncio.sleep(RETRY_AFTER_S)
+        return answer
+
+    async def command(self, *arguments, timeout_s: float = 60, **notes) -> dict:
+        """Runs `tallyline` and records what it says. At the timeout it is killed with no warning."""
+        arguments = [str(argument) for argument in arguments]
+        process = await self.start(*arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE)
+        talk = asyncio.ensure_future(process.communicate())
+        try:
+            await asyncio.wait([talk], timeout=timeout_s)
+        finally:
+            if process.returncode is None:
+                process.kill()
+        out, error = await talk
+        result = {"code": process.returncode, "lines": json_lines(out.decode()), "error": error.decode()[-600:]}
+        self.journal.write("command", arguments=arguments, **result, **notes)
+        return result
+
+    async def start(self, *arguments, **streams) -> asyncio.subprocess.Process:
+        return await asyncio.create_subprocess_exec(
+            self.tallyline, *map(str, arguments), "--network", self.network_file, "--json", cwd=self.folder, **streams
+        )
+
+
+def encoded(payment: Payment) -> str:
+    return base64.b64encode(payment.encode()).decode()

@@ -1,0 +1,52 @@
+"""The product's own wallet and till, driven through the command line and killed at random moments."""
+
+import asyncio
+import shutil
+
+from .customer import deposit, insist
+from .session import Session
+
+FUNDS = 1_000_000
+BILL = 7
+
+
+class Wallets:
+    def __init__(self, session: Session):
+        self.session = session
+        self.bills: list[str] = []
+
+    async def open(self) -> None:
+        banks = sorted(self.session.tokens)
+        self.payer, self.shop = await self._create("payer", banks[0]), await self._create("shop", banks[-1])
+        await deposit(self.session, self.payer, "opening", FUNDS)
+        await insist(self.session, self.shop, "PUT")
+        self.session.journal.write("wallets", payer=self.payer, shop=self.shop, funds=FUNDS)
+
+    async def _create(self, name: str, bank: int) -> str:
+        created = await self.session.command("wallet", "create", "--wallet", name, "--bank", bank)
+        return created["lines"][0]["account"]
+
+    async def _pay(self, wallet: str, bill: str, *options, timeout_s: float = 40) -> bool:
+        terms = ["--wallet", wallet, "--to", self.shop, "--amount", BILL, "--reference", bill]
+        return (await self.session.command("pay", *terms, *options, timeout_s=timeout_s, bill=bill))["code"] == 0
+
+    async def run(self) -> None:
+        chance = self.session.random
+        while self.session.running():
+            bill = f"bill-{len(self.bills)}"
+            self.bills.append(bill)
+            route = ["--direct"] if chance.random() < 0.3 else []
+            await self._pay("payer", bill, *route, timeout_s=chance.uniform(0.005, 0.15))
+            while not await self._pay("payer", bill, *route):
+                await asyncio.sleep(0.2)
+            await asyncio.sleep(0.3)
+
+    async def restore(self) -> None:
+        """From the key alone. An old bill must not be paid again, and a new one must be."""
+        restored = self.session.folder / "restored"
+        restored.mkdir()
+        shutil.copy(self.session.folder / "payer" / "key.toml", restored)
+        await self.session.command("wallet", "restore", "--wallet", "restored")
+        for bill in (self.bills[0], "after-restore"):
+            await self._pay("restored", bill)
+        await self.session.command("wallet", "balance", "--wallet", "restored", step="balance")

@@ -1,0 +1,344 @@
+"""Every check can fail: one real record is spoiled in a different way for each.
+
+It records a small network, with the programs in $TALLYLINE_BIN or else target/release.
+"""
+
+import base64
+import os
+import pickle
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+from .. import local
+from ..check import CHECKS, SLOW, History
+from ..journal import SECOND
+from ..local.scenarios import SMALLEST
+from ..protocol.log import Stamp
+
+SPOILERS = []
+
+
+def caught_by(check: str):
+    def register(spoil):
+        SPOILERS.append((check, spoil))
+        return spoil
+
+    return register
+
+
+def sent(h: History, kind: str) -> dict:
+    return next(event for event in h.events["sent"] if event["kind"] == kind)
+
+
+def receipts(h: History) -> list[dict]:
+    return [answer for answer in h.events["answer"] if answer["status"] == 200]
+
+
+def confirmations(h: History) -> list[dict]:
+    return [event for event in h.readers["reader-first"] if event["event"] == "confirmed"]
+
+
+def last_lookup(h: History) -> dict:
+    payment = sent(h, "honest")["payment"]
+    return next(e for e in h.events["lookup"] if e.get("last") and e["payment"] == payment)
+
+
+def last_standing(h: History, total: str) -> dict:
+    return next(e for e in h.events["bank"] if e.get("last") and int(e["body"][total]))
+
+
+def call_confirmed(h: History, id: str) -> None:
+    h.readers["reader-first"].append(confirmations(h)[0] | {"id": id})
+
+
+def stamp_in_secret(h: History, payment, validators=(1,)) -> None:
+    h.export.bodies[b"secret"] = [payment]
+    for validator in validators:
+        h.export.logs[validator][-1].stamps.append(Stamp(b"secret", b""))
+
+
+def change_seal(h: History, validator: int, sequence: int, **changes) -> None:
+    record = h.export.logs[validator][sequence]
+    h.export.logs[validator][sequence] = record._replace(seal=record.seal._replace(**changes))
+
+
+def spent_again(h: History):
+    honest = [e["payment"] for e in h.events["sent"] if e["kind"] == "honest"]
+    late = [e["payment"] for e in h.events["sent"] if e["kind"] == "hopeless" and e["payment"].amount == 1]
+    return next(p for p in late if p.is_valid(h.network) and any(p.is_rival(other) for other in honest))
+
+
+@caught_by("every_proof_holds_and_answers_the_question")
+def a_receipt_with_one_bit_changed(h):
+    file = bytearray(base64.b64decode(receipts(h)[0]["body"]["receipt"]))
+    file[-40] ^= 1
+    receipts(h)[0]["body"]["receipt"] = base64.b64encode(file).decode()
+
+
+@caught_by("every_proof_holds_and_answers_the_question")
+def another_payments_receipt(h):
+    receipts(h)[1]["payment"] = spent_again(h)
+
+
+@caught_by("nobody_confirms_without_a_quorum")
+def a_reader_confirms_from_nothing(h):
+    call_confirmed(h, "00" * 32)
+
+
+@caught_by("every_timestamp_lies_in_every_range")
+def a_timestamp_just_past_its_range(h):
+    confirmations(h)[0]["timestamp"] = confirmations(h)[0]["max"] + 1
+
+
+@caught_by("a_reader_only_narrows")
+def a_range_widens(h):
+    h.readers["reader-first"].append(confirmations(h)[0] | {"min": confirmations(h)[0]["min"] - 1})
+
+
+@caught_by("an_archive_takes_nothing_back")
+def an_archive_forgets(h):
+    h.events["lookup"].append(last_lookup(h) | {"asked": 2**62, "status": 404, "body": {}})
+
+
+@caught_by("everyone_ends_with_every_confirmed_payment")
+def a_reader_loses_a_payment(h):
+    lost = confirmations(h)[0]["id"]
+    h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event.get("id") != lost]
+
+
+@caught_by("everyone_ends_with_every_confirmed_payment")
+def an_archive_stays_pending(h):
+    last_lookup(h)["body"] = {"state": "pending"}
+
+
+@caught_by("liars_keep_timestamps_among_the_honest_ones")
+def a_payment_is_backdated(h):
+    confirmations(h)[0]["timestamp"] -= 10 * SECOND
+
+
+@caught_by("no_two_observers_order_payments_differently")
+def the_last_payment_is_put_first(h):
+    h.readers["reader-odd"] = [confirmations(h)[0], confirmations(h)[-1] | {"min": 1, "timestamp": 1, "max": 1}]
+
+
+@caught_by("nothing_appears_below_past_perfect")
+def past_perfect_is_reported_too_soon(h):
+    first = confirmations(h)[0]
+    h.readers["reader-odd"] = [{"event": "past_perfect", "timestamp": first["min"] + 1}, first]
+
+
+@caught_by("nothing_appears_below_past_perfect")
+def past_perfect_passes_a_payment_never_listed(h):
+    h.readers["reader-odd"] = [{"event": "past_perfect", "timestamp": confirmations(h)[0]["timestamp"] + 1}]
+
+
+@caught_by("past_perfect_keeps_up")
+def past_perfect_never_moves(h):
+    h.readers["reader-odd"] = []
+
+
+@caught_by("an_archive_knows_all_below_its_past_perfect")
+def an_archive_claims_what_it_lacks(h):
+    an_archive_forgets(h)
+
+
+@caught_by("every_honest_payment_confirms")
+def a_payment_is_never_answered(h):
+    h.events["answer"] = [answer for answer in h.events["answer"] if answer["payment"] != sent(h, "honest")["payment"]]
+
+
+@caught_by("everything_comes_back_and_the_recording_ends")
+def a_node_stays_down(h):
+    h.events["not back"].append({"nodes": ["validator-0"], "kind": "kill"})
+
+
+@caught_by("honest_payments_take_a_second_at_most")
+def a_payment_is_late(h):
+    sent(h, "honest")["due"] -= 60 * SECOND
+
+
+@caught_by("received_money_can_be_spent_within_a_second")
+def a_credit_is_late(h):
+    h.events["spendable"][0]["at"] += 60 * SECOND
+
+
+@caught_by("each_log_is_one_signed_chain")
+def a_record_is_missing(h):
+    del h.export.logs[1][5]
+
+
+@caught_by("each_log_is_one_signed_chain")
+def a_seal_is_not_signed(h):
+    change_seal(h, 1, 5, signature=bytes(64))
+
+
+@caught_by("every_vote_given_out_is_in_the_log")
+def a_validator_rewrites_its_log(h):
+    for log in h.export.logs[:2]:
+        for record in log:
+            record.stamps.clear()
+
+
+@caught_by("honest_validators_stamp_by_the_rules")
+def a_validator_forgets_a_range(h):
+    stamp_in_secret(h, spent_again(h), range(h.quorum.n))
+
+
+@caught_by("honest_validators_stamp_by_the_rules")
+def a_validator_stamps_a_forgery(h):
+    stamp_in_secret(h, replace(sent(h, "honest")["payment"], offset=10**9))
+
+
+@caught_by("no_clock_leap_is_followed_alone")
+def a_validator_leaps_an_hour(h):
+    change_seal(h, 1, -1, timestamp=h.events["finished"][0]["at"] + 3600 * SECOND)
+
+
+@caught_by("evidence_verifies_and_names_only_liars")
+def an_honest_validator_is_framed(h):
+    h.readers["reader-first"].append({"event": "evidence", "validator": 1})
+
+
+@caught_by("whoever_forks_is_caught")
+def a_liar_goes_free(h):
+    h.events["fault"].append({"kind": "equivocate", "nodes": ["validator-1"], "start": 0, "end": 1})
+
+
+@caught_by("a_second_copy_and_a_forgetful_validator_stop")
+def twins_both_live(h):
+    h.events["twins"].append({"alive": 2})
+
+
+@caught_by("every_absence_is_declared_and_shown")
+def a_crash_is_not_declared(h):
+    for sequence in range(len(h.export.logs[0])):
+        change_seal(h, 0, sequence, gap=None)
+
+
+@caught_by("every_absence_is_declared_and_shown")
+def a_reader_hides_gaps(h):
+    h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event["event"] != "gap"]
+
+
+@caught_by("nothing_is_stamped_into_a_gap")
+def a_gap_covers_stamps(h):
+    change_seal(h, 1, -1, gap=(0, 2**62))
+
+
+@caught_by("the_audit_is_the_log_that_the_definitions_give")
+def a_bound_is_off_by_one(h):
+    h.audit[0]["min"] += 1
+
+
+@caught_by("one_cut_has_one_digest")
+def two_audits_differ(h):
+    h.commands("same cut")[0]["lines"][0]["digest"] = "00"
+
+
+@caught_by("every_source_can_be_audited")
+def an_archive_cannot_be_audited(h):
+    h.commands("same cut")[0]["code"] = 1
+
+
+@caught_by("spoiled_files_are_refused")
+def a_spoiled_file_passes(h):
+    h.commands("spoiled")[0]["code"] = 0
+
+
+@caught_by("each_payment_is_settled_once")
+def a_statement_is_repeated(h):
+    h.statements.append(h.statements[0] | {"previous": h.statements[-1]["hash"], "cut": h.statements[-1]["cut"]})
+
+
+@caught_by("no_money_is_confirmed_twice")
+def a_double_spend_gets_a_quorum(h):
+    stamp_in_secret(h, spent_again(h), range(h.quorum.alpha))
+
+
+@caught_by("nothing_hopeless_is_confirmed")
+def spent_money_is_confirmed(h):
+    call_confirmed(h, spent_again(h).id)
+
+
+@caught_by("nothing_is_both_dead_and_confirmed")
+def a_confirmed_payment_dies(h):
+    h.readers["reader-second"].append({"event": "dead", "id": confirmations(h)[0]["id"]})
+
+
+@caught_by("refusals_are_true_and_say_whether_to_retry")
+def a_good_payment_is_called_invalid(h):
+    receipts(h)[0].update(status=422, body={"code": "invalid_payment", "retry": False})
+
+
+def _shift(standing: dict, total: str, by: int) -> None:
+    standing["body"][total] = str(int(standing["body"][total]) + by)
+
+
+@caught_by("a_bank_mints_nothing")
+def a_credit_is_one_too_many(h):
+    standing = next(
+        e for e in h.events["bank"] if e.get("last") and all(int(e["body"][t]) for t in ("deposited", "received"))
+    )
+    _shift(standing, "received", 1)
+    _shift(standing, "deposited", -1)
+
+
+@caught_by("a_bank_mints_nothing")
+def a_refund_is_for_nothing(h):
+    standing = last_standing(h, "received")
+    _shift(standing, "refunded", 1)
+    _shift(standing, "received", -1)
+
+
+@caught_by("a_bank_takes_nothing_back")
+def a_deposit_is_forgotten(h):
+    _shift(last_standing(h, "deposited"), "deposited", -1)
+
+
+@caught_by("a_bank_credits_everything_in_the_end")
+def a_credit_never_comes(h):
+    _shift(last_standing(h, "received"), "received", -1)
+
+
+@caught_by("a_wallet_pays_each_bill_once")
+def a_bill_is_paid_twice(h):
+    h.confirmed["again"] = next(payment for payment in h.confirmed.values() if payment.reference == b"bill-0")
+
+
+@caught_by("a_till_shows_only_real_payments_and_each_once")
+def a_till_repeats_itself(h):
+    h.till.append(h.till[0])
+
+
+@caught_by("a_till_misses_nothing_and_a_restored_wallet_pays")
+def a_till_misses_one(h):
+    h.till.pop()
+
+
+class EveryCheckCanFail(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        with tempfile.TemporaryDirectory() as folder:
+            record = Path(folder) / "record"
+            local.run(SMALLEST, record, Path(os.environ.get("TALLYLINE_BIN", "target/release")).resolve(), seed=1)
+            cls.saved = pickle.dumps(History(record))
+
+    def test_no_check_is_left_out(self):
+        self.assertEqual({check for check, _ in SPOILERS}, set(CHECKS))
+
+    def test_the_true_record_has_no_wrong_answer(self):
+        history = pickle.loads(self.saved)
+        for name, check in CHECKS.items():
+            if check.failure != SLOW:
+                with self.subTest(name):
+                    self.assertEqual(list(check.run(history))[:3], [])
+
+    def test_each_spoiled_record_has_a_new_finding(self):
+        true = pickle.loads(self.saved)
+        for name, spoil in SPOILERS:
+            with self.subTest(spoil.__name__):
+                spoiled = pickle.loads(self.saved)
+                spoil(spoiled)
+                self.assertTrue(set(CHECKS[name].run(spoiled)) - set(CHECKS[name].run(true)))

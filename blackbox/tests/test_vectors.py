@@ -1,0 +1,38 @@
+"""The checker's own reading of the protocol agrees with the golden vectors."""
+
+import unittest
+from pathlib import Path
+
+from .. import journal
+from ..protocol import proof
+from ..protocol.bounds import Quorum, Timing
+from ..protocol.network import Network
+from ..protocol.wire import Refused
+
+VECTORS = Path(__file__).parents[2] / "vectors"
+EVIDENCE = b"\2"
+
+
+def cases(name: str) -> list[dict]:
+    return journal.json_lines((VECTORS / name).read_text())
+
+
+class Vectors(unittest.TestCase):
+    def test_bounds(self):
+        for case in cases("bounds.jsonl"):
+            quorum, expect = Quorum(len(case["votes"]), case["byzantine"], case["omission"]), case["expect"]
+            votes = {validator: time for validator, time in enumerate(case["votes"]) if time is not None}
+            self.assertEqual(
+                quorum.timing(votes, case["heads"]), Timing.of(expect | {"timestamp": expect["confirmed"]})
+            )
+            self.assertEqual(quorum.past_perfect(case["heads"]), expect["past_perfect"])
+
+    def test_receipts_and_proofs_of_death(self):
+        network = Network.load(VECTORS / "network.toml")
+        for case in cases("proofs.jsonl"):
+            file = bytes.fromhex(case["bytes"])
+            with self.subTest(case["name"]):
+                if "error" in case["expect"]:
+                    self.assertRaises(Refused, proof.verify, network, file)
+                elif file[36:37] != EVIDENCE:
+                    self.assertEqual(proof.verify(network, file).payment.id, case["expect"]["id"])
