@@ -24,7 +24,7 @@ struct Bounds {
 
 #[test]
 fn every_vector_holds() {
-    let vectors = include_str!("vectors/bounds.jsonl");
+    let vectors = include_str!("../../../vectors/bounds.jsonl");
     assert!(vectors.lines().count() > 10);
     for (line, text) in (1..).zip(vectors.lines()) {
         let Case { byzantine, omission, votes, heads, expect } = serde_json::from_str(text).unwrap();

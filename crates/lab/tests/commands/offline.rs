@@ -7,7 +7,7 @@ use crate::lab::Lab;
 #[test]
 fn bounds_gives_every_expected_answer() {
     let (lab, mut questions, mut expected) = (Lab::offline(), String::new(), Vec::new());
-    for line in include_str!("../../../protocol/tests/vectors/bounds.jsonl").lines() {
+    for line in include_str!("../../../../vectors/bounds.jsonl").lines() {
         let mut case: Value = serde_json::from_str(line).unwrap();
         expected.push(case.as_object_mut().unwrap().remove("expect").unwrap());
         questions += &format!("{case}\n");

@@ -1,0 +1,95 @@
+//! Every kind of evidence, and for each kind honest output arranged to look like it.
+
+use serde_json::Value;
+use tallyline_protocol::Evidence::{
+    BrokenLink, DoubleVote, Fork, InvalidVote, OverlappingVotes, TimeReversed, UnloggedVote,
+};
+use tallyline_protocol::{Evidence, Payment, PaymentVote, ProofFile, Record, Utterance};
+
+use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp};
+
+const GUILTY: &str = "convicted";
+const INNOCENT: &str = "no_contradiction";
+
+fn case(name: &str, intended: &str, evidence: Evidence) -> Value {
+    let name = format!("{}: {name}", evidence.kind());
+    proof_case(&name, &ProofFile::Evidence(Box::new(evidence)).encode(network()), intended)
+}
+
+pub fn about_seals() -> Vec<Value> {
+    let bundle = bundle_with(SAMPLE.payment(0, 1, 0, 5), 0, 2);
+    let (root, whole, partial) = (bundle.root(), stamp(&bundle, &[]), stamp(&bundle, &[1]));
+    let first = SAMPLE.record(3, None, at(10), vec![whole.clone()]);
+    let twin = SAMPLE.record(3, None, at(10), Vec::new());
+    let neighbour = SAMPLE.record(4, None, at(11), Vec::new());
+    let next = |previous: &Record, time| SAMPLE.record(3, Some(previous), at(time), Vec::new());
+    let seal = |record: &Record| Utterance::Seal(record.seal);
+    let vote = |sequence, time, stamp| SAMPLE.vote(3, sequence, at(time), stamp);
+    let signed = |sequence, time, stamp| Utterance::Vote(root, vote(sequence, time, stamp));
+    let sealed = || Utterance::Vote(root, first.vote(0));
+    let mut forged = first.clone();
+    forged.seal.header.timestamp = at(11);
+    let emptied = Record { stamps: Vec::new(), ..first.clone() };
+    vec![
+        case("two seals", GUILTY, Fork(seal(&first), seal(&twin))),
+        case("a sealed vote and another seal", GUILTY, Fork(sealed(), seal(&twin))),
+        case("a signed vote at another time", GUILTY, Fork(seal(&first), signed(0, 11, &whole))),
+        case("a seal and its sealed vote", INNOCENT, Fork(seal(&first), sealed())),
+        case("a seal and its signed vote", INNOCENT, Fork(seal(&first), signed(0, 10, &whole))),
+        case("two signed votes of one seal", INNOCENT, Fork(signed(0, 10, &whole), signed(0, 10, &partial))),
+        case("consecutive seals", INNOCENT, Fork(seal(&first), seal(&next(&first, 20)))),
+        case("two validators", INNOCENT, Fork(seal(&first), seal(&neighbour))),
+        case("a forged seal", "bad_signature", Fork(seal(&first), seal(&forged))),
+        case("the next names another", GUILTY, BrokenLink(first.seal, next(&twin, 20).seal)),
+        case("a sound link", INNOCENT, BrokenLink(first.seal, next(&first, 20).seal)),
+        case("a seal skipped", INNOCENT, BrokenLink(first.seal, next(&next(&first, 20), 30).seal)),
+        case("seals", GUILTY, TimeReversed(seal(&first), seal(&next(&first, 9)))),
+        case("votes", GUILTY, TimeReversed(sealed(), signed(7, 9, &partial))),
+        case("equal times", INNOCENT, TimeReversed(seal(&first), seal(&next(&first, 10)))),
+        case("honest seals swapped", INNOCENT, TimeReversed(seal(&next(&first, 20)), seal(&first))),
+        case("not in its seal", GUILTY, UnloggedVote(twin.clone(), root, vote(0, 10, &whole))),
+        case("other exclusions", GUILTY, UnloggedVote(first.clone(), root, vote(0, 10, &partial))),
+        case("in its seal", INNOCENT, UnloggedVote(first.clone(), root, vote(0, 10, &whole))),
+        case("another seal", INNOCENT, UnloggedVote(next(&first, 20), root, vote(0, 10, &whole))),
+        case("another's seal", INNOCENT, UnloggedVote(neighbour.clone(), root, vote(0, 10, &whole))),
+        case("the stamp removed", "wrong_stamps", UnloggedVote(emptied, root, vote(0, 10, &whole))),
+    ]
+}
+
+fn cast(validator: u16, payment: Payment, sequence: u64, left_out: &[usize]) -> PaymentVote {
+    let bundle = bundle_with(payment, 1, 3);
+    let vote = SAMPLE.vote(validator, sequence, at(10), &stamp(&bundle, left_out));
+    PaymentVote { payment, path: bundle.place(1).path, vote }
+}
+
+pub fn about_payments() -> Vec<Value> {
+    let pay = |offset, amount| SAMPLE.payment(0, 1, offset, amount);
+    let (payment, vote) = (pay(500, 250), || cast(3, pay(500, 250), 0, &[]));
+    let record = SAMPLE.record(3, None, at(10), vec![stamp(&bundle_with(payment, 1, 3), &[])]);
+    let forged = Payment { signature: pay(0, 1).signature, ..payment };
+    vec![
+        case("in two seals", GUILTY, DoubleVote(vote(), cast(3, payment, 1, &[]))),
+        case("two stamps of one seal", GUILTY, DoubleVote(vote(), cast(3, payment, 0, &[2]))),
+        case(
+            "one stamp in both forms",
+            INNOCENT,
+            DoubleVote(vote(), PaymentVote { vote: record.vote(0), ..vote() }),
+        ),
+        case("the second leaves it out", "excluded", DoubleVote(vote(), cast(3, payment, 1, &[1]))),
+        case("two payments", INNOCENT, DoubleVote(vote(), cast(3, pay(0, 1), 1, &[]))),
+        case("one point shared", GUILTY, OverlappingVotes(vote(), cast(3, pay(749, 9), 1, &[]))),
+        case("a range that overflows", GUILTY, OverlappingVotes(vote(), cast(3, pay(1, u64::MAX), 1, &[]))),
+        case("an empty range", INNOCENT, OverlappingVotes(vote(), cast(3, pay(600, 0), 1, &[]))),
+        case("neighbouring ranges", INNOCENT, OverlappingVotes(vote(), cast(3, pay(750, 9), 1, &[]))),
+        case("one payment twice", INNOCENT, OverlappingVotes(vote(), vote())),
+        case("two validators", INNOCENT, OverlappingVotes(vote(), cast(4, pay(749, 9), 1, &[]))),
+        case("a forged payment", GUILTY, InvalidVote(cast(3, forged, 0, &[]))),
+        case("an unfunded payment", GUILTY, InvalidVote(cast(3, pay(1 << 40, 1), 0, &[]))),
+        case("a valid payment", INNOCENT, InvalidVote(vote())),
+        case(
+            "its signature spoiled later",
+            "bad_signature",
+            InvalidVote(PaymentVote { payment: forged, ..vote() }),
+        ),
+    ]
+}

@@ -1,0 +1,105 @@
+//! Pins every format to the files in `vectors/`. Each case states its verdict here by hand, so updating the
+//! files cannot bless a wrong one.
+
+#[path = "../crafted/mod.rs"]
+mod crafted;
+mod evidence;
+mod messages;
+mod payments;
+mod primitives;
+mod receipts;
+
+use std::fmt::Debug;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Bundle, FileError, Network, Payment, ProofError, ProofFile, Stamp, Timestamp, Verdict, wire,
+};
+
+static SAMPLE: LazyLock<Sample> = LazyLock::new(|| Sample::new(1, 11));
+
+fn network() -> &'static Network {
+    &SAMPLE.network
+}
+
+fn at(micros: u64) -> Timestamp {
+    Timestamp(Sample::EPOCH.0 + micros)
+}
+
+/// A bundle that has `payment` at `index`, among `count` payments.
+fn bundle_with(payment: Payment, index: u64, count: u64) -> Bundle {
+    let fill =
+        |position| if position == index { payment } else { SAMPLE.payment(100 + position, 1, 0, count) };
+    Bundle::new(network(), (0..count).map(fill).collect())
+}
+
+fn stamp(bundle: &Bundle, left_out: &[usize]) -> Stamp {
+    Stamp { bundle: bundle.root(), exclusions: left_out.iter().copied().collect() }
+}
+
+fn encoded(value: &impl Serialize) -> String {
+    hex::encode(wire::encode(value))
+}
+
+/// The name of an error's variant, in snake case.
+fn code(error: impl Debug) -> String {
+    let mut code = String::new();
+    for letter in format!("{error:?}").chars().take_while(char::is_ascii_alphabetic) {
+        code.extend((letter.is_uppercase() && !code.is_empty()).then_some('_'));
+        code.push(letter.to_ascii_lowercase());
+    }
+    code
+}
+
+fn proof_case(name: &str, bytes: &[u8], intended: &str) -> Value {
+    let expect = match ProofFile::decode(network(), bytes) {
+        Err(FileError::Damaged(_)) => json!({"error": "malformed"}),
+        Err(error) => json!({"error": code(error)}),
+        Ok(proof) => verdict(&proof),
+    };
+    assert_eq!(expect.get("error").unwrap_or(&expect["verdict"]), intended, "{name}");
+    json!({"name": name, "bytes": hex::encode(bytes), "expect": expect})
+}
+
+fn verdict(proof: &ProofFile) -> Value {
+    match (proof.verify(network()), proof) {
+        (Err(ProofError::Invalid(reason)), _) => json!({"error": code(reason)}),
+        (Err(error), _) => json!({"error": code(error)}),
+        (Ok(Verdict::Confirmed(confirmed)), _) => json!({
+            "verdict": "confirmed", "id": confirmed.id(), "timestamp": confirmed.timestamp(),
+            "min": confirmed.sway().min, "max": confirmed.sway().max,
+        }),
+        (Ok(Verdict::Dead(death)), _) => json!({"verdict": "dead", "id": death.id()}),
+        (Ok(Verdict::Convicted(conviction)), ProofFile::Evidence(evidence)) => {
+            json!({"verdict": "convicted", "validator": conviction.validator(), "offence": evidence.kind()})
+        }
+        (Ok(Verdict::Convicted(_)), _) => unreachable!("only evidence convicts"),
+    }
+}
+
+/// The pinned text of a file, which `text` replaces first if an update was asked for.
+fn pinned(file: &str, text: &str) -> String {
+    let path: PathBuf = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(file);
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(&path, text).unwrap();
+    }
+    std::fs::read_to_string(path).unwrap()
+}
+
+fn pin(file: &str, cases: &[Value]) {
+    let text = pinned(file, &cases.iter().map(|case| format!("{case}\n")).collect::<String>());
+    assert_eq!(text.lines().count(), cases.len(), "{file} has other cases");
+    for (line, case) in text.lines().zip(cases) {
+        assert_eq!(&serde_json::from_str::<Value>(line).unwrap(), case, "{file} would change");
+    }
+}
+
+#[test]
+fn proofs() {
+    let cases = [receipts::good(), receipts::bad(), receipts::damaged(), receipts::deaths()];
+    pin("proofs.jsonl", &[cases.concat(), evidence::about_seals(), evidence::about_payments()].concat());
+}

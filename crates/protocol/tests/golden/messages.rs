@@ -1,0 +1,116 @@
+//! Every message of every link.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tallyline_protocol::wire::{
+    self, Answer, Failure, FromArchive, FromGateway, FromValidator, Greeting, Refusal, Rejection, Start,
+    ToArchive, ToGateway, ToValidator,
+};
+use tallyline_protocol::{
+    BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, Offset, Range, ReceiptBatch, Record,
+    Sequence, ValidatorIndex,
+};
+
+use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp};
+
+const HOLE: Range = Range { start: Offset(100), end: Offset(350) };
+
+/// The messages, then the first of them cut short, then a variant that does not exist.
+fn cases<T: Serialize + DeserializeOwned>(messages: &[T]) -> Vec<Value> {
+    let kind = std::any::type_name::<T>().rsplit("::").next();
+    let good = |message| json!({"type": kind, "bytes": encoded(message), "value": message});
+    let bad = |bytes: &[u8]| {
+        assert!(wire::decode::<T>(bytes).is_err());
+        json!({"type": kind, "bytes": hex::encode(bytes), "error": "malformed"})
+    };
+    let first = wire::encode(&messages[0]);
+    messages.iter().map(good).chain([bad(&first[..first.len() - 1]), bad(&[0x7f])]).collect()
+}
+
+fn to_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
+    let (root, newest_seal) = (bundle.root(), Some(record.seal));
+    let newest_vote = Some((root, record.vote(0)));
+    cases(&[
+        ToValidator::Greeting(Box::new(Greeting {
+            network: network().id(),
+            newest_seal,
+            newest_vote,
+            submits: true,
+        })),
+        ToValidator::Submit(root, bundle.body().clone()),
+        ToValidator::Follow(Start::At(Sequence(300))),
+        ToValidator::Follow(Start::Before(at(0))),
+        ToValidator::Follow(Start::Newest),
+        ToValidator::GetBodies(vec![(Sequence(300), root)]),
+        ToValidator::Archived(Sequence(300)),
+    ])
+}
+
+fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
+    let root = bundle.root();
+    let answer = Answer {
+        bundle: root,
+        vote: Some(SAMPLE.vote(3, 300, at(20), &stamp(bundle, &[0]))),
+        earlier: vec![(root, record.vote(0))],
+        refusals: vec![(1, Refusal::Overlaps), (2, Refusal::Early), (200, Refusal::TooManyHoles(vec![HOLE]))],
+    };
+    let bad = |error| FromValidator::Rejected(root, Rejection::Bad(error));
+    cases(&[
+        FromValidator::Welcome { first: Sequence(7), next: Sequence(300) },
+        FromValidator::Answer(Box::new(answer)),
+        bad(BundleError::Malformed),
+        bad(BundleError::WrongRoot),
+        bad(BundleError::Repeated { index: 1 }),
+        bad(BundleError::Invalid { index: 1, reason: Invalid::Unfunded }),
+        FromValidator::Rejected(root, Rejection::Busy),
+        FromValidator::Record(Box::new(record.clone())),
+        FromValidator::Pruned(Sequence(7)),
+        FromValidator::Body(root, Some(bundle.body().clone())),
+    ])
+}
+
+fn from_gateway(bundle: &Bundle) -> Vec<Value> {
+    use Invalid::*;
+    let (id, votes) = (bundle.ids()[0], SAMPLE.receipt(bundle, 0).0.votes().cloned().collect());
+    let batch = ReceiptBatch {
+        certificates: vec![Certificate { bundle: bundle.root(), votes }],
+        entries: vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: bundle.place(0) }] }],
+    };
+    let of_terms = [WrongNetwork, UnknownBank, WeakKey, ZeroAmount, Overflow, FloorAboveOffset, Unfunded];
+    let invalid = of_terms.into_iter().chain([ForgedPayment, ForgedAllowance]).map(Failure::Invalid);
+    let others = [
+        Failure::Busy,
+        Failure::NoQuorum,
+        Failure::Overlaps,
+        Failure::Early,
+        Failure::TooManyHoles(vec![HOLE]),
+    ];
+    let failed = invalid.chain(others).map(|failure| (id, failure)).collect();
+    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed)])
+}
+
+#[test]
+fn messages() {
+    let bundle = bundle_with(SAMPLE.payment(0, 1, 500, 250), 0, 2);
+    let record = SAMPLE.record(3, None, at(10), vec![stamp(&bundle, &[1])]);
+    let all = [
+        to_validator(&bundle, &record),
+        from_validator(&bundle, &record),
+        cases(&[ToGateway::Submit(bundle.payments().to_vec())]),
+        from_gateway(&bundle),
+        cases(&[
+            ToArchive::NewestSeal(ValidatorIndex(3)),
+            ToArchive::Heads,
+            ToArchive::Records(ValidatorIndex(3), Sequence(300)),
+            ToArchive::Bodies(vec![bundle.root()]),
+        ]),
+        cases(&[
+            FromArchive::NewestSeal(Some(Box::new(record.seal))),
+            FromArchive::Heads(vec![None, Some(record.seal)]),
+            FromArchive::Records(vec![record.clone()]),
+            FromArchive::Body(bundle.root(), None),
+        ]),
+    ];
+    pin("messages.jsonl", &all.concat());
+}
