@@ -4,6 +4,7 @@
 //! catches planted bugs.
 
 mod bugs;
+mod node;
 mod rust;
 mod shell;
 
@@ -14,8 +15,14 @@ use anyhow::Result;
 
 type Step = (&'static str, fn() -> Result<()>);
 
-/// Every check, the quickest first.
-const STEPS: &[Step] = &[("format", rust::format), ("lint", rust::lint), ("rust", rust::test)];
+/// Every check, in the order in which they run.
+const STEPS: &[Step] = &[
+    ("format", rust::format),
+    ("lint", rust::lint),
+    ("rust", rust::test),
+    ("sdk", node::sdk),
+    ("explorer", node::explorer),
+];
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();

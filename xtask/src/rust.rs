@@ -14,8 +14,12 @@ pub fn lint() -> Result<()> {
     run(&mut command("cargo clippy --workspace --all-targets -- -D warnings"))
 }
 
+pub fn build() -> Result<()> {
+    run(&mut command("cargo build --workspace --all-targets"))
+}
+
 /// The programs and examples are built first, because tests in other crates start them.
 pub fn test() -> Result<()> {
-    run(&mut command("cargo build --workspace --all-targets"))?;
+    build()?;
     run(&mut command("cargo test --workspace --no-fail-fast"))
 }

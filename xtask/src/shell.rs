@@ -40,6 +40,22 @@ pub fn run(command: &mut Command) -> Result<()> {
 
 /// Runs `install` unless `probe` succeeds.
 pub fn require(probe: &str, install: &str) -> Result<()> {
-    let probed = command(probe).stdout(Stdio::null()).stderr(Stdio::null()).status();
-    if probed.is_ok_and(|status| status.success()) { Ok(()) } else { run(&mut command(install)) }
+    if succeeds(probe) { Ok(()) } else { run(&mut command(install)) }
+}
+
+/// Installs Debian's `packages` unless `probe` succeeds.
+pub fn require_package(probe: &str, packages: &str) -> Result<()> {
+    if succeeds(probe) {
+        return Ok(());
+    }
+    let is_root = command("id -u").output().is_ok_and(|id| id.stdout == b"0\n");
+    let apt = format!("{} env DEBIAN_FRONTEND=noninteractive apt-get", if is_root { "" } else { "sudo" });
+    run(&mut command(&format!("{apt} update")))
+        .and_then(|()| run(&mut command(&format!("{apt} install --yes --no-install-recommends {packages}"))))
+        .with_context(|| format!("install {packages} by hand"))
+}
+
+/// Whether a command runs and succeeds. Its output is dropped.
+pub fn succeeds(line: &str) -> bool {
+    command(line).stdout(Stdio::null()).stderr(Stdio::null()).status().is_ok_and(|status| status.success())
 }

@@ -19,6 +19,9 @@ use utoipa::OpenApi;
 
 use crate::desk::Desk;
 
+/// One file with no outside assets, built from `explorer/src` and committed.
+const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
+
 type Answer<T> = Result<T, Problem>;
 
 #[derive(OpenApi)]
@@ -50,7 +53,7 @@ struct Api;
 pub(crate) fn routes(desk: Desk) -> Router {
     let monitor = desk.vitals.monitor.router();
     Router::new()
-        .route("/", get(async || Html(include_str!("explorer.html"))))
+        .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
         .route("/v1/network", get(network))
         .route("/v1/payments/lookup", post(payments::lookup))

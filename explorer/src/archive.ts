@@ -1,0 +1,76 @@
+// What the page asks of the archive that served it. None of this is verified; proofs are.
+
+import { call, type NetworkFile } from "@tallyline/sdk";
+import { useEffect, useState } from "preact/hooks";
+
+export interface Validator {
+  index: number;
+  name: string;
+  connected: boolean;
+  next: number;
+  head: number;
+  lag_ms: number | null;
+  skew_ms: number | null;
+  gap_count: number;
+  gaps: { from: number; to: number }[];
+  evidence: string[];
+}
+
+export interface Status {
+  ready: boolean;
+  now: number;
+  past_perfect: number;
+  confirmed: number;
+  dead: number;
+  payments_per_second: number;
+  validators: Validator[];
+}
+
+export interface Position {
+  bank: number;
+  name: string;
+  paid: string;
+  received: string;
+  net: string;
+}
+
+export interface Votes {
+  status: { state: string; payment: string; timestamp: number | null; min: number; max: number | null };
+  votes: { validator: number; timestamp: number }[];
+}
+
+const get = <T>(path: string) => call<T>("", `/v1/${path}`);
+
+export const archive = {
+  network: () => get<{ file: NetworkFile }>("network"),
+  status: () => get<Status>("status"),
+  positions: () => get<{ banks: Position[] }>("positions"),
+  evidence: () => get<{ validator: number; kind: string; proof: string }[]>("evidence"),
+  votes: (id: string) => get<Votes>(`payments/${encodeURIComponent(id)}/votes`),
+  proof: (id: string, kind: "receipt" | "death") => get<{ proof: string }>(`payments/${id}/${kind}`),
+  log: (validator: number, from: number, limit: number) =>
+    get<{ records: string[]; next: number }>(`validators/${validator}/log?from=${from}&limit=${limit}`),
+  bundle: (root: string) => get<{ body: string }>(`bundles/${root}`),
+};
+
+/** Asks again `everyMs` after each answer. After a failure the last value stays, beside the error. */
+export function usePolled<T>(ask: (last?: T) => Promise<T>, everyMs: number): { value?: T; error?: Error } {
+  const [latest, setLatest] = useState<{ value?: T; error?: Error }>({});
+  useEffect(() => {
+    let wanted = true;
+    (async () => {
+      for (let value: T | undefined; wanted; await new Promise((resolve) => setTimeout(resolve, everyMs))) {
+        try {
+          value = await ask(value);
+          if (wanted) setLatest({ value });
+        } catch (error) {
+          if (wanted) setLatest({ value, error: error as Error });
+        }
+      }
+    })();
+    return () => {
+      wanted = false;
+    };
+  }, [ask, everyMs]);
+  return latest;
+}

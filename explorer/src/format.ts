@@ -1,0 +1,32 @@
+// Numbers and names, for people.
+
+import { type Network, parseAccount } from "@tallyline/sdk";
+
+export const count = (value: number | bigint) => value.toLocaleString("en").replace("-", "−");
+
+/** Three significant figures at most, in the unit that suits. */
+export function duration(ms: number): string {
+  const units = [
+    ["d", 86_400_000],
+    ["h", 3_600_000],
+    ["min", 60_000],
+    ["s", 1000],
+  ] as const;
+  const [unit, size] = units.find(([, size]) => Math.abs(ms) >= size) ?? ["ms", 1];
+  return `${count(Number((ms / size).toPrecision(3)))} ${unit}`;
+}
+
+export const signed = (ms: number) => (ms > 0 ? "+" : "") + duration(ms);
+
+/** The time of day in UTC. A liar's timestamp may be beyond any calendar. */
+export function clock(micros: number): string {
+  return new Date(micros / 1000).toJSON()?.split("T")[1]?.slice(0, -1) ?? "far future";
+}
+
+export const short = (hex: string) => `${hex.slice(0, 8)}…${hex.slice(-4)}`;
+
+export const words = (code: string) => code.replaceAll("_", " ");
+
+export function bankOf(network: Network, account: string): string {
+  return network.banks[parseAccount(account).bank]?.name ?? "unknown bank";
+}

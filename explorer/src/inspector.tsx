@@ -1,0 +1,198 @@
+// One payment or proof. A verdict is shown only if the SDK reached it here, in the browser.
+
+import {
+  decode,
+  fromBase64,
+  type Network,
+  Payment,
+  TallylineError,
+  type Verdict,
+  verifyFate,
+  verifyProof,
+} from "@tallyline/sdk";
+import { useCallback, useEffect, useState } from "preact/hooks";
+import { archive, usePolled } from "./archive.js";
+import { bankOf, count, short, words } from "./format.js";
+import { Timeline, type Timing } from "./timeline.js";
+
+/** A payment to look up, or a file to verify. */
+export type Subject = { id: string } | { name: string; read: () => Promise<Uint8Array> };
+
+const MAX_FILE_BYTES = 4 << 20;
+
+interface Finding {
+  tone: "good" | "warn" | "bad";
+  headline: string;
+  detail: string;
+  id?: string;
+  payment?: Payment;
+  timing?: Timing;
+  proof?: Uint8Array;
+}
+
+/** Follows the address's `#id`, and files dropped anywhere on the page. */
+export function useSubject(): [Subject | undefined, (subject: Subject) => void] {
+  const [subject, setSubject] = useState<Subject>();
+  const inspect = useCallback((subject: Subject) => {
+    history.replaceState(null, "", "id" in subject ? `#${subject.id}` : location.pathname);
+    setSubject(subject);
+    document.querySelector(".inspector")?.scrollIntoView({ block: "nearest", behavior: "smooth" });
+  }, []);
+  useEffect(() => {
+    const follow = () => location.hash.length > 1 && inspect({ id: location.hash.slice(1) });
+    follow();
+    window.onhashchange = follow;
+    window.ondragover = (event) => event.preventDefault();
+    window.ondrop = (event) => {
+      event.preventDefault();
+      offer(event.dataTransfer?.files, inspect);
+    };
+  }, [inspect]);
+  return [subject, inspect];
+}
+
+function offer(files: FileList | null | undefined, inspect: (subject: Subject) => void) {
+  const file = files?.[0];
+  if (!file) return;
+  inspect({
+    name: file.name,
+    read: async () => new Uint8Array(await file.slice(0, MAX_FILE_BYTES).arrayBuffer()),
+  });
+}
+
+function proved(network: Network, verdict: Verdict): Finding {
+  const { proof } = verdict;
+  if (verdict.verdict === "convicted") {
+    const headline = `${network.validators[verdict.validator]?.name} broke the rules: ${words(verdict.offence)}`;
+    return { tone: "bad", headline, detail: "Evidence verified in this browser.", proof };
+  }
+  const { id, payment } = verdict;
+  if (verdict.verdict === "dead") {
+    const detail = "A rival took its money. Proof of death verified in this browser.";
+    return { tone: "warn", headline: "Never to be confirmed", detail, id, payment, proof };
+  }
+  const votes = verdict.votes.flatMap((time, validator) =>
+    time === null ? [] : [{ validator, timestamp: Number(time) }],
+  );
+  const { min, max } = verdict.sway;
+  const timing = {
+    votes,
+    timestamp: Number(verdict.timestamp),
+    min: Number(min),
+    max: max === null ? null : Number(max),
+  };
+  const detail = `Receipt verified in this browser: ${votes.length} signed votes.`;
+  return { tone: "good", headline: "Final", detail, id, payment, timing, proof };
+}
+
+/** A proof is checked once. The archive's votes, which may be more than the receipt's, are asked for each time. */
+async function lookUp(network: Network, id: string, last?: Finding): Promise<Finding> {
+  const { status, votes } = await archive.votes(id);
+  const timing = { ...status, votes };
+  if (last?.proof) return { ...last, timing };
+  if (status.state === "confirmed" || status.state === "dead") {
+    const { proof } = await archive.proof(id, status.state === "dead" ? "death" : "receipt");
+    return { ...proved(network, verifyFate(network, id, fromBase64(proof))), timing };
+  }
+  const headline = status.state === "contested" ? "Contested" : "Pending";
+  const detail = `The archive holds ${votes.length} of the ${network.quorum.size} votes that it needs.`;
+  return { tone: "warn", headline, detail, id, payment: decode(Payment, fromBase64(status.payment)), timing };
+}
+
+async function examine(network: Network, subject: Subject, last?: Finding): Promise<Finding> {
+  try {
+    if ("id" in subject) return await lookUp(network, subject.id, last);
+    return last ?? proved(network, verifyProof(network, await subject.read()));
+  } catch (error) {
+    if (last?.proof) return last;
+    const detail = error instanceof Error ? error.message : String(error);
+    const headline = "id" in subject ? "Not shown" : `${subject.name} proves nothing`;
+    return { tone: error instanceof TallylineError && error.retry ? "warn" : "bad", headline, detail };
+  }
+}
+
+export function Inspector({
+  network,
+  subject,
+  inspect,
+}: {
+  network: Network;
+  subject?: Subject;
+  inspect: (subject: Subject) => void;
+}) {
+  const ask = useCallback(
+    async (last?: { finding?: Finding }) => ({
+      subject,
+      finding: subject && (await examine(network, subject, last?.finding)),
+    }),
+    [network, subject],
+  );
+  const { value } = usePolled<{ subject?: Subject; finding?: Finding }>(ask, 1000);
+  // The verdict on one file must never stand beside the name of the next.
+  const finding = value?.subject === subject ? value?.finding : undefined;
+  return (
+    <section class="card inspector" aria-label="Payment">
+      <div class="heading">
+        <h2>Payment</h2>
+        {finding?.id && <code class="muted id">{finding.id}</code>}
+      </div>
+      {finding && <Report network={network} finding={finding} />}
+      {subject && !finding && <p class="muted">Checking…</p>}
+      <label class={`drop ${subject ? "" : "alone"}`}>
+        <input type="file" onChange={(event) => offer(event.currentTarget.files, inspect)} />
+        <span>
+          Drop a receipt, a proof of death or evidence anywhere, or <u>choose a file</u>. It stays in your
+          browser.
+        </span>
+      </label>
+    </section>
+  );
+}
+
+function Report({
+  network,
+  finding: { tone, headline, detail, payment, timing },
+}: {
+  network: Network;
+  finding: Finding;
+}) {
+  const party = (name: string, account: string) => (
+    <div>
+      <dt>{name}</dt>
+      <dd title={account}>
+        {bankOf(network, account)} <code>{short(account.split(":")[1] ?? "")}</code>
+      </dd>
+    </div>
+  );
+  return (
+    <>
+      <p role="alert" class={`verdict ${tone}`}>
+        <strong>{headline}</strong> {detail}
+      </p>
+      {payment && (
+        <dl class="terms">
+          <div>
+            <dt>Amount</dt>
+            <dd>{count(payment.terms.amount)}</dd>
+          </div>
+          {party("From", payment.terms.payer)}
+          {party(
+            payment.terms.payer === payment.terms.payee ? "To itself (a cancel)" : "To",
+            payment.terms.payee,
+          )}
+          <div>
+            <dt>Reference</dt>
+            <dd>{reference(payment.terms.reference)}</dd>
+          </div>
+        </dl>
+      )}
+      {timing && timing.votes.length > 0 && <Timeline network={network} timing={timing} />}
+    </>
+  );
+}
+
+/** As text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */
+function reference(bytes: Uint8Array): string {
+  if (bytes.every((byte) => byte >= 0x20 && byte < 0x7f)) return String.fromCharCode(...bytes) || "–";
+  return `0x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}

@@ -1,0 +1,59 @@
+// A few payments to click on, from the end of one validator's log.
+
+import { Body, decode, fromBase64, LogRecord, type Network, paymentId, type Terms } from "@tallyline/sdk";
+import { useCallback, useRef } from "preact/hooks";
+import { archive, type Status, usePolled } from "./archive.js";
+import { bankOf, count, short } from "./format.js";
+import { isAway } from "./validators.js";
+
+const SHOWN = 5;
+/** Half a minute of an idle validator's heartbeats. */
+const RECORDS = 300;
+
+type Seen = Map<string, Terms>;
+
+async function newest(network: Network, status: Status, last: Seen = new Map()): Promise<Seen> {
+  const validator = status.validators.find((validator) => !isAway(validator));
+  if (!validator) return last;
+  const { records } = await archive.log(validator.index, Math.max(0, validator.next - RECORDS), RECORDS);
+  const stamps = records
+    .map((record) => decode(LogRecord, fromBase64(record)))
+    .flatMap(({ stamps }) => stamps);
+  const seen: Seen = new Map();
+  for (const { bundle } of stamps.slice(-SHOWN).reverse()) {
+    if (seen.size >= SHOWN) break;
+    const payments = decode(Body, fromBase64((await archive.bundle(bundle)).body));
+    for (const { terms } of payments.slice(0, SHOWN)) seen.set(paymentId(network, terms), terms);
+  }
+  return new Map([...new Map([...seen, ...last])].slice(0, SHOWN));
+}
+
+export function Latest({ network, status }: { network: Network; status: Status }) {
+  const current = useRef(status);
+  current.current = status;
+  const { value } = usePolled(
+    useCallback((last?: Seen) => newest(network, current.current, last), [network]),
+    3000,
+  );
+  return (
+    <section class="card" aria-label="Lately stamped">
+      <div class="heading">
+        <h2>Lately stamped</h2>
+        {!value?.size && <span class="muted">nothing yet</span>}
+      </div>
+      <ul class="rows">
+        {[...(value ?? [])].map(([id, { payer, payee, amount }]) => (
+          <li key={id}>
+            <a href={`#${id}`}>
+              <code>{short(id)}</code>
+            </a>
+            <span class="muted">
+              {bankOf(network, payer)} → {bankOf(network, payee)}
+            </span>
+            <span>{count(amount)}</span>
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}

@@ -1,0 +1,89 @@
+import { Network } from "@tallyline/sdk";
+import { render } from "preact";
+import { useState } from "preact/hooks";
+import { archive, type Status, usePolled } from "./archive.js";
+import { short } from "./format.js";
+import { Inspector, type Subject, useSubject } from "./inspector.js";
+import { Latest } from "./latest.js";
+import { Positions } from "./positions.js";
+import { Validators } from "./validators.js";
+import { type Sample, sampled, Vitals } from "./vitals.js";
+
+interface Live {
+  network: Network;
+  status: Status;
+  samples: Sample[];
+}
+
+async function refresh(last?: Live): Promise<Live> {
+  const network = last?.network ?? new Network((await archive.network()).file);
+  const status = await archive.status();
+  return { network, status, samples: sampled(last?.samples ?? [], status) };
+}
+
+function Explorer() {
+  const { value: live, error } = usePolled(refresh, 500);
+  const [subject, inspect] = useSubject();
+  const [tone, state] = error
+    ? ["bad", "Archive unreachable"]
+    : live?.status.ready
+      ? ["good", "Live"]
+      : ["warn", live ? "Catching up" : "Connecting"];
+  return (
+    <>
+      <header>
+        <svg viewBox="0 0 28 24" class="logo" aria-hidden="true">
+          <path d="M6 3v18M11.3 3v18M16.7 3v18M22 3v18" />
+          <path d="M2 18 26 6" class="stroke" />
+        </svg>
+        <h1>Tallyline</h1>
+        {live && (
+          <span class="muted">
+            {live.network.name} · <code title={live.network.id}>{short(live.network.id)}</code>
+          </span>
+        )}
+        <span role="status" class={`pill ${tone}`}>
+          {state}
+        </span>
+        <Search inspect={inspect} />
+      </header>
+      {live && (
+        <main class={error ? "stale" : ""}>
+          <Vitals {...live} />
+          <Validators status={live.status} inspect={inspect} />
+          <Inspector network={live.network} subject={subject} inspect={inspect} />
+          <div class="side">
+            <Positions />
+            <Latest network={live.network} status={live.status} />
+          </div>
+        </main>
+      )}
+      <footer>
+        Times are UTC and amounts are in minor units. This page and its network file come from the archive; to
+        trust no archive, check a proof with <code>tallyline verify</code>.{" "}
+        <a href="/openapi.json">The API</a>
+      </footer>
+    </>
+  );
+}
+
+function Search({ inspect }: { inspect: (subject: Subject) => void }) {
+  const [text, setText] = useState("");
+  const submit = (event: Event) => {
+    event.preventDefault();
+    if (text.trim()) inspect({ id: text.trim().toLowerCase() });
+  };
+  return (
+    <form onSubmit={submit}>
+      <input
+        type="search"
+        aria-label="Payment id"
+        placeholder="Find a payment by its id"
+        spellcheck={false}
+        onInput={(event) => setText(event.currentTarget.value)}
+      />
+    </form>
+  );
+}
+
+render(<Explorer />, document.body);

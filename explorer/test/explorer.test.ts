@@ -1,0 +1,188 @@
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import type { Paid, Wallet } from "@tallyline/sdk";
+import { buildSync } from "esbuild";
+import type { Browser, Page } from "playwright-core";
+import { parse } from "smol-toml";
+import { Devnet, PATIENCE_MS, stranger } from "../../sdk/typescript/test/devnet.js";
+import { cases, read } from "../../sdk/typescript/test/vectors.js";
+import type { Status } from "../src/archive.js";
+import { launch } from "./browser.js";
+
+describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, () => {
+  let [devnet, browser, page, wallet, paid] = [] as unknown as [Devnet, Browser, Page, Wallet, Paid];
+  let [home, faults] = ["", [] as string[]];
+
+  before(async () => {
+    [devnet, browser] = await Promise.all([Devnet.start(), launch()]);
+    home = devnet.node("archive", 0).http;
+    wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
+    paid = await wallet.pay({ payee: stranger(), amount: 2n ** 53n + 1n, reference: "<b>lunch</b>" });
+  });
+  after(() => Promise.all([devnet?.stop(), browser?.close()]));
+  beforeEach(async () => {
+    [page, faults] = [await browser.newPage({ viewport: { width: 1400, height: 1000 } }), []];
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on(
+      "console",
+      (message) => message.text().includes("Content Security Policy") && faults.push(message.text()),
+    );
+  });
+  afterEach(async () => {
+    await page.context().close();
+    deepEqual(faults, []);
+  });
+
+  const shows = (region: string, text: string | RegExp) =>
+    page.getByRole("region", { name: region, exact: true }).getByText(text).first().waitFor();
+
+  async function drop(bytes: Uint8Array) {
+    await shows("Payment", "Drop a receipt");
+    await page.evaluate(
+      (bytes) => {
+        const dataTransfer = new DataTransfer();
+        dataTransfer.items.add(new File([Uint8Array.from(bytes)], "dropped"));
+        document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+      },
+      [...bytes],
+    );
+  }
+
+  /** Changes what the archive seems to say at one path. */
+  const rewrite = <T>(path: string, change: (answer: T) => unknown) =>
+    page.route(`**/v1/${path}`, (route) =>
+      route
+        .fetch()
+        .then(async (real) => route.fulfill({ json: change(await real.json()) }))
+        .catch(() => {}),
+    );
+
+  test("shows the network live, and asks nobody else for anything", async () => {
+    page.on("request", (request) => request.url().startsWith(home) || faults.push(request.url()));
+    await page.goto(home);
+    await shows("Validators heard", "6 of 6");
+    await shows("Past-perfect lag", /\d m?s/);
+    await shows("Net positions", "+9,007,199,254,740,993");
+    await shows("Net positions", "−9,007,199,254,740,993");
+    const second = await wallet.pay({ payee: stranger(), amount: 7n });
+    await shows("Confirmed", /^2$/);
+    await page.locator(`a[href="#${second.id}"]`).click();
+    await shows("Payment", "Receipt verified");
+    await devnet.pausing("validator", [4], () => page.getByTitle("validator-4: away").waitFor());
+    await page.getByTitle("validator-4: healthy").click();
+    await shows("Validators", /\d (m?s|min) to \d\d:/);
+  });
+
+  test("finds a payment, and draws its votes and sway range", async () => {
+    await page.goto(home);
+    const search = (id: string) =>
+      page
+        .getByLabel("Payment id")
+        .fill(id)
+        .then(() => page.keyboard.press("Enter"));
+    await search("0".repeat(64));
+    await shows("Payment", "seen no valid payment with that id");
+    await search(paid.id);
+    await shows("Payment", "<b>lunch</b>");
+    ok((await page.locator(".timeline circle").count()) >= devnet.network.quorum.size);
+    ok((await page.locator(".timeline .sway").boundingBox())?.width);
+  });
+
+  test("verifies a dropped receipt with no network, and refuses it with one bit changed", async () => {
+    await page.goto(home);
+    await shows("Payment", "Drop a receipt");
+    await page.context().setOffline(true);
+    await page.getByText("Archive unreachable").waitFor();
+    await drop(paid.proof);
+    await shows("Payment", "Receipt verified in this browser");
+    await drop(paid.proof.map((byte, at) => (at === paid.proof.length - 9 ? byte ^ 1 : byte)));
+    await shows("Payment", "dropped proves nothing");
+    equal(await page.locator(".timeline").count(), 0);
+  });
+
+  test("does not take the archive's word that a payment is final", async () => {
+    const other = await wallet.pay({ payee: stranger(), amount: 1n });
+    await rewrite("payments/*/receipt", () => ({ proof: Buffer.from(other.proof).toString("base64") }));
+    await page.goto(`${home}/#${paid.id}`);
+    await shows("Payment", "the proof is not about this payment");
+  });
+
+  test("shows 150 validators on one screen, and verifies evidence against one", async () => {
+    const proofs = cases("proofs.jsonl");
+    const vector = (name: string) => Buffer.from(proofs.find((proof) => proof.name === name).bytes, "hex");
+    const odd = [{ evidence: ["fork"] }, { connected: false }, { lag_ms: 900 }, { skew_ms: -2000 }];
+    await rewrite("network", () => ({ file: parse(read("network.toml")) }));
+    await rewrite("evidence", () => [
+      { validator: 3, kind: "fork", proof: vector("fork: two seals").toString("base64") },
+    ]);
+    await rewrite("status", (status: Status) => ({
+      ...status,
+      validators: Array.from({ length: 150 }, (_, index) => ({
+        ...status.validators[0],
+        index,
+        name: `validator-${index}`,
+        connected: true,
+        lag_ms: 123,
+        skew_ms: -123,
+        ...odd[index - 3],
+      })),
+    }));
+    await page.goto(home);
+    for (const tally of ["146 healthy", "1 skewed", "1 slow", "1 away", "1 evidence"])
+      await shows("Validators", tally);
+    await page.getByRole("button", { name: "Skew" }).click();
+    await shows("Validators", "−2 s");
+    const legible = await page
+      .locator(".tile")
+      .evaluateAll(
+        (tiles) =>
+          tiles.filter(
+            (tile) => tile.scrollWidth <= tile.clientWidth && tile.getBoundingClientRect().bottom < 700,
+          ).length,
+      );
+    equal(legible, 150);
+    await page.getByRole("button", { name: "Verify fork" }).click();
+    await shows("Payment", "validator-3 broke the rules: fork");
+    await drop(vector("death: five votes for one rival"));
+    await shows("Payment", "Proof of death verified");
+    await page.setViewportSize({ width: 390, height: 800 });
+    ok(await page.evaluate(() => document.documentElement.scrollWidth <= 390));
+  });
+
+  test("the SDK pays from a page of another origin, once across a reload", async () => {
+    const { outputFiles } = buildSync({
+      entryPoints: ["../sdk/typescript/src/index.ts"],
+      bundle: true,
+      write: false,
+      globalName: "sdk",
+    });
+    const given = {
+      toml: readFileSync(`${devnet.dir}/network.toml`, "utf8"),
+      seed: (await devnet.customer()).seed(),
+      payee: stranger(),
+    };
+    const pay = async () => {
+      await page.goto(`${devnet.node("bank", 1).http}/openapi.json`);
+      await page.addScriptTag({ content: outputFiles[0]?.text });
+      return page.evaluate(async ({ toml, seed, payee }) => {
+        const { BrowserJournal, Network, SecretKey, Wallet, watchIncoming } = (
+          window as unknown as { sdk: typeof import("@tallyline/sdk") }
+        ).sdk;
+        const [network, journal] = [Network.fromToml(toml), await BrowserJournal.open("wallet")];
+        const wallet = await Wallet.open({ network, key: new SecretKey(seed), bank: 0, journal });
+        const { id } = await wallet.pay({ payee, amount: 350n, reference: "coffee" });
+        const taking = await watchIncoming({
+          network,
+          account: payee,
+          journal: await BrowserJournal.open("till"),
+        }).next();
+        const secondTab = await BrowserJournal.open("wallet").catch((error) => error.code);
+        return [taking.value.id === id, String(await wallet.balance()), secondTab];
+      }, given);
+    };
+    deepEqual(await pay(), [true, "650", "in_use"]);
+    deepEqual(await pay(), [true, "650", "in_use"]);
+  });
+});

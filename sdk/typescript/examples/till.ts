@@ -1,0 +1,28 @@
+// A merchant's till: waits until a bill is paid, on a network that `tallyline devnet --dir net` is running. It
+// trusts neither the payer nor the archives.
+//
+//   npx tsx examples/till.ts net coffee-1
+
+import { readFileSync } from "node:fs";
+import { accountOf, Network, SecretKey, watchIncoming } from "@tallyline/sdk";
+import { FileJournal } from "@tallyline/sdk/node";
+
+const PRICE = 350n;
+
+const [devnet, bill] = process.argv.slice(2);
+if (!devnet || !bill) throw new Error("usage: till.ts DEVNET BILL");
+const network = Network.fromToml(readFileSync(`${devnet}/network.toml`, "utf8"));
+
+// A real till is told its merchant's account. It never needs the secret key.
+const { publicKey } = SecretKey.generate();
+const account = accountOf(1, publicKey);
+console.log(`pay ${PRICE} to ${account}`);
+
+// A real till also saves each taking's number with the sale, and starts `from` the next.
+const journal = await FileJournal.open(`${devnet}/wallets/till-${publicKey}`);
+for await (const { id, payment } of watchIncoming({ network, account, journal })) {
+  if (new TextDecoder().decode(payment.terms.reference) === bill && payment.terms.amount >= PRICE) {
+    console.log(`${bill} is paid by ${id}, and that is final`);
+    break;
+  }
+}

@@ -1,0 +1,49 @@
+// A bank's API: allowances for anyone, and orders for its operator.
+
+import { ensure } from "../error.js";
+import type { Network } from "../protocol/network.js";
+import { type Account, type Allowance, parseAccount, verifyAllowance } from "../protocol/payment.js";
+import { call, type Request } from "./http.js";
+
+/** The account's current allowance, with the bank's signature checked. */
+export function fetchAllowance(network: Network, account: Account, signal?: AbortSignal): Promise<Allowance> {
+  return ask(network, account, "", { signal });
+}
+
+/** What a bank's own back office does. The token must never reach a customer's device. */
+export class BankOperator {
+  readonly #token: string;
+
+  constructor(
+    private readonly network: Network,
+    token: string,
+  ) {
+    this.#token = token.trim();
+  }
+
+  /** Opening an account again changes nothing. */
+  openAccount(account: Account): Promise<Allowance> {
+    return ask(this.network, account, "", { method: "PUT", token: this.#token });
+  }
+
+  /** Takes a deposit, once for each `name`. */
+  deposit(account: Account, name: string, amount: bigint): Promise<Allowance> {
+    const request = { method: "PUT", token: this.#token, body: { amount: String(amount) } } as const;
+    return ask(this.network, account, `/deposits/${encodeURIComponent(name)}`, request);
+  }
+}
+
+async function ask(network: Network, account: Account, path: string, request: Request): Promise<Allowance> {
+  const { http, name } = network.bank(parseAccount(account).bank);
+  ensure(http, "no_bank_api", `the network file gives no address for ${name}`);
+  const answer = await call<{ limit: string; signature: string }>(
+    http,
+    `/v1/accounts/${account}${path}`,
+    request,
+  );
+  const shaped = /^[0-9]{1,20}$/.test(answer?.limit) && /^[0-9a-f]{128}$/.test(answer.signature);
+  ensure(shaped, "malformed", "the bank's answer is not an allowance");
+  const allowance = { limit: BigInt(answer.limit), signature: answer.signature };
+  verifyAllowance(network, account, allowance);
+  return allowance;
+}

@@ -1,0 +1,172 @@
+// A wallet's decisions (protocol §9): which range to claim, and what to cancel. No I/O, and time is an argument.
+//
+// The next payment starts above every range that the purse has ever held, so only a cancel can compete with
+// another of its payments, and only when asked to.
+
+import { hex } from "@scure/base";
+import { ensure, TallylineError } from "../error.js";
+import { type Hex, U64_MAX } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import {
+  type Account,
+  type Allowance,
+  compete,
+  isCancel,
+  type Payment,
+  paymentId,
+  rangeOf,
+  signPayment,
+  verifyPayment,
+} from "../protocol/payment.js";
+import { greatest, least, type Range, uncovered } from "../protocol/range.js";
+import type { SecretKey } from "../protocol/signature.js";
+
+const FLOOR_AGE_MS = 3_600_000;
+
+/** A payment that this key has signed. */
+export interface Held {
+  readonly id: Hex;
+  readonly payment: Payment;
+  state: "pending" | "confirmed" | "dead";
+  settledAtMs?: number;
+}
+
+export interface Bill {
+  payee: Account;
+  /** In minor units. */
+  amount: bigint;
+  /** Up to 35 bytes. With the payee it names the bill, so that asking to pay it again pays nothing more. */
+  reference?: string | Uint8Array;
+}
+
+export class Purse {
+  readonly #held = new Map<Hex, Held>();
+  #next = 0n;
+  #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
+
+  constructor(
+    private readonly network: Network,
+    private readonly key: SecretKey,
+    private readonly account: Account,
+  ) {}
+
+  get payments(): Held[] {
+    return [...this.#held.values()];
+  }
+
+  get spendable(): bigint {
+    return this.#allowance.limit - this.#next;
+  }
+
+  has(id: Hex): boolean {
+    return this.#held.has(id);
+  }
+
+  get(id: Hex): Held {
+    const held = this.#held.get(id);
+    ensure(held, "unknown_payment", `the wallet has no payment ${id}`);
+    return held;
+  }
+
+  /** Takes a verified allowance. Limits only grow, so the highest is the newest. */
+  allow(allowance: Allowance): void {
+    if (allowance.limit > this.#allowance.limit) this.#allowance = allowance;
+  }
+
+  /** Takes a valid payment. */
+  hold(payment: Payment): void {
+    const { terms } = payment;
+    const ours = terms.payer === this.account && terms.network === this.network.tag;
+    ensure(ours, "wrong_account", "the payment is from another account or network");
+    const id = paymentId(this.network, terms);
+    if (!this.has(id)) this.#held.set(id, { id, payment, state: "pending" });
+    this.#next = greatest(this.#next, rangeOf(terms).end);
+    this.allow(terms.allowance);
+  }
+
+  settle(id: Hex, state: "confirmed" | "dead", settledAtMs: number): void {
+    Object.assign(this.get(id), { state, settledAtMs });
+  }
+
+  /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. */
+  pay(nowMs: number, { payee, amount, reference = "" }: Bill): Payment {
+    ensure(typeof amount === "bigint", "malformed", "an amount is a bigint, such as 350n");
+    ensure(payee !== this.account, "to_self", "a payment to oneself is a cancel, and moves no money");
+    const bytes = typeof reference === "string" ? new TextEncoder().encode(reference) : reference.slice();
+    const earlier = bytes.length > 0 ? this.#forBill(payee, hex.encode(bytes)) : undefined;
+    if (earlier) {
+      const same = earlier.payment.terms.amount === amount;
+      ensure(same, "reference_taken", `payment ${earlier.id} is for the same bill, but another amount`);
+      return earlier.payment;
+    }
+    if (amount > this.spendable) {
+      throw new TallylineError("insufficient", `only ${this.spendable} can be spent`, true);
+    }
+    return this.#sign(nowMs, payee, { start: this.#next, end: this.#next + amount }, bytes);
+  }
+
+  /** The cancels, old and new, for whatever of a payment's range is not spent. */
+  cancel(nowMs: number, id: Hex): Payment[] {
+    const { payment, state } = this.get(id);
+    if (state === "confirmed") return [];
+    const rivals = this.#rivals(id);
+    const cancels = rivals.filter((rival) => rival.state === "pending" && isCancel(rival.payment.terms));
+    // A dead payment's rivals are not the ones being called off.
+    const spared = rivals.filter((rival) => rival.state === "confirmed" || state === "dead");
+    const taken = [...cancels, ...spared].map((rival) => rangeOf(rival.payment.terms));
+    const sign = (range: Range) => this.#sign(nowMs, this.account, range, new Uint8Array());
+    return [
+      ...cancels.map((cancel) => cancel.payment),
+      ...uncovered(rangeOf(payment.terms), taken).map(sign),
+    ];
+  }
+
+  /** Whether sending the payment would work against a cancel of it. */
+  isWithheld(id: Hex): boolean {
+    const { payment, state } = this.get(id);
+    const cancelled = () => this.#rivals(id).some((rival) => isCancel(rival.payment.terms));
+    return state !== "confirmed" && !isCancel(payment.terms) && cancelled();
+  }
+
+  #rivals(id: Hex): Held[] {
+    const { terms } = this.get(id).payment;
+    return this.payments.filter(
+      (other) => other.id !== id && other.state !== "dead" && compete(other.payment.terms, terms),
+    );
+  }
+
+  #forBill(payee: Account, reference: Hex): Held | undefined {
+    return this.payments.find(
+      ({ state, payment: { terms } }) =>
+        state !== "dead" && terms.payee === payee && hex.encode(terms.reference) === reference,
+    );
+  }
+
+  /** The lowest point that was not confirmed over an hour ago. */
+  #floor(nowMs: number): bigint {
+    const old = this.payments.filter(
+      ({ state, settledAtMs = nowMs }) => state === "confirmed" && nowMs - settledAtMs > FLOOR_AGE_MS,
+    );
+    const open = uncovered(
+      { start: 0n, end: U64_MAX },
+      old.map(({ payment }) => rangeOf(payment.terms)),
+    );
+    return open[0]?.start ?? 0n;
+  }
+
+  #sign(nowMs: number, payee: Account, { start, end }: Range, reference: Uint8Array): Payment {
+    const payment = signPayment(this.network, this.key, {
+      network: this.network.tag,
+      payer: this.account,
+      payee,
+      offset: start,
+      amount: end - start,
+      floor: least(this.#floor(nowMs), start),
+      issuedAt: BigInt(nowMs) * 1000n,
+      reference,
+      allowance: this.#allowance,
+    });
+    verifyPayment(this.network, payment);
+    return payment;
+  }
+}

@@ -1,0 +1,29 @@
+// `protocol/` verifies and does no I/O. `client/` talks to servers, and keeps its state in a `journal/`.
+
+export { BankOperator, fetchAllowance } from "./client/bank.js";
+export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
+export { call, fromBase64 } from "./client/http.js";
+export type { Bill, Held } from "./client/purse.js";
+export { type Taking, type TillOptions, watchIncoming } from "./client/till.js";
+export { type Waiting, Wallet, type WalletOptions } from "./client/wallet.js";
+export { TallylineError } from "./error.js";
+export { BrowserJournal } from "./journal/browser.js";
+export type { Journal } from "./journal/journal.js";
+export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
+export { decode, encode, type Hex } from "./protocol/codec.js";
+export { Network, type NetworkFile } from "./protocol/network.js";
+export {
+  type Account,
+  type Allowance,
+  accountOf,
+  Body,
+  Payment,
+  parseAccount,
+  paymentId,
+  signPayment,
+  type Terms,
+  verifyPayment,
+} from "./protocol/payment.js";
+export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
+export { SecretKey } from "./protocol/signature.js";
+export { LogRecord } from "./protocol/vote.js";

@@ -1,0 +1,165 @@
+// The encoding (protocol §1). Only shortest forms are read, so a value that decodes has exactly one encoding.
+
+import { hex } from "@scure/base";
+import { ensure } from "../error.js";
+
+/** Fixed-length bytes (a hash, a key or a signature) in lower-case hex, so that `===` compares them. */
+export type Hex = string;
+
+export interface Codec<T> {
+  write(value: T, out: number[]): void;
+  read(input: Input): T;
+}
+
+export type Decoded<C> = C extends Codec<infer T> ? T : never;
+type Fields = Record<string, Codec<unknown>>;
+type Struct<F extends Fields> = { [K in keyof F]: Decoded<F[K]> };
+type Variant<V extends Record<string, Fields>> = { [K in keyof V]: { kind: K } & Struct<V[K]> }[keyof V];
+
+class Input {
+  constructor(public rest: Uint8Array) {}
+
+  take(length: number): Uint8Array {
+    ensure(length <= this.rest.length, "malformed", "the bytes end too soon");
+    const taken = this.rest.subarray(0, length);
+    this.rest = this.rest.subarray(length);
+    return taken;
+  }
+}
+
+export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
+  const out: number[] = [];
+  codec.write(value, out);
+  return Uint8Array.from(out);
+}
+
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const input = new Input(bytes);
+  const value = codec.read(input);
+  ensure(input.rest.length === 0, "malformed", "there are bytes after the end");
+  return value;
+}
+
+/** A `T` that travels as a `Raw`. */
+export function mapped<Raw, T>(raw: Codec<Raw>, to: (raw: Raw) => T, from: (value: T) => Raw): Codec<T> {
+  return { write: (value, out) => raw.write(from(value), out), read: (input) => to(raw.read(input)) };
+}
+
+/** Refuses, in both directions, the values that break a rule. */
+export function limited<T>(codec: Codec<T>, holds: (value: T) => boolean, rule: string): Codec<T> {
+  const check = (value: T) => {
+    ensure(holds(value), "malformed", rule);
+    return value;
+  };
+  return mapped(codec, check, check);
+}
+
+export const U64_MAX = 2n ** 64n - 1n;
+
+const leb128: Codec<bigint> = {
+  write(value, out) {
+    let rest = value;
+    for (; rest >= 0x80n; rest >>= 7n) out.push(Number(rest & 0x7fn) | 0x80);
+    out.push(Number(rest));
+  },
+  read(input) {
+    for (let value = 0n, shift = 0n; ; shift += 7n) {
+      const [byte = 0] = input.take(1);
+      ensure(
+        shift < 64n && (byte > 0 || shift === 0n),
+        "malformed",
+        "an integer is not in its shortest form",
+      );
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+  },
+};
+
+export const u64 = limited(leb128, (value) => value >= 0n && value <= U64_MAX, "an integer is out of range");
+const count = mapped(u64, Number, BigInt);
+export const u16 = limited(count, (value) => value <= 0xffff, "an index is out of range");
+
+const flag = limited(count, (value) => value <= 1, "a flag is neither 0 nor 1");
+export const bool = mapped(flag, Boolean, Number);
+
+export const bytes: Codec<Uint8Array> = {
+  write(value, out) {
+    count.write(value.length, out);
+    for (const byte of value) out.push(byte);
+  },
+  read: (input) => Uint8Array.from(input.take(count.read(input))),
+};
+
+export function fixed(length: number): Codec<Hex> {
+  const shape = new RegExp(`^[0-9a-f]{${2 * length}}$`);
+  return {
+    write(value, out) {
+      ensure(shape.test(value), "malformed", `expected ${2 * length} lower-case hex digits`);
+      out.push(...hex.decode(value));
+    },
+    read: (input) => hex.encode(input.take(length)),
+  };
+}
+
+export const hash = fixed(32);
+export const signature = fixed(64);
+
+export function list<T>(item: Codec<T>): Codec<T[]> {
+  return {
+    write(values, out) {
+      count.write(values.length, out);
+      for (const value of values) item.write(value, out);
+    },
+    read(input) {
+      // Nothing is reserved for the claimed count, so a false one only runs out of bytes.
+      const values: T[] = [];
+      for (let left = count.read(input); left > 0; left--) values.push(item.read(input));
+      return values;
+    },
+  };
+}
+
+export function optional<T>(item: Codec<T>): Codec<T | null> {
+  return {
+    write(value, out) {
+      bool.write(value !== null, out);
+      if (value !== null) item.write(value, out);
+    },
+    read: (input) => (bool.read(input) ? item.read(input) : null),
+  };
+}
+
+/** The fields, in the order in which they are written here. */
+export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
+  const entries = Object.entries(fields);
+  return {
+    write(value, out) {
+      for (const [name, field] of entries) field.write(value[name], out);
+    },
+    read: (input) =>
+      Object.fromEntries(entries.map(([name, field]) => [name, field.read(input)])) as Struct<F>,
+  };
+}
+
+/** One of several structs, numbered in the order in which they are written here and told apart by `kind`. */
+export function variants<V extends Record<string, Fields>>(cases: V): Codec<Variant<V>> {
+  const kinds = Object.keys(cases);
+  const codecs = Object.values(cases).map((fields) => struct(fields));
+  const numbered = (number: number) => {
+    const codec = codecs[number];
+    ensure(codec, "malformed", "there is no such variant");
+    return codec;
+  };
+  return {
+    write(value, out) {
+      const number = kinds.indexOf(value.kind as string);
+      count.write(number, out);
+      numbered(number).write(value, out);
+    },
+    read(input) {
+      const number = count.read(input);
+      return { kind: kinds[number], ...numbered(number).read(input) } as Variant<V>;
+    },
+  };
+}

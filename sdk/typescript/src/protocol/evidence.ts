@@ -1,0 +1,116 @@
+// Evidence (protocol §8): things that one validator signed, and that no honest validator signs together.
+
+import { ensure, TallylineError } from "../error.js";
+import { type Decoded, type Hex, hash, struct, variants } from "./codec.js";
+import { Path } from "./merkle.js";
+import type { Network } from "./network.js";
+import { compete, Payment, paymentId, verifyPayment } from "./payment.js";
+import {
+  bundleRoot,
+  ensureCovers,
+  LogRecord,
+  Seal,
+  sameStamp,
+  Vote,
+  verifyRecord,
+  verifySeal,
+  verifyVote,
+} from "./vote.js";
+
+const Utterance = variants({ seal: { seal: Seal }, vote: { bundle: hash, vote: Vote } });
+const PaymentVote = struct({ payment: Payment, path: Path, vote: Vote });
+
+export const Evidence = variants({
+  fork: { first: Utterance, second: Utterance },
+  broken_link: { first: Seal, second: Seal },
+  time_reversed: { first: Utterance, second: Utterance },
+  double_vote: { first: PaymentVote, second: PaymentVote },
+  overlapping_votes: { first: PaymentVote, second: PaymentVote },
+  invalid_vote: { only: PaymentVote },
+  unlogged_vote: { record: LogRecord, bundle: hash, vote: Vote },
+});
+type Evidence = Decoded<typeof Evidence>;
+
+/** The validator broke the rules. */
+export interface Convicted {
+  verdict: "convicted";
+  validator: number;
+  offence: Evidence["kind"];
+}
+
+/** Who is shown to have signed what, and whether it would be an offence if they were all one validator. */
+type Finding = [guilty: boolean, accused: { validator: number }, other?: { validator: number }];
+
+export function verifyEvidence(network: Network, evidence: Evidence): Convicted {
+  const [guilty, { validator }, other = { validator }] = examine(network, evidence);
+  ensure(
+    guilty && other.validator === validator,
+    "no_contradiction",
+    "honest validators could have signed all of this",
+  );
+  return { verdict: "convicted", validator, offence: evidence.kind };
+}
+
+function examine(network: Network, evidence: Evidence): Finding {
+  switch (evidence.kind) {
+    case "fork": {
+      const [a, b] = [uttered(network, evidence.first), uttered(network, evidence.second)];
+      const otherSeal = a.sealHash !== null && b.sealHash !== null && a.sealHash !== b.sealHash;
+      return [a.sequence === b.sequence && (a.timestamp !== b.timestamp || otherSeal), a, b];
+    }
+    case "broken_link": {
+      const [a, b] = [evidence.first.header, evidence.second.header];
+      const sealHash = verifySeal(network, evidence.first);
+      verifySeal(network, evidence.second);
+      return [a.sequence + 1n === b.sequence && b.previous !== sealHash, a, b];
+    }
+    case "time_reversed": {
+      const [a, b] = [uttered(network, evidence.first), uttered(network, evidence.second)];
+      return [a.sequence < b.sequence && a.timestamp > b.timestamp, a, b];
+    }
+    case "double_vote": {
+      const [a, b] = [cast(network, evidence.first), cast(network, evidence.second)];
+      const sameVote =
+        sameStamp(a, b) && a.sequence === b.sequence && a.timestamp === b.timestamp && a.index === b.index;
+      return [a.id === b.id && !sameVote, a, b];
+    }
+    case "overlapping_votes": {
+      const [a, b] = [cast(network, evidence.first), cast(network, evidence.second)];
+      return [a.id !== b.id && compete(a.terms, b.terms), a, b];
+    }
+    case "invalid_vote":
+      return [isInvalid(network, evidence.only.payment), cast(network, evidence.only)];
+    case "unlogged_vote": {
+      const { record, bundle, vote } = evidence;
+      verifyRecord(network, record);
+      verifyVote(network, bundle, vote);
+      const logged = record.stamps.some((stamp) => sameStamp(stamp, { bundle, exclusions: vote.exclusions }));
+      return [record.seal.header.sequence === vote.sequence && !logged, record.seal.header, vote];
+    }
+  }
+}
+
+function uttered(network: Network, said: Decoded<typeof Utterance>) {
+  const sealHash: Hex | null =
+    said.kind === "seal" ? verifySeal(network, said.seal) : verifyVote(network, said.bundle, said.vote);
+  return { ...(said.kind === "seal" ? said.seal.header : said.vote), sealHash };
+}
+
+function cast(network: Network, { payment, path, vote }: Decoded<typeof PaymentVote>) {
+  const id = paymentId(network, payment.terms);
+  const bundle = bundleRoot(id, payment.signature, path);
+  verifyVote(network, bundle, vote);
+  ensureCovers(vote, path.index);
+  return { ...vote, id, bundle, index: path.index, terms: payment.terms };
+}
+
+function isInvalid(network: Network, payment: Payment): boolean {
+  try {
+    verifyPayment(network, payment);
+    return false;
+  } catch (error) {
+    // A fault of our own must not convict anyone.
+    if (error instanceof TallylineError) return true;
+    throw error;
+  }
+}

@@ -1,0 +1,107 @@
+// The network file (protocol §3): the one thing that a client takes on trust.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { parse } from "smol-toml";
+import { ensure, TallylineError } from "../error.js";
+import { Quorum } from "./bounds.js";
+import { bytes, type Hex, hash, list, struct, u16 } from "./codec.js";
+import { digest, isWeak } from "./signature.js";
+
+export interface Member {
+  name: string;
+  key: Hex;
+  http?: string;
+}
+
+export interface Service {
+  name: string;
+  link_key: Hex;
+  http: string;
+}
+
+/** A network file, with the keys that it has in TOML. */
+export interface NetworkFile {
+  name: string;
+  byzantine: number;
+  omission: number;
+  validators: (Member & { link_key: Hex })[];
+  banks: Member[];
+  gateways?: Service[];
+  archives?: Service[];
+}
+
+const Membership = struct({
+  name: bytes,
+  byzantine: u16,
+  omission: u16,
+  validators: list(hash),
+  banks: list(hash),
+});
+
+export class Network {
+  readonly id: Hex;
+  readonly name: string;
+  readonly quorum: Quorum;
+  readonly validators: readonly Member[];
+  readonly banks: readonly Member[];
+  readonly gateways: readonly Service[];
+  readonly archives: readonly Service[];
+
+  constructor(file: NetworkFile) {
+    const { name, byzantine, omission, validators, banks, gateways = [], archives = [] } = file;
+    const shaped = typeof name === "string" && [validators, banks, gateways, archives].every(Array.isArray);
+    ensure(shaped, "malformed", "a network file has a name, validators and banks");
+    const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= 16_384;
+    ensure(sized, "size", "a network has at most 1,024 validators, and 1 to 16,384 banks");
+    this.quorum = new Quorum(validators.length, byzantine, omission);
+    this.name = name;
+    this.validators = validators.map((member) => ({ ...member, key: keyOf(member?.key) }));
+    this.banks = banks.map((member) => ({ ...member, key: keyOf(member?.key) }));
+    this.gateways = gateways;
+    this.archives = archives;
+
+    const keys = {
+      validators: this.validators.map(({ key }) => key),
+      banks: this.banks.map(({ key }) => key),
+    };
+    const linkKeys = [...validators, ...gateways, ...archives].map((node) => keyOf(node?.link_key));
+    const seen = new Set<Hex>();
+    for (const key of [...keys.validators, ...keys.banks, ...linkKeys]) {
+      ensure(!isWeak(key), "weak_key", `anyone can sign for the key ${key}`);
+      ensure(!seen.has(key), "repeated_key", `the key ${key} appears more than once`);
+      seen.add(key);
+    }
+    this.id = digest("tl/network", Membership, { name: utf8ToBytes(name), byzantine, omission, ...keys });
+  }
+
+  static fromToml(text: string): Network {
+    try {
+      return new Network(parse(text) as unknown as NetworkFile);
+    } catch (error) {
+      if (error instanceof TallylineError) throw error;
+      throw new TallylineError("malformed", `the network file is malformed: ${error}`);
+    }
+  }
+
+  /** What a payment carries of the id. */
+  get tag(): Hex {
+    return this.id.slice(0, 8);
+  }
+
+  validatorKey(index: number): Hex {
+    const validator = this.validators[index];
+    ensure(validator, "unknown_validator", `validator ${index} is not in the network`);
+    return validator.key;
+  }
+
+  bank(index: number): Member {
+    const bank = this.banks[index];
+    ensure(bank, "unknown_bank", `bank ${index} is not in the network`);
+    return bank;
+  }
+}
+
+function keyOf(text: unknown): Hex {
+  ensure(typeof text === "string", "malformed", "a member of the network has no key");
+  return text.toLowerCase();
+}

@@ -1,0 +1,53 @@
+// Proof files (protocol §8): what `tallyline verify` reads and the HTTP API serves.
+
+import { ensure } from "../error.js";
+import { decode, hash, variants } from "./codec.js";
+import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
+import type { Network } from "./network.js";
+import { type Confirmed, type Dead, DeathProof, Endorsement, verifyDeath, verifyReceipt } from "./receipt.js";
+
+const MAGIC = "TLY1";
+
+const Proof = variants({
+  receipt: { receipt: Endorsement },
+  death: { death: DeathProof },
+  evidence: { evidence: Evidence },
+});
+
+/** What a file proved, and the file, to keep or to show to someone else. */
+export type Verdict = (Confirmed | Dead | Convicted) & { proof: Uint8Array };
+/** How a payment ended. */
+export type Fate = Extract<Verdict, Confirmed | Dead>;
+/** A payment that is final. */
+export type Paid = Extract<Verdict, Confirmed>;
+
+/** Checks a receipt, a proof of death or evidence, with nothing but the network file. Throws if it proves nothing. */
+export function verifyProof(network: Network, proof: Uint8Array): Verdict {
+  ensure(
+    String.fromCharCode(...proof.subarray(0, 4)) === MAGIC,
+    "not_a_proof",
+    "this is not a Tallyline proof",
+  );
+  const id = decode(hash, proof.subarray(4, 36));
+  ensure(id === network.id, "wrong_network", `the proof is for another network, ${id}`);
+  const content = decode(Proof, proof.subarray(36));
+  switch (content.kind) {
+    case "receipt":
+      return { ...verifyReceipt(network, content.receipt), proof };
+    case "death":
+      return { ...verifyDeath(network, content.death), proof };
+    case "evidence":
+      return { ...verifyEvidence(network, content.evidence), proof };
+  }
+}
+
+/** As `verifyProof`, for a file that is said to settle the payment `id`. */
+export function verifyFate(network: Network, id: string, proof: Uint8Array): Fate {
+  const verdict = verifyProof(network, proof);
+  ensure(
+    verdict.verdict !== "convicted" && verdict.id === id,
+    "wrong_payment",
+    "the proof is not about this payment",
+  );
+  return verdict;
+}

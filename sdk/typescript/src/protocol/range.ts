@@ -1,0 +1,27 @@
+// Ranges of the line of all that an account will ever spend.
+
+/** The points from `start` up to, but not including, `end`. */
+export interface Range {
+  start: bigint;
+  end: bigint;
+}
+
+export const least = (a: bigint, b: bigint) => (a < b ? a : b);
+export const greatest = (a: bigint, b: bigint) => (a > b ? a : b);
+
+export function overlap(a: Range, b: Range): boolean {
+  return greatest(a.start, b.start) < least(a.end, b.end);
+}
+
+/** The pieces of `whole` that none of `taken` covers, lowest first. */
+export function uncovered(whole: Range, taken: readonly Range[]): Range[] {
+  const pieces: Range[] = [];
+  let start = whole.start;
+  for (const range of taken
+    .filter((range) => overlap(range, whole))
+    .sort((a, b) => Number(a.start - b.start))) {
+    if (start < range.start) pieces.push({ start, end: range.start });
+    start = greatest(start, range.end);
+  }
+  return start < whole.end ? [...pieces, { start, end: whole.end }] : pieces;
+}

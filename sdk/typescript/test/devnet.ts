@@ -1,0 +1,93 @@
+// A real network of real processes, for this package's tests and the explorer's.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { BankOperator, Network, SecretKey, Wallet, type WalletOptions } from "@tallyline/sdk";
+import { FileJournal } from "@tallyline/sdk/node";
+
+const root = fileURLToPath(new URL("../../..", import.meta.url));
+export const TALLYLINE = resolve(root, process.env.CARGO_TARGET_DIR ?? "target", "debug/tallyline");
+
+/** Long, because these tests are about answers and the machine may be busy. */
+export const PATIENCE_MS = 120_000;
+
+export async function eventually(what: string, holds: () => unknown): Promise<void> {
+  for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(50)) {
+    if (Date.now() > deadline) throw new Error(`never happened: ${what}`);
+  }
+}
+
+export class Devnet {
+  readonly network: Network;
+  readonly #wallets: Wallet[] = [];
+
+  private constructor(
+    readonly dir: string,
+    private readonly child: ChildProcess,
+  ) {
+    this.network = Network.fromToml(readFileSync(join(dir, "network.toml"), "utf8"));
+  }
+
+  static async start(): Promise<Devnet> {
+    if (!existsSync(TALLYLINE)) throw new Error("run `cargo build` first");
+    const dir = mkdtempSync(join(tmpdir(), "tallyline-sdk-"));
+    const child = spawn(TALLYLINE, ["devnet", "--dir", dir], { stdio: "ignore" });
+    process.once("exit", () => child.kill());
+    await eventually(
+      "the devnet is ready",
+      () => child.exitCode !== null || existsSync(join(dir, "devnet.json")),
+    );
+    if (child.exitCode !== null) throw new Error(`the devnet did not start; see ${dir}/logs`);
+    return new Devnet(dir, child);
+  }
+
+  node(role: string, index: number): { pid: number; http: string } {
+    const { nodes } = JSON.parse(readFileSync(join(this.dir, "devnet.json"), "utf8"));
+    return nodes.find((node: { role: string; index: number }) => node.role === role && node.index === index);
+  }
+
+  /** Freezes some nodes for as long as `work` takes. */
+  async pausing<T>(role: string, indexes: number[], work: () => Promise<T>): Promise<T> {
+    const pids = indexes.map((index) => this.node(role, index).pid);
+    for (const pid of pids) process.kill(pid, "SIGSTOP");
+    try {
+      return await work();
+    } finally {
+      for (const pid of pids) process.kill(pid, "SIGCONT");
+    }
+  }
+
+  /** A new key, with money at bank 0. */
+  async customer(deposit = 1000n): Promise<SecretKey> {
+    const key = SecretKey.generate();
+    const bank = new BankOperator(this.network, readFileSync(join(this.dir, "keys/bank-0.token"), "utf8"));
+    await bank.openAccount(`0:${key.publicKey}`);
+    await bank.deposit(`0:${key.publicKey}`, "first", deposit);
+    return key;
+  }
+
+  journal(name: string): Promise<FileJournal> {
+    return FileJournal.open(join(this.dir, `${name}.journal`));
+  }
+
+  async wallet(key: SecretKey, options: Partial<WalletOptions> = {}): Promise<Wallet> {
+    const journal = options.journal ?? (await this.journal(key.publicKey));
+    const wallet = await Wallet.open({ network: this.network, key, bank: 0, ...options, journal });
+    this.#wallets.push(wallet);
+    return wallet;
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all(this.#wallets.map((wallet) => wallet.close()));
+    this.child.kill();
+    await once(this.child, "exit");
+    rmSync(this.dir, { recursive: true });
+  }
+}
+
+export const stranger = () => `1:${SecretKey.generate().publicKey}`;

@@ -1,0 +1,21 @@
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+
+/** A server that answers as it is told until the test ends. Returns its URL. */
+export async function liar(t: TestContext, answer: (response: ServerResponse, body: string) => unknown) {
+  const server = createServer((request, response) =>
+    text(request).then(
+      (body) => answer(response, body),
+      () => {},
+    ),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export const says = (status: number, body: unknown) => (response: ServerResponse) =>
+  response.writeHead(status).end(JSON.stringify(body));

@@ -1,0 +1,122 @@
+// The SDK speaks HTTP only. This spells out the link messages as the protocol document does, to show that it is right.
+
+import { deepEqual, equal } from "node:assert/strict";
+import { test } from "node:test";
+import { hex } from "@scure/base";
+import {
+  bool,
+  bytes,
+  type Codec,
+  decode,
+  encode,
+  hash,
+  list,
+  optional,
+  struct,
+  u16,
+  u64,
+  variants,
+} from "../src/protocol/codec.js";
+import { Payment } from "../src/protocol/payment.js";
+import { Place } from "../src/protocol/receipt.js";
+import { LogRecord, Seal, Vote } from "../src/protocol/vote.js";
+import { cases, outcome } from "./vectors.js";
+
+const holes = list(struct({ start: u64, end: u64 }));
+const voteOnBundle = struct({ bundle: hash, vote: Vote });
+const Body = { root: hash, body: optional(bytes) };
+const reason = variants({
+  WrongNetwork: {},
+  UnknownBank: {},
+  WeakKey: {},
+  ZeroAmount: {},
+  Overflow: {},
+  FloorAboveOffset: {},
+  Unfunded: {},
+  ForgedPayment: {},
+  ForgedAllowance: {},
+});
+const error = variants({
+  Malformed: {},
+  WrongRoot: {},
+  Repeated: { index: u16 },
+  Invalid: { index: u16, reason },
+});
+const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes } });
+const failure = variants({
+  Invalid: { reason },
+  Busy: {},
+  NoQuorum: {},
+  Overlaps: {},
+  Early: {},
+  TooManyHoles: { holes },
+});
+
+const types: Record<string, Codec<unknown>> = {
+  ToValidator: variants({
+    Greeting: {
+      network: hash,
+      newestSeal: optional(Seal),
+      newestVote: optional(voteOnBundle),
+      submits: bool,
+    },
+    Submit: { root: hash, body: bytes },
+    Follow: { start: variants({ At: { sequence: u64 }, Before: { time: u64 }, Newest: {} }) },
+    GetBodies: { wanted: list(struct({ sequence: u64, root: hash })) },
+    Archived: { sequence: u64 },
+  }),
+  FromValidator: variants({
+    Welcome: { first: u64, next: u64 },
+    Answer: {
+      bundle: hash,
+      vote: optional(Vote),
+      earlier: list(voteOnBundle),
+      refusals: list(struct({ index: u16, refusal })),
+    },
+    Rejected: { root: hash, rejection: variants({ Bad: { error }, Busy: {} }) },
+    Record: { record: LogRecord },
+    Pruned: { first: u64 },
+    Body,
+  }),
+  ToGateway: variants({ Submit: { payments: list(Payment) } }),
+  FromGateway: variants({
+    Receipts: {
+      certificates: list(struct({ bundle: hash, votes: list(Vote) })),
+      entries: list(struct({ id: hash, places: list(struct({ certificate: u16, place: Place })) })),
+    },
+    Failed: { failures: list(struct({ id: hash, failure })) },
+  }),
+  ToArchive: variants({
+    NewestSeal: { validator: u16 },
+    Heads: {},
+    Records: { validator: u16, from: u64 },
+    Bodies: { roots: list(hash) },
+  }),
+  FromArchive: variants({
+    NewestSeal: { seal: optional(Seal) },
+    Heads: { heads: list(optional(Seal)) },
+    Records: { records: list(LogRecord) },
+    Body,
+  }),
+};
+
+/** The names of the messages' own variants in a value, which both sides write with a capital. */
+function names(value: unknown): string[] {
+  const text = JSON.stringify(value, (_, item) => (typeof item === "bigint" ? 0 : item));
+  return (text.match(/"[A-Z]\w+"/g) ?? [])
+    .filter((name) => name !== '"Signed"' && name !== '"Sealed"')
+    .sort();
+}
+
+test("link messages", () => {
+  for (const { type, bytes, value, error } of cases("messages.jsonl")) {
+    const codec = types[type] as Codec<unknown>;
+    const message = outcome(() => decode(codec, hex.decode(bytes)));
+    if (error) {
+      deepEqual(message, { error });
+    } else {
+      deepEqual(names(message), names(value));
+      equal(hex.encode(encode(codec, message)), bytes);
+    }
+  }
+});

@@ -1,0 +1,85 @@
+import { deepEqual, equal, match, rejects } from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { after, before, describe, test } from "node:test";
+import { promisify } from "node:util";
+import { base64 } from "@scure/base";
+import { type TillOptions, watchIncoming } from "@tallyline/sdk";
+import { Devnet, PATIENCE_MS, stranger } from "./devnet.js";
+import { liar } from "./liar.js";
+
+describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  before(async () => {
+    devnet = await Devnet.start();
+  });
+  after(() => devnet.stop());
+
+  /** Opens the till, and returns each taking's number and amount up to the one numbered `last`. */
+  async function takings(account: string, last: number, options: Partial<TillOptions> = {}) {
+    const [journal, taken] = [await devnet.journal(account), []] as [
+      TillOptions["journal"],
+      [number, bigint][],
+    ];
+    for await (const { number, payment } of watchIncoming({
+      network: devnet.network,
+      account,
+      journal,
+      ...options,
+    })) {
+      taken.push([number, payment.terms.amount]);
+      if (number === last) break;
+    }
+    return taken;
+  }
+
+  test("counts each payment once, and gets what it missed while closed", async () => {
+    const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const [live] = await Promise.all([takings(payee, 0), wallet.pay({ payee, amount: 1n })]);
+    deepEqual(live, [[0, 1n]]);
+    await wallet.pay({ payee, amount: 2n });
+    deepEqual(await devnet.pausing("archive", [0], () => takings(payee, 1, { from: 1 })), [[1, 2n]]);
+    await wallet.pay({ payee, amount: 3n });
+    deepEqual(await takings(payee, 2), [
+      [0, 1n],
+      [1, 2n],
+      [2, 3n],
+    ]);
+    await rejects(takings(payee, 3, { from: 3, signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
+  });
+
+  test("believes no replayed, damaged or foreign receipt", async (t) => {
+    const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const pay = async (payee: string, amount: bigint) => (await wallet.pay({ payee, amount })).proof;
+    const [first, foreign, spoiled, last] = await Promise.all([
+      pay(payee, 1n),
+      pay(stranger(), 2n),
+      pay(payee, 3n),
+      pay(payee, 4n),
+    ]);
+    spoiled.set([~(spoiled.at(-9) ?? 0)], spoiled.length - 9);
+    const connections = [[first, first, foreign], [spoiled], [first, last]];
+    const archive = await liar(t, (response) => {
+      const event = (proof: Uint8Array) =>
+        `data: ${JSON.stringify({ cursor: "x", proof: base64.encode(proof) })}\n\n`;
+      response.write((connections.shift() ?? []).map(event).join(""));
+    });
+    deepEqual(await takings(payee, 1, { archives: [archive] }), [
+      [0, 1n],
+      [1, 4n],
+    ]);
+  });
+
+  test("the examples pay each other, once", async (t) => {
+    const example = (name: string, ...rest: string[]) =>
+      promisify(execFile)(process.execPath, ["--import", "tsx", `examples/${name}.ts`, devnet.dir, ...rest]);
+    const till = example("till", "coffee-1");
+    t.after(() => till.child.kill());
+    const [greeting] = await once(till.child.stdout as NodeJS.ReadableStream, "data");
+    const account = String(greeting).trim().split(" ").at(-1) ?? "";
+    const paid = await example("wallet", account, "coffee-1");
+    match(paid.stdout, /with 9650 left/);
+    equal((await example("wallet", account, "coffee-1")).stdout, paid.stdout);
+    match((await till).stdout, /coffee-1 is paid by [0-9a-f]{64}, and that is final/);
+  });
+});

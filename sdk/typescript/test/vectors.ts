@@ -1,0 +1,23 @@
+import { readFileSync } from "node:fs";
+import { Network, TallylineError } from "@tallyline/sdk";
+
+export const read = (file: string) =>
+  readFileSync(new URL(`../../../vectors/${file}`, import.meta.url), "utf8");
+
+export const network = Network.fromToml(read("network.toml"));
+
+export const cases = (file: string) =>
+  read(file)
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+
+/** What `work` gives, or the code that it refuses with. Any other exception fails the test. */
+export function outcome<T>(work: () => T): T | { error: string } {
+  try {
+    return work();
+  } catch (error) {
+    if (error instanceof TallylineError) return { error: error.code };
+    throw error;
+  }
+}

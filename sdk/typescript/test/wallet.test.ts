@@ -1,0 +1,173 @@
+import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { after, before, describe, test } from "node:test";
+import { base64 } from "@scure/base";
+import { call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
+import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
+import { liar, says } from "./liar.js";
+
+describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  before(async () => {
+    devnet = await Devnet.start();
+  });
+  after(() => devnet.stop());
+  const gateway = (index: number) => devnet.node("gateway", index).http;
+  const bill = (amount: bigint, reference = "") => ({ payee: stranger(), amount, reference });
+
+  test("pays beyond 2^53, and the Rust program and an archive agree", async () => {
+    const wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
+    const { id, proof } = await wallet.pay(bill(2n ** 53n + 1n));
+    equal(await wallet.balance(), 2n ** 60n - 2n ** 53n - 1n);
+    writeFileSync(`${devnet.dir}/paid`, proof);
+    execFileSync(TALLYLINE, ["verify", "--network", `${devnet.dir}/network.toml`, `${devnet.dir}/paid`]);
+    await eventually("an archive has the receipt", async () => {
+      const asked = call<{ proof: string }>(devnet.node("archive", 0).http, `/v1/payments/${id}/receipt`);
+      const answer = await asked.catch(() => null);
+      return answer && verifyFate(devnet.network, id, fromBase64(answer.proof));
+    });
+  });
+
+  test("has many in flight, and never signs beyond its allowance", async () => {
+    const wallet = await devnet.wallet(await devnet.customer(200n));
+    const outcomes = await Promise.allSettled(Array.from({ length: 22 }, () => wallet.pay(bill(10n))));
+    const refusals = outcomes.flatMap((outcome) =>
+      outcome.status === "rejected" ? [outcome.reason.code] : [],
+    );
+    deepEqual(refusals, ["insufficient", "insufficient"]);
+  });
+
+  test("pays one bill once, however often it is asked and across a restart", async () => {
+    const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
+    const wallet = await devnet.wallet(key);
+    const [first, second] = await Promise.all([wallet.pay(lunch), wallet.pay(lunch)]);
+    await rejects(devnet.wallet(key), { code: "in_use" });
+    await wallet.close();
+    const reopened = await devnet.wallet(key);
+    deepEqual([second.id, (await reopened.pay(lunch)).id], [first.id, first.id]);
+    await rejects(reopened.pay({ ...lunch, amount: 101n }), { code: "reference_taken" });
+    equal(await reopened.balance(), 900n);
+  });
+
+  test("sends nothing that it could not save", async (t) => {
+    const sent: string[] = [];
+    const journal: Journal = {
+      read: async () => [],
+      append: () => Promise.reject(new Error("full")),
+      close: async () => {},
+    };
+    const spy = await liar(t, (response, body) => response.end(void sent.push(body)));
+    const wallet = await devnet.wallet(await devnet.customer(), {
+      journal,
+      gateways: [spy],
+      archives: [spy],
+    });
+    const lunch = bill(1n, "lunch");
+    for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
+      await rejects(attempt, /full/);
+    }
+    deepEqual(sent, []);
+  });
+
+  test("waits without a quorum, and finishes the same payment after a restart", async () => {
+    const key = await devnet.customer();
+    const wallet = await devnet.wallet(key);
+    const id = await wallet.prepare(bill(5n));
+    await devnet.pausing("validator", [0, 1], async () => {
+      await rejects(wallet.fate(id, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
+      await wallet.close();
+    });
+    const fates = await (await devnet.wallet(key)).resume();
+    deepEqual(
+      fates.map(({ id, verdict }) => [id, verdict]),
+      [[id, "confirmed"]],
+    );
+  });
+
+  test("hedges past a frozen gateway without waiting for it to fail", async () => {
+    const failed: string[] = [];
+    const options = {
+      gateways: [gateway(0), gateway(1)],
+      onSetback: (server: string) => failed.push(server),
+    };
+    const wallet = await devnet.wallet(await devnet.customer(), options);
+    await devnet.pausing("gateway", [0], () => wallet.pay(bill(5n)));
+    ok(!failed.includes(gateway(0)));
+  });
+
+  test("fails over past gateways that are down or lie", async (t) => {
+    const other = base64.encode((await (await devnet.wallet(await devnet.customer())).pay(bill(5n))).proof);
+    const lies = [
+      says(200, { receipt: other }),
+      says(200, null),
+      says(200, { receipt: "A".repeat(5 << 20) }),
+      says(409, { code: "dead", proof: other }),
+      says(409, { code: "too_many_holes", holes: 7 }),
+      says(422, { code: "invalid_payment", retry: false }),
+    ];
+    const gateways = [
+      "http://127.0.0.1:1",
+      ...(await Promise.all(lies.map((lie) => liar(t, lie)))),
+      gateway(0),
+    ];
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways, hedgeAfterMs: 10 * PATIENCE_MS });
+    equal((await wallet.pay(bill(7n))).payment.terms.amount, 7n);
+  });
+
+  test("gets the receipt from an archive when a gateway keeps it", async (t) => {
+    const keeper = await liar(t, (_, body) =>
+      call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => {}),
+    );
+    await (await devnet.wallet(await devnet.customer(), { gateways: [keeper] })).pay(bill(5n));
+  });
+
+  test("sends the payments in a hole again when told to", async (t) => {
+    const offers: string[] = [];
+    const picky = await liar(t, async (response, body) => {
+      const refuses = offers.push(body) > 1 && offers.lastIndexOf(offers[0] ?? "") === 0;
+      if (refuses) return says(409, { code: "too_many_holes", holes: [{ start: "0", end: "5" }] })(response);
+      says(
+        200,
+        await call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => null),
+      )(response);
+    });
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways: [picky] });
+    await wallet.pay(bill(5n));
+    await wallet.pay(bill(6n));
+    ok(offers.lastIndexOf(offers[0] ?? "") > 0);
+  });
+
+  test("cancels, gets the money back, and may then pay the bill anew", async () => {
+    const [wallet, lunch] = [await devnet.wallet(await devnet.customer()), bill(600n, "lunch")];
+    const id = await wallet.prepare(lunch);
+    equal((await wallet.cancel(id)).verdict, "dead");
+    await eventually("the bank refunds", async () => (await wallet.balance()) === 1000n);
+    const paid = await wallet.pay(lunch);
+    notEqual(paid.id, id);
+    equal((await wallet.cancel(paid.id)).verdict, "confirmed");
+    equal(await wallet.balance(), 400n);
+  });
+
+  test("learns from a proof of death that its key was used elsewhere", async () => {
+    const [key, lunch] = [await devnet.customer(), bill(300n, "lunch")];
+    await (await devnet.wallet(key)).pay(bill(100n));
+    const twin = await devnet.wallet(key, { journal: await devnet.journal("twin") });
+    const id = await twin.prepare(lunch);
+    await rejects(twin.pay(lunch), { code: "dead" });
+    equal((await twin.pay(lunch)).payment.terms.offset, 300n);
+    await twin.cancel(id);
+    await eventually("the bank refunds what the rival left", async () => (await twin.balance()) === 600n);
+  });
+
+  test("is restored from its key alone", async () => {
+    const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
+    const paid = await (await devnet.wallet(key)).pay(lunch);
+    const restored = await devnet.wallet(key, { journal: await devnet.journal("restored") });
+    await eventually("an archive lists the payment", () =>
+      restored.restore().then(() => restored.payments.length),
+    );
+    equal((await restored.pay(lunch)).id, paid.id);
+    equal((await restored.pay(bill(1n))).payment.terms.offset, 100n);
+  });
+});

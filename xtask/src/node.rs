@@ -1,0 +1,26 @@
+//! The checks of the TypeScript SDK and of the explorer, both against real networks.
+
+use anyhow::Result;
+
+use crate::shell::{command, require_package, run, succeeds};
+
+pub fn sdk() -> Result<()> {
+    prepare()?;
+    run(&mut command("npm run check"))?;
+    run(&mut command("npm test --workspace sdk/typescript"))
+}
+
+/// Among these is the check that the committed page is what its sources build.
+pub fn explorer() -> Result<()> {
+    prepare()?;
+    if std::env::var_os("CHROMIUM").is_none() && !succeeds("google-chrome --version") {
+        require_package("chromium --version", "chromium")?;
+    }
+    run(&mut command("npm test --workspace explorer"))
+}
+
+fn prepare() -> Result<()> {
+    require_package("npm --version", "nodejs npm")?;
+    run(&mut command("npm ci --ignore-scripts --no-audit --no-fund --prefer-offline"))?;
+    crate::rust::build()
+}
