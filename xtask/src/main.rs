@@ -3,6 +3,7 @@
 //! `cargo xtask test lint rust` runs only the named steps. `cargo xtask bugs` checks that the simulator
 //! catches planted bugs.
 
+mod api;
 mod bugs;
 mod node;
 mod rust;
@@ -22,6 +23,7 @@ const STEPS: &[Step] = &[
     ("rust", rust::test),
     ("sdk", node::sdk),
     ("explorer", node::explorer),
+    ("api", api::test),
 ];
 
 fn main() -> ExitCode {

@@ -66,7 +66,7 @@ pub fn router(bank: Arc<Bank>, token: &str, monitor: Monitor, failures: mpsc::Se
 #[utoipa::path(
     get,
     path = "/v1/accounts/{account}",
-    params(("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$")),
+    params(("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$")),
     responses(
         (status = 200, description = "The account", body = Standing),
         (status = "default", description = "`malformed`, `unknown_account` or `catching_up`",
@@ -86,7 +86,7 @@ async fn standing(
 #[utoipa::path(
     put,
     path = "/v1/accounts/{account}",
-    params(("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$")),
+    params(("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$")),
     security(("operator" = [])),
     responses(
         (status = 200, description = "The account is open", body = Standing),
@@ -104,7 +104,7 @@ async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Resul
     put,
     path = "/v1/accounts/{account}/deposits/{name}",
     params(
-        ("account" = String, Path, description = "`bank:key`", pattern = "^[0-9]{1,5}:[0-9a-f]{64}$"),
+        ("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$"),
         ("name" = String, Path, description = "The operator's own name for it", min_length = 1, max_length = 64),
     ),
     request_body = Deposit,

@@ -17,7 +17,7 @@ const MAX_WAIT_MS: u32 = 25_000;
 const POLL: Duration = Duration::from_millis(50);
 
 /// Confirmed payments to a bank's accounts and dead payments from them, each at least once.
-#[utoipa::path(get, path = "/v1/banks/{bank}/feed", params(("bank" = u16, Path), FeedQuery),
+#[utoipa::path(get, path = "/v1/banks/{bank}/feed", params(("bank" = u16, Path, maximum = 65535), FeedQuery),
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn feed(
     State(desk): State<Desk>,

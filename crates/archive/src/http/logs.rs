@@ -15,7 +15,7 @@ use crate::holdings::Holdings;
 const DEFAULT_PAGE: u32 = 100;
 
 /// A bundle's body.
-#[utoipa::path(get, path = "/v1/bundles/{root}", params(("root" = String, Path, pattern = "^[0-9a-f]{64}$")),
+#[utoipa::path(get, path = "/v1/bundles/{root}", params(("root" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = BundleBody), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn bundle(State(desk): State<Desk>, Path(root): Path<String>) -> Answer<Json<BundleBody>> {
     let (root, readiness) = (parse("root", &root)?, desk.require_ready());
@@ -28,7 +28,7 @@ pub(super) async fn bundle(State(desk): State<Desk>, Path(root): Path<String>) -
 }
 
 /// Part of a validator's log.
-#[utoipa::path(get, path = "/v1/validators/{index}/log", params(("index" = u16, Path), LogQuery),
+#[utoipa::path(get, path = "/v1/validators/{index}/log", params(("index" = u16, Path, maximum = 65535), LogQuery),
     responses((status = 200, body = LogPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn log(
     State(desk): State<Desk>,

@@ -24,7 +24,7 @@ const OCTET_STREAM: &str = "application/octet-stream";
 
 /// Where a payment stands.
 #[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "payment_status",
-    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn status(
     Shared(desk): Shared<Desk>,
@@ -39,7 +39,7 @@ pub(super) async fn status(
 
 /// Each validator's first vote for a payment.
 #[utoipa::path(get, path = "/v1/payments/{id}/votes",
-    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) -> Answer<Json<Votes>> {
     let found = find(&desk, Lane::Proofs, &id, |inquiry, dossier, state, _| {
@@ -50,7 +50,7 @@ pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) ->
 
 /// A confirmed payment's receipt.
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt",
-    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn receipt(
@@ -63,7 +63,7 @@ pub(super) async fn receipt(
 
 /// A dead payment's proof of death.
 #[utoipa::path(get, path = "/v1/payments/{id}/death",
-    params(("id" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn death(

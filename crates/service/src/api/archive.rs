@@ -218,8 +218,10 @@ pub struct HistoryQuery {
     #[param(inline)]
     pub direction: Option<Direction>,
     /// The `next` of the page before.
+    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
     pub cursor: Option<String>,
     /// The most payments to give: 50 unless told, and never over 500.
+    #[param(format = "uint32", maximum = 4294967295u32)]
     pub limit: Option<u32>,
 }
 
@@ -240,6 +242,7 @@ pub struct History {
 #[into_params(parameter_in = Query)]
 pub struct CursorQuery {
     /// The id of the last event handled, or `now`. Without it the stream starts at the account's first payment.
+    #[param(pattern = "^(now|[0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
     pub cursor: Option<String>,
 }
 
@@ -260,8 +263,10 @@ pub struct Incoming {
 #[into_params(parameter_in = Query)]
 pub struct FeedQuery {
     /// The cursor of the last page handled. Without it the feed starts at its beginning.
+    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
     pub cursor: Option<String>,
     /// How long to wait if there is nothing new: 10,000 unless told, and never over 25,000.
+    #[param(format = "uint32", maximum = 4294967295u32)]
     pub wait_ms: Option<u32>,
 }
 
@@ -340,8 +345,10 @@ pub struct BundleBody {
 #[into_params(parameter_in = Query)]
 pub struct LogQuery {
     /// The first sequence number: 0 unless told.
+    #[param(format = "uint64", maximum = 18446744073709551615u64)]
     pub from: Option<u64>,
     /// The most records to give: 100 unless told. A page also ends at about half a megabyte.
+    #[param(format = "uint32", maximum = 4294967295u32)]
     pub limit: Option<u32>,
 }
 
