@@ -6,6 +6,7 @@ import { count } from "./format.js";
 export function Positions() {
   const { value, error } = usePolled(archive.positions, 1000);
   const banks = (value?.banks ?? []).map((bank) => ({ ...bank, net: BigInt(bank.net) }));
+  banks.sort((a, b) => Number(b.net - a.net));
   const widest = banks.reduce((widest, { net }) => Math.max(widest, Math.abs(Number(net))), 1);
   return (
     <section class="card" aria-label="Net positions">

@@ -13,7 +13,7 @@ export interface Timing {
   max: number | null;
 }
 
-const [WIDTH, HEIGHT, MARGIN, TOP, BASE, DOT] = [800, 190, 56, 26, 162, 9];
+const [WIDTH, HEIGHT, MARGIN, TOP, BASE, DOT] = [800, 200, 56, 26, 172, 10];
 
 /** The stretch of time to draw, and the vote that times are measured from. */
 function fit({ votes, timestamp, min, max }: Timing) {

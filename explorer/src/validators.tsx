@@ -36,7 +36,8 @@ export function Validators({ status, inspect }: { status: Status; inspect: (subj
   const [chosen, choose] = useState<number>();
   const { validators, now } = status;
   const shown = validators[chosen ?? -1] ?? validators.toSorted((a, b) => rank(a) - rank(b))[0];
-  const hadGap = ({ gaps }: Validator) => gaps.some(({ to }) => now - to < RECENT_GAP_US);
+  // Every log begins by declaring all earlier time a gap, which is no news.
+  const hadGap = ({ gaps }: Validator) => gaps.some(({ from, to }) => from > 0 && now - to < RECENT_GAP_US);
   return (
     <section class="card validators" aria-label="Validators">
       <div class="heading">
@@ -124,9 +125,10 @@ function Details({ validator, inspect }: { validator: Validator; inspect: (subje
               key={kind}
               type="button"
               class="pill bad"
+              aria-label={`Verify ${words(kind)}`}
               onClick={() => inspect({ name: `${name}.evidence`, read: examine(kind) })}
             >
-              Verify {words(kind)}
+              {words(kind)} ›
             </button>
           ))}
         </dd>

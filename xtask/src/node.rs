@@ -1,6 +1,6 @@
 //! The checks of the TypeScript SDK and of the explorer, both against real networks.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::shell::{command, require_package, run, succeeds};
 
@@ -21,6 +21,10 @@ pub fn explorer() -> Result<()> {
 
 fn prepare() -> Result<()> {
     require_package("npm --version", "nodejs npm")?;
+    ensure!(
+        succeeds("node --eval process.exit(parseInt(process.versions.node)<20?1:0)"),
+        "install Node 20 or later"
+    );
     run(&mut command("npm ci --ignore-scripts --no-audit --no-fund --prefer-offline"))?;
     crate::rust::build()
 }

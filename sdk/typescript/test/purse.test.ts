@@ -40,6 +40,7 @@ test("a second cancel is the first again, and the payment is withheld until the 
   const id = hold(pay(0));
   const [cancel = ""] = purse.cancel(1, id).map(hold);
   deepEqual(purse.cancel(2, id).map(hold), [cancel]);
+  deepEqual(purse.cancel(2, cancel), []);
   deepEqual([purse.isWithheld(id), purse.isWithheld(cancel)], [true, false]);
   purse.settle(cancel, "dead", 3);
   equal(purse.isWithheld(id), false);

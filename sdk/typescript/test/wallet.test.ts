@@ -149,6 +149,35 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await wallet.balance(), 400n);
   });
 
+  test("cancels a payment that is on its way, and whoever waits for it hears so", async (t) => {
+    let lost: string | undefined;
+    const leaky = await liar(t, async (response, body) => {
+      lost ??= body;
+      if (body === lost) return says(503, { code: "busy", retry: true })(response);
+      says(
+        200,
+        await call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => null),
+      )(response);
+    });
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways: [leaky] });
+    const paying = rejects(wallet.pay(bill(5n)), { code: "dead" });
+    await eventually("it has been sent", () => lost);
+    equal((await wallet.cancel(wallet.payments[0]?.id ?? "")).verdict, "dead");
+    await paying;
+  });
+
+  test("reports a split vote, but keeps the payment, since that is only the archives' word", async (t) => {
+    const [key, lunch] = [await devnet.customer(), bill(5n, "lunch")];
+    const gateways = [await liar(t, says(409, { code: "overlaps" }))];
+    const wallet = await devnet.wallet(key, {
+      gateways,
+      archives: [await liar(t, says(200, { state: "contested" }))],
+    });
+    await rejects(wallet.pay(lunch), { code: "contested", retry: true });
+    await wallet.close();
+    equal((await (await devnet.wallet(key)).pay(lunch)).id, wallet.payments[0]?.id);
+  });
+
   test("learns from a proof of death that its key was used elsewhere", async () => {
     const [key, lunch] = [await devnet.customer(), bill(300n, "lunch")];
     await (await devnet.wallet(key)).pay(bill(100n));

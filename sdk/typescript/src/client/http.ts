@@ -45,8 +45,10 @@ export async function call<T>(base: string, path: string, request: Request = {})
 export async function* events<T>(base: string, path: string, signal: AbortSignal): AsyncGenerator<T> {
   const scope = new Scope(signal).endAfter(STREAM_SILENCE_MS);
   try {
+    const response = await fetch(locate(base, path), { signal: scope.signal });
+    if (!response.ok) throw new TallylineError("unreachable", `${base} answers ${response.status}`, true);
     let unfinished = "";
-    for await (const piece of pieces(await fetch(locate(base, path), { signal: scope.signal }))) {
+    for await (const piece of pieces(response)) {
       scope.endAfter(STREAM_SILENCE_MS);
       const lines = (unfinished + piece).split("\n");
       unfinished = bounded(lines.pop() ?? "");

@@ -108,7 +108,8 @@ export class Purse {
   /** The cancels, old and new, for whatever of a payment's range is not spent. */
   cancel(nowMs: number, id: Hex): Payment[] {
     const { payment, state } = this.get(id);
-    if (state === "confirmed") return [];
+    // A second cancel beside one that is on its way could only split the vote.
+    if (state === "confirmed" || (state === "pending" && isCancel(payment.terms))) return [];
     const rivals = this.#rivals(id);
     const cancels = rivals.filter((rival) => rival.state === "pending" && isCancel(rival.payment.terms));
     // A dead payment's rivals are not the ones being called off.

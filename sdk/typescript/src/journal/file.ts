@@ -1,12 +1,13 @@
 // A journal in a file, for Node. It is the only part of the SDK that browsers cannot load.
 
-import { type FileHandle, mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
+import { type FileHandle, mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { TallylineError } from "../error.js";
 import type { Journal } from "./journal.js";
 
 export class FileJournal implements Journal {
   private constructor(
+    private readonly path: string,
     private readonly file: FileHandle,
     private readonly claim: string,
   ) {}
@@ -17,7 +18,7 @@ export class FileJournal implements Journal {
     try {
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
-      return new FileJournal(file, claim);
+      return new FileJournal(path, file, claim);
     } catch (error) {
       await rm(claim);
       throw error;
@@ -25,8 +26,7 @@ export class FileJournal implements Journal {
   }
 
   async read(): Promise<string[]> {
-    const content = Buffer.alloc((await this.file.stat()).size);
-    await this.file.readv([content], 0);
+    const content = await readFile(this.path);
     // A line without its end was never acknowledged, so nothing was done on the strength of it.
     const whole = content.lastIndexOf("\n") + 1;
     await this.file.truncate(whole);
