@@ -1,7 +1,7 @@
 //! The `tallyline-lab` program: load, faults, lying validators and the history checker.
 //!
 //! A run goes through the modules in this order. A [`workload`] says what to pay, and the [`fleet`] pays it, to
-//! the [`nodes`] of a network, while [`faults`] strike them. The fleet and each [`payee`] keep a [`history`], which
+//! the [`nodes`] of a network, while [`faults`] or a [`flood`] strike them. The fleet and each [`payee`] keep a [`history`], which
 //! is put to the [`check`], and their measurements make the [`report`].
 //!
 //! Results go to stdout, and progress to stderr. The exit code is 0 on success, 1 when a check or a payment
@@ -12,6 +12,7 @@ mod clock;
 mod commands;
 mod faults;
 mod fleet;
+mod flood;
 mod history;
 mod nodes;
 mod payee;

@@ -13,6 +13,7 @@ use super::options::{LoadOptions, NetworkOptions, signer};
 use crate::faults::Faults;
 use crate::faults::driver::Driver;
 use crate::fleet::Fleet;
+use crate::flood::{self, Flood, Flooded, Forgeries};
 use crate::history::{Manifest, Outage, Writer};
 use crate::nodes::readers::Readers;
 use crate::nodes::{Site, archives};
@@ -31,6 +32,7 @@ const SEALS_A_SECOND_IN_ALL: u64 = 4000;
 const EXAMPLES: &str = r#"Examples:
   tallyline-lab run --validators 11 --rate 20000 --seconds 20 --json
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --shape hot-payer
+  tallyline-lab run --validators 6 --rate 5000 --seconds 10 --flood forged-links
   echo '[{"at_s": 2, "for_s": 3, "kind": "power_loss", "validators": [0]}]' > faults.json
   tallyline-lab run --validators 6 --rate 1000 --seconds 10 --faults faults.json --history seen
 
@@ -44,6 +46,9 @@ pub struct Args {
     /// A JSON list of faults
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Flood the nodes for as long as the load lasts
+    #[arg(long, value_enum, value_name = "KIND")]
+    flood: Option<flood::Kind>,
     /// How many full readers follow, each a process
     #[arg(long, default_value_t = 2)]
     readers: usize,
@@ -78,11 +83,11 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     let experiment = experiment(&args, &site, &faults, workload, history.as_deref());
     let outcome = Shutdown::on_signals()?.until(experiment).await;
     let hosted = site.stop().await;
-    let mut parts = outcome.context("interrupted")??;
+    let (mut parts, flood) = outcome.context("interrupted")??;
     parts.push(Part::Hosted(hosted));
 
     let verdict = history.map(|history| check::check(&history, false)).transpose()?;
-    let report = Report::merge(&parts, verdict);
+    let report = Report { flood, ..Report::merge(&parts, verdict) };
     if json {
         eprintln!("{report}");
     }
@@ -112,7 +117,7 @@ async fn experiment(
     faults: &Faults,
     workload: Workload,
     history: Option<&Path>,
-) -> Result<Vec<Part>> {
+) -> Result<(Vec<Part>, Option<Flooded>)> {
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
     let readers = Readers::start(&devnet.network_file(), args.readers, history).await?;
@@ -120,11 +125,16 @@ async fn experiment(
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;
-    let presigned =
-        load.presign(workload, signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?, None)?;
+    let signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?;
+    let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
+    let flood = args.flood.map(forge).transpose()?;
+    let presigned = load.presign(workload, signer, None)?;
+    let flood = flood.map(|(kind, forged)| Flood::start(kind, devnet, forged.dated(presigned.start())));
+    let flood = flood.transpose()?;
     let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
     let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
     let (paid, goal) = fleet.pay(presigned, patience, writer).await?;
+    let flooded = flood.map(Flood::finish);
 
     let outages = driver.finish().await?;
     let readers = async {
@@ -138,7 +148,7 @@ async fn experiment(
     parts.extend(archives.into_iter().map(Part::Archived));
     parts.push(Part::Paid(Box::new(paid)));
     history.map(|history| manifest(devnet, faults, outages).save(history)).transpose()?;
-    Ok(parts)
+    Ok((parts, flooded))
 }
 
 fn manifest(devnet: &Devnet, faults: &Faults, mut outages: Vec<Outage>) -> Manifest {

@@ -16,6 +16,7 @@ use tallyline_protocol::Timestamp;
 
 use crate::check::Verdict;
 use crate::clock::second_of;
+use crate::flood::Flooded;
 pub use latency::Latencies;
 pub use parts::{Archived, Hosted, Paid, Part, Sample, Samples, Second, Tally, Watched};
 
@@ -57,6 +58,8 @@ pub struct Report {
     pub archives: Vec<Archived>,
     /// The nodes that ended when no fault called for it.
     pub crashed: Vec<String>,
+    /// The flood that ran beside the load, if any.
+    pub flood: Option<Flooded>,
     /// What the checker found.
     pub check: Option<Verdict>,
     /// When the load began.
@@ -167,6 +170,7 @@ impl Report {
             check,
             start,
             elapsed_s: round(window.seconds()),
+            flood: None,
             shard_p99_ms: (by_shard.iter().zip(&fleets))
                 .map(|(waits, fleet)| waits.quantile_ms(0.99, fleet.tally.honest))
                 .collect(),

@@ -21,6 +21,9 @@ impl Display for Report {
         }
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
+        if let Some(flood) = &self.flood {
+            writeln!(f, "flood         {:?}, {} a second", flood.kind, flood.per_second)?;
+        }
         self.readers.iter().try_for_each(|reader| writeln!(f, "{reader}"))?;
         for Archived { confirmed, after_load_ms, .. } in &self.archives {
             writeln!(f, "archive       {confirmed} confirmed, {after_load_ms} ms after the load")?;

@@ -99,3 +99,11 @@ fn payments_that_never_get_a_quorum_fail_the_run_without_a_violation() {
     assert_eq!((&report["honest"], &report["violations"]), (&json!(150), &json!(0)));
     assert!(report["p99_ms"].is_null() && report["honest_confirmed"].as_u64() < Some(150));
 }
+
+#[test]
+fn honest_payments_are_confirmed_through_floods_of_forgeries_and_deaf_clients() {
+    for kind in ["forged-links", "forged-bundles", "deaf"] {
+        let report = survive(2, &format!("--flood {kind}"), json!([]));
+        assert!(report["flood"]["per_second"].as_u64() > Some(0), "{kind}");
+    }
+}
