@@ -30,10 +30,8 @@ cost more.
 
 - A length prefix alone makes a receiver allocate at most 64 KiB. After that the buffer is at most four times what has
   arrived. Frames are not sliced from a shared buffer, which would let one kept frame pin many.
-- When 512 handshakes are pending, the oldest is dropped and not the newest. Refusing the newest would let 512 idle
-  sockets lock everybody out.
-- A listener holds 4,096 links, and one remote address at most a quarter of them. Four addresses can still fill it, and
-  keys are not looked at before a place is given, so a public validator needs a firewall's rate limits in front.
+- At first a listener gave out its 4,096 places before it saw any key, so four addresses could lock everybody out.
+  [floods.md](floods.md) says who gives way now, among pending handshakes and among links.
 - A machine that is silent for 5 s fails the link (keepalive and `TCP_USER_TIMEOUT`); with the interface taken down
   in a network namespace, it took 5.1 s. A frozen process on a live machine
   still acknowledges, so that is left to the layers above, which never wait for one peer.

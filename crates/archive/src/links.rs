@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyline_link::{Link, Listener, Sender};
+use tallyline_link::{Link, Listener, Receiver, Sender};
 use tallyline_protocol::BundleRoot;
 use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
 use tallyline_service::Problem;
@@ -31,17 +31,26 @@ pub(crate) async fn serve(listener: Listener, desk: Desk) {
     loop {
         let (link, desk) = (listener.accept().await, desk.clone());
         while clients.try_join_next().is_some() {}
-        clients.spawn(async move {
-            let Err(error) = converse(link, desk).await;
-            tracing::debug!(%error, "a client's link ended");
-        });
+        clients.spawn(serve_one(link, desk));
     }
 }
 
-async fn converse(link: Link, desk: Desk) -> Result<std::convert::Infallible, Hangup> {
+async fn serve_one(link: Link, desk: Desk) {
+    let unseated = link.unseated();
     let (mut requests, mut answers) = link.split();
+    let error = tokio::select! {
+        Err(error) = converse(&mut requests, &desk, &mut answers) => error,
+        error = unseated => error.into(),
+    };
+    tracing::debug!(%error, "a client's link ended");
+    if let Hangup::Link(error) = error {
+        answers.hang_up(&error).await;
+    }
+}
+
+async fn converse(requests: &mut Receiver, desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
     loop {
-        timeout(PATIENCE, answer(requests.next().await?, &desk, &mut answers)).await??;
+        timeout(PATIENCE, answer(requests.next().await?, desk, answers)).await??;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyline_link::Listener;
+use tallyline_link::{Guests, Listener};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tallyline_store::RealDisk;
@@ -27,7 +27,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;
     let server = Server::bind(config.http).await?;
-    let listener = Listener::bind(config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
+    // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
+    let validators = network.validators().map(|(_, validator)| validator.link_key);
+    let guests =
+        Guests::anyone_besides(validators.chain(network.file().archives.iter().map(|it| it.link_key)));
+    let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
     let (stop, vitals) = (shutdown.child(), Arc::new(Vitals::new(&network)));
 
     let disk = Arc::new(RealDisk::open(config.data.join("journal"))?);

@@ -208,6 +208,11 @@ impl History {
         if entry.is_well_formed() { Ok(entry) } else { Err(Error::Foreign(sequence)) }
     }
 
+    /// Writes the other copy's entry over a damaged one. It fails unless that is the entry that was there.
+    pub fn mend(&self, entry: &Entry) -> Result<(), Error> {
+        Ok(self.reader.mend(entry.sequence().0, &wire::encode(&entry.head), &entry.payload)?)
+    }
+
     /// A few megabytes of consecutive entries, starting at `from`.
     pub fn run(&self, from: Sequence) -> Result<Vec<Entry>, Error> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
@@ -243,6 +248,14 @@ impl History {
 }
 
 impl Error {
+    /// The entry that no longer reads back, if that is what went wrong.
+    pub fn damaged(&self) -> Option<Sequence> {
+        match self {
+            Self::Store(tallyline_store::Error::Corrupt { number }) => Some(Sequence(*number)),
+            _ => None,
+        }
+    }
+
     /// Whether the entry asked for has been pruned, which is no fault.
     pub fn is_pruned(&self) -> bool {
         matches!(self, Self::Store(tallyline_store::Error::Pruned { .. }))

@@ -40,6 +40,8 @@ pub enum ToWitness {
         /// The validator's term.
         term: u64,
     },
+    /// Asks for a [`FromWitness::Copy`] of an entry that is damaged on the validator's disk.
+    Copy(Sequence),
 }
 
 /// What every acknowledgement says about the witness.
@@ -78,4 +80,6 @@ pub enum FromWitness {
     OutOfStep,
     /// The witness serves another network.
     WrongNetwork,
+    /// The entry asked for, if the witness can read it.
+    Copy(Option<Entry>),
 }

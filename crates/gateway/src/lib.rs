@@ -5,6 +5,7 @@
 
 mod archives;
 mod config;
+mod credit;
 mod http;
 mod links;
 mod metrics;

@@ -33,6 +33,17 @@ pub enum Error {
     /// The peer did not finish connecting in time.
     #[error("the peer did not answer in time; try again later")]
     TimedOut,
+    /// The server has no room for this link, or has given its place to another.
+    #[error("the server has no seat for this link; try again later")]
+    NoSeat,
+    /// The peer hung up, and said why.
+    #[error("the peer hung up: {reason}")]
+    Farewell {
+        /// Its words.
+        reason: String,
+        /// Its opinion.
+        retry: Retry,
+    },
     /// The socket or TLS failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -43,7 +54,8 @@ impl Error {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Oversized { .. } | Self::Malformed(_) | Self::WrongKey => Retry::No,
-            Self::Closed | Self::Truncated | Self::TimedOut | Self::Io(_) => Retry::Later,
+            Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSeat | Self::Io(_) => Retry::Later,
+            Self::Farewell { retry, .. } => *retry,
         }
     }
 }

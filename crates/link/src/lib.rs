@@ -2,13 +2,15 @@
 //!
 //! A [`Link`] is TLS 1.3 over TCP. There are no certificates: each side is an Ed25519 key (RFC 7250), and the
 //! caller of [`connect`] says which key must answer, from the network file. A client may stay anonymous.
-//! On top go frames: a big-endian `u32` length, then that many bytes.
+//! On top go frames: a big-endian `u32` length, then that many bytes. A length with its top bit set marks a farewell,
+//! the last frame of a peer that hangs up: one byte, 1 if trying again may help, and then its reason in UTF-8.
 //!
 //! A peer may lie, stall or vanish, so everything it can make us hold has a bound: frame sizes, handshakes in
 //! progress, open links, and the bytes waiting for it in an [`Outbox`].
 
 mod backoff;
 mod error;
+mod farewell;
 mod link;
 mod listener;
 mod outbox;
@@ -19,12 +21,14 @@ pub mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod toll;
 
 pub use backoff::Backoff;
 pub use error::{Error, Result};
 pub use link::{Link, connect};
-pub use listener::Listener;
+pub use listener::{Guests, Listener};
 pub use outbox::{Drain, Outbox, PushError, outbox};
 pub use receiver::Receiver;
-pub use seats::{Seat, Seats};
+pub use seats::{Seat, Seats, source};
 pub use sender::Sender;
+pub use toll::Toll;

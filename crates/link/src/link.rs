@@ -48,7 +48,7 @@ pub async fn connect(
     let name = ServerName::from(peer_address.ip());
     let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?;
-    Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame, None))
+    Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame))
 }
 
 pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -62,12 +62,7 @@ fn explain(error: io::Error) -> Error {
 }
 
 impl Link {
-    pub(crate) fn new(
-        mut stream: Stream,
-        peer_address: SocketAddr,
-        max_frame: usize,
-        seat: Option<Seat>,
-    ) -> Self {
+    pub(crate) fn new(mut stream: Stream, peer_address: SocketAddr, max_frame: usize) -> Self {
         // Room to encrypt all that a sender gathers, so that it leaves in one system call.
         let limit = Some(4 * sender::GATHER_BYTES);
         match &mut stream {
@@ -76,9 +71,25 @@ impl Link {
         }
         let peer = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
         let (read, write) = tokio::io::split(stream);
-        let seat = seat.map(Arc::new);
-        let receiver = Receiver::new(read, max_frame, seat.clone());
-        Self { peer, peer_address, receiver, sender: Sender::new(write, seat) }
+        Self { peer, peer_address, receiver: Receiver::new(read, max_frame), sender: Sender::new(write) }
+    }
+
+    pub(crate) fn seated(mut self, seat: Seat) -> Self {
+        self.sender.seat = Some(Arc::new(seat));
+        self.receiver.seat = self.sender.seat.clone();
+        self
+    }
+
+    /// Waits until the listener has given this link's seat to another, and returns the reason to hang up with.
+    pub fn unseated(&self) -> impl Future<Output = Error> + use<> {
+        let lost = self.sender.seat.as_deref().map(Seat::lost);
+        async {
+            match lost {
+                Some(lost) => lost.await,
+                None => std::future::pending().await,
+            }
+            Error::NoSeat
+        }
     }
 
     /// The key that the peer proved it holds, or `None` for an anonymous client.

@@ -1,51 +1,105 @@
-//! The server's side: accepts sockets and runs their handshakes side by side.
+//! The server's side: accepts sockets, runs their handshakes, and seats whoever finishes one.
 //!
-//! A client that connects and says nothing costs only a place among the pending handshakes, and when those
-//! are full the oldest gives way. So a crowd of silent clients cannot keep out one that is prompt.
+//! Handshakes have a thread of their own, so a flood of them takes that thread and nothing from the links that are
+//! open. A client that connects and says nothing costs only a place among the pending handshakes, and when those are
+//! full the address with the most gives way. A seat is given only once the client's key is known, and each listed key
+//! has seats of its own, so no number of strangers can keep it out.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tallyline_protocol::SecretKey;
+use tallyline_protocol::{PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::link::{HANDSHAKE_TIMEOUT, prepare};
-use crate::{Link, Result, Seat, Seats, tcp, tls};
+use crate::{Error, Link, Result, Seat, Seats, tcp, tls};
 
-const MAX_LINKS: usize = 4096;
-const MAX_PENDING_HANDSHAKES: usize = 512;
+const MAX_STRANGERS: usize = 4096;
+const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
+const LINKS_A_LISTED_KEY: usize = 8;
 
-/// Shared with the accepting task, so that dropping the listener frees the port at once.
+/// Shared with the accepting thread, so that dropping the listener frees the port at once.
 type Socket = Arc<Mutex<Option<TcpListener>>>;
 
-/// A listening socket that yields authenticated links.
+/// Whom a listener lets in.
+#[derive(Clone, Debug)]
+pub struct Guests {
+    /// The keys that always get a link.
+    pub listed: Vec<PublicKey>,
+    /// How many links all others may have together.
+    pub strangers: usize,
+}
+
+/// A listening socket that yields authenticated links. Their user ends each one when it is [`Link::unseated`].
 #[derive(Debug)]
 pub struct Listener {
     address: SocketAddr,
     socket: Socket,
     links: tokio::sync::Mutex<mpsc::Receiver<Link>>,
-    _accepting: AbortOnDropHandle<()>,
+    _stops_the_thread: oneshot::Sender<()>,
+}
+
+struct Door {
+    acceptor: TlsAcceptor,
+    max_frame: usize,
+    listed: HashMap<PublicKey, Seats>,
+    strangers: Seats,
+    /// The runtime that will use the links, and so should be the one to watch their sockets.
+    home: Handle,
+    links: mpsc::Sender<Link>,
+}
+
+impl Guests {
+    /// These keys, and a few thousand strangers.
+    pub fn anyone_besides(listed: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self { listed: listed.into_iter().collect(), strangers: MAX_STRANGERS }
+    }
 }
 
 impl Listener {
-    /// Listens on `address` as `identity`. Its links refuse frames over `max_frame` bytes.
+    /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        let socket = tcp::listen(address)?;
-        let address = socket.local_addr()?;
-        let socket = Arc::new(Mutex::new(Some(socket)));
+        Self::bind_for(Guests::anyone_besides([]), address, identity, max_frame).await
+    }
+
+    /// [`Self::bind`], for these guests.
+    pub async fn bind_for(
+        guests: Guests,
+        address: SocketAddr,
+        identity: &SecretKey,
+        max_frame: usize,
+    ) -> Result<Self> {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
-        let handshake = Handshake { acceptor: tls::server(identity).into(), max_frame, links };
-        let accepting = AbortOnDropHandle::new(tokio::spawn(accept_sockets(socket.clone(), handshake)));
-        Ok(Self { address, socket, links: accepted.into(), _accepting: accepting })
+        let own_seats = |key| (key, Seats::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
+        let door = Arc::new(Door {
+            acceptor: tls::server(identity).into(),
+            max_frame,
+            listed: guests.listed.into_iter().map(own_seats).collect(),
+            strangers: Seats::new(guests.strangers),
+            home: Handle::current(),
+            links,
+        });
+        let socket = tcp::listen(address)?.into_std()?;
+        let address = socket.local_addr()?;
+        let (stop, stopped) = oneshot::channel();
+        let thread = start_thread(stopped).await?;
+        let socket = {
+            let _there = thread.enter();
+            Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
+        };
+        thread.spawn(accept_sockets(socket.clone(), door));
+        Ok(Self { address, socket, links: accepted.into(), _stops_the_thread: stop })
     }
 
     /// The address in use, with the port that the system chose if it was asked to.
@@ -65,9 +119,18 @@ impl Drop for Listener {
     }
 }
 
-async fn accept_sockets(listener: Socket, handshake: Handshake) {
-    let seats = Seats::new(MAX_LINKS);
-    let mut pending: VecDeque<AbortOnDropHandle<()>> = VecDeque::new();
+async fn start_thread(stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
+    let (report, started) = oneshot::channel();
+    let run = move || match Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => drop((report.send(Ok(runtime.handle().clone())), runtime.block_on(stopped))),
+        Err(error) => drop(report.send(Err(error))),
+    };
+    std::thread::Builder::new().name("handshakes".into()).spawn(run)?;
+    started.await.map_err(io::Error::other)?
+}
+
+async fn accept_sockets(listener: Socket, door: Arc<Door>) {
+    let pending = Seats::idle_after(MAX_PENDING_HANDSHAKES, Duration::ZERO);
     loop {
         let accepted = poll_fn(|cx| listener.lock().as_ref().map_or(Poll::Pending, |it| it.poll_accept(cx)));
         let (socket, address) = match accepted.await {
@@ -78,34 +141,38 @@ async fn accept_sockets(listener: Socket, handshake: Handshake) {
                 continue;
             }
         };
-        let Some(seat) = seats.take(address.ip()) else {
-            tracing::debug!(%address, "refused a link: too many are open");
-            continue;
-        };
-        pending.retain(|handshake| !handshake.is_finished());
-        if pending.len() == MAX_PENDING_HANDSHAKES {
-            pending.pop_front();
-        }
-        let handshake = handshake.clone();
-        pending.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            if let Err(error) = handshake.run(socket, address, seat).await {
-                tracing::debug!(%address, %error, "a handshake failed");
+        let (Some(place), door) = (pending.take(address.ip()), door.clone()) else { continue };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = place.lost() => {}
+                outcome = door.admit(socket, address) => if let Err(error) = outcome {
+                    tracing::debug!(%address, %error, "did not let a client in");
+                },
             }
-        })));
+        });
     }
 }
 
-#[derive(Clone)]
-struct Handshake {
-    acceptor: TlsAcceptor,
-    max_frame: usize,
-    links: mpsc::Sender<Link>,
-}
+impl Door {
+    async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
+        let socket = {
+            let _home = self.home.enter();
+            prepare(TcpStream::from_std(socket.into_std()?)?)?
+        };
+        let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
+        let link = Link::new(handshake.await.map_err(|_| Error::TimedOut)??.into(), address, self.max_frame);
+        let Some(seat) = self.seat(&link) else {
+            link.split().1.hang_up(&Error::NoSeat).await;
+            return Err(Error::NoSeat);
+        };
+        self.links.send(link.seated(seat)).await.map_err(|_| Error::Closed)
+    }
 
-impl Handshake {
-    async fn run(self, socket: TcpStream, address: SocketAddr, seat: Seat) -> io::Result<()> {
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(prepare(socket)?)).await??;
-        let link = Link::new(stream.into(), address, self.max_frame, Some(seat));
-        self.links.send(link).await.map_err(|_| io::Error::other("the listener has closed"))
+    fn seat(&self, link: &Link) -> Option<Seat> {
+        match link.peer().and_then(|key| self.listed.get(&key)) {
+            // The seats are the key's, wherever it calls from.
+            Some(seats) => seats.take(Ipv4Addr::LOCALHOST.into()),
+            None => self.strangers.take(link.peer_address().ip()),
+        }
     }
 }

@@ -7,6 +7,9 @@ use tokio::sync::{Semaphore, TryAcquireError, mpsc};
 
 use crate::{Result, Sender};
 
+/// What a short frame really takes, with its allocation and its place in the queue.
+const LEAST_FRAME_BYTES: usize = 256;
+
 /// Makes a queue that holds up to `max_bytes` of frames. A frame larger than that fits only an empty queue.
 pub fn outbox(max_bytes: usize) -> (Outbox, Drain) {
     let max_bytes = u32::try_from(max_bytes).unwrap_or(u32::MAX).max(1);
@@ -70,7 +73,8 @@ impl Outbox {
     }
 
     fn cost(&self, frame: &Bytes) -> u32 {
-        frame.len().clamp(1, self.max_bytes as usize) as u32
+        let least = LEAST_FRAME_BYTES.min(self.max_bytes as usize / 1024).max(1);
+        frame.len().clamp(least, self.max_bytes as usize) as u32
     }
 }
 
@@ -84,7 +88,13 @@ pub struct Drain {
 impl Drain {
     /// Writes frames in order, flushing whenever the queue runs dry, until the link fails or every
     /// [`Outbox`] is dropped.
-    pub async fn run(mut self, mut sender: Sender) -> Result<()> {
+    pub async fn run(self, mut sender: Sender) -> Result<()> {
+        self.run_on(&mut sender).await?;
+        sender.close().await
+    }
+
+    /// [`Self::run`], leaving the sender open for a last word.
+    pub async fn run_on(mut self, sender: &mut Sender) -> Result<()> {
         while let Some((frame, cost)) = self.queued.recv().await {
             sender.feed(&frame).await?;
             self.room.add_permits(cost as usize);
@@ -92,7 +102,7 @@ impl Drain {
                 sender.flush().await?;
             }
         }
-        sender.close().await
+        Ok(())
     }
 }
 

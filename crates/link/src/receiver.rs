@@ -12,7 +12,7 @@ use tallyline_protocol::wire;
 use tokio::io::{AsyncReadExt, ReadHalf};
 
 use crate::link::Stream;
-use crate::{Error, Result, Seat};
+use crate::{Error, Result, Seat, farewell};
 
 /// The most that a length prefix alone makes us allocate.
 const FIRST_ALLOCATION_BYTES: usize = 64 << 10;
@@ -26,12 +26,12 @@ pub struct Receiver {
     prefix: [u8; 4],
     prefix_bytes: usize,
     body: Vec<u8>,
-    _seat: Option<Arc<Seat>>,
+    pub(crate) seat: Option<Arc<Seat>>,
 }
 
 impl Receiver {
-    pub(crate) fn new(stream: ReadHalf<Stream>, max_frame: usize, seat: Option<Arc<Seat>>) -> Self {
-        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), _seat: seat }
+    pub(crate) fn new(stream: ReadHalf<Stream>, max_frame: usize) -> Self {
+        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), seat: None }
     }
 
     /// Changes the largest frame taken, for instance once the peer has said who it is.
@@ -50,6 +50,10 @@ impl Receiver {
             let read = self.stream.read_buf(&mut (&mut self.body).limit(missing)).await;
             self.progress(read)?;
         }
+        if self.is_farewell() {
+            return Err(farewell::decode(&self.body));
+        }
+        self.seat.iter().for_each(|seat| seat.touch());
         self.prefix_bytes = 0;
         Ok(std::mem::take(&mut self.body).into())
     }
@@ -64,11 +68,20 @@ impl Receiver {
             let read = self.stream.read(&mut self.prefix[self.prefix_bytes..]).await;
             self.prefix_bytes += self.progress(read)?;
         }
-        let bytes = u32::from_be_bytes(self.prefix) as usize;
+        let bytes = u32::from_be_bytes(self.prefix);
+        if self.is_farewell() {
+            return Ok((bytes - farewell::MARK) as usize);
+        }
+        let bytes = bytes as usize;
         if bytes > self.max_frame {
             return Err(Error::Oversized { bytes, max_bytes: self.max_frame });
         }
         Ok(bytes)
+    }
+
+    fn is_farewell(&self) -> bool {
+        let length = u32::from_be_bytes(self.prefix).checked_sub(farewell::MARK);
+        length.is_some_and(|length| length as usize <= farewell::MAX_BYTES)
     }
 
     /// Frames delimit themselves, so a peer that dies without TLS's farewell has simply closed.

@@ -1,16 +1,20 @@
 //! Writing frames. Small ones are gathered, since a system call costs far more than copying them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Serialize;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 
 use crate::link::Stream;
-use crate::{Error, Result, Seat};
+use crate::{Error, Result, Seat, farewell};
 
 /// How much is gathered before it is written without waiting for a flush.
 pub(crate) const GATHER_BYTES: usize = 64 << 10;
+
+/// A peer that is not reading is not worth waiting for, only to say goodbye.
+const FAREWELL_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The outgoing half of a link.
 ///
@@ -21,18 +25,21 @@ pub struct Sender {
     stream: WriteHalf<Stream>,
     gathered: Vec<u8>,
     torn: bool,
-    _seat: Option<Arc<Seat>>,
+    pub(crate) seat: Option<Arc<Seat>>,
 }
 
 impl Sender {
-    pub(crate) fn new(stream: WriteHalf<Stream>, seat: Option<Arc<Seat>>) -> Self {
-        Self { stream, gathered: Vec::new(), torn: false, _seat: seat }
+    pub(crate) fn new(stream: WriteHalf<Stream>) -> Self {
+        Self { stream, gathered: Vec::new(), torn: false, seat: None }
     }
 
     /// Adds a frame, which may not leave until [`Sender::flush`].
     pub async fn feed(&mut self, frame: &[u8]) -> Result<()> {
-        let oversized = |_| Error::Oversized { bytes: frame.len(), max_bytes: u32::MAX as usize };
-        let prefix = u32::try_from(frame.len()).map_err(oversized)?.to_be_bytes();
+        let (bytes, max_bytes) = (frame.len(), farewell::MARK as usize - 1);
+        if bytes > max_bytes {
+            return Err(Error::Oversized { bytes, max_bytes });
+        }
+        let prefix = (bytes as u32).to_be_bytes();
         // Only the start of a large frame is copied; the rest is encrypted from where it lies.
         let (start, rest) = frame.split_at(frame.len().min(GATHER_BYTES));
         self.gathered.extend_from_slice(&prefix);
@@ -58,6 +65,14 @@ impl Sender {
         Ok(self.stream.shutdown().await?)
     }
 
+    /// Tells the peer what ended the link, if it can still be told and is reading.
+    pub async fn hang_up(mut self, reason: &Error) {
+        if let Some(farewell) = farewell::encode(reason) {
+            self.gathered.extend_from_slice(&farewell);
+            let _best_effort = tokio::time::timeout(FAREWELL_PATIENCE, self.close()).await;
+        }
+    }
+
     async fn write(&mut self, rest: &[u8]) -> Result<()> {
         if std::mem::replace(&mut self.torn, true) {
             self.gathered.clear();
@@ -67,6 +82,7 @@ impl Sender {
         self.stream.write_all(rest).await?;
         self.gathered.clear();
         self.torn = false;
+        self.seat.iter().for_each(|seat| seat.touch());
         Ok(())
     }
 }

@@ -23,7 +23,9 @@ pub enum Error {
         number: u64,
     },
     /// A record that was once durable no longer reads back.
-    #[error("record {number} is damaged; restore the log from its other copy")]
+    #[error(
+        "record {number} is damaged; if the log's other copy is whole, empty this data folder and start again to be refilled from it"
+    )]
     Corrupt {
         /// The record asked for.
         number: u64,

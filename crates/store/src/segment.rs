@@ -91,6 +91,16 @@ impl Segment {
         self.parse(number, bytes).ok_or(Error::Corrupt { number })
     }
 
+    /// Where a record's contents start, if its header says that these are they.
+    pub fn place_for(&self, number: u64, head: &[u8], payload: &[u8]) -> Result<u64> {
+        let header = self.header(number)?;
+        let parts = [(header.head, head), (header.payload, payload)];
+        if !parts.iter().all(|(part, bytes)| part.len == bytes.len() && part.matches(bytes)) {
+            return Err(Error::Corrupt { number });
+        }
+        Ok(self.extent(number)?.start + HEADER_BYTES as u64)
+    }
+
     /// Writes a record over itself if it is whole, and says whether it was.
     pub fn rewrite_if_whole(&self, number: u64) -> Result<bool> {
         let extent = self.extent(number)?;

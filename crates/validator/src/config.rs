@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::PublicKey;
 use tallyline_service::{HttpConfig, config::resolve};
+use tallyline_store::Options;
 
 use crate::rules::{Pace, Quotas};
 
@@ -67,6 +68,10 @@ pub struct Tuning {
     pub stranger_payments_per_s: u32,
     /// With less room than this on the disk, the validator stops stamping.
     pub reserve_mib: u64,
+    /// The size of the log's files, which are pruned whole.
+    pub segment_kib: u64,
+    /// The checkpoint is spread over at least this much log, which is then the least that is kept.
+    pub checkpoint_cycle_kib: u64,
 }
 
 fn default_retention_s() -> u64 {
@@ -85,6 +90,8 @@ impl Default for Tuning {
             recent_payments: pace.recent_payments,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
             reserve_mib: 256,
+            segment_kib: Options::default().segment_bytes >> 10,
+            checkpoint_cycle_kib: pace.checkpoint_cycle_bytes >> 10,
         }
     }
 }
@@ -96,8 +103,13 @@ impl Tuning {
             heartbeat: Duration::from_millis(self.heartbeat_ms),
             seals_in_flight: self.seals_in_flight,
             recent_payments: self.recent_payments,
+            checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
             ..Pace::default()
         }
+    }
+
+    pub(crate) fn layout(&self) -> Options {
+        Options { segment_bytes: self.segment_kib << 10 }
     }
 
     pub(crate) fn quotas(&self) -> Quotas {

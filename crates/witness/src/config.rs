@@ -24,12 +24,19 @@ pub struct Config {
     /// With less room than this on the disk, the validator is told to stop stamping.
     #[serde(default = "default_reserve_mib")]
     pub reserve_mib: u64,
+    /// The size of the log's files, which are pruned whole.
+    #[serde(default = "default_segment_kib")]
+    pub segment_kib: u64,
     /// Where `/metrics` and `/ready` are served.
     pub http: HttpConfig,
 }
 
 fn default_reserve_mib() -> u64 {
     256
+}
+
+fn default_segment_kib() -> u64 {
+    tallyline_store::Options::default().segment_bytes >> 10
 }
 
 impl Config {

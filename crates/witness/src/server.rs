@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_chain::{Chain, MAX_FRAME_BYTES, ToWitness};
-use tallyline_link::{Link, Listener, Receiver, Sender};
-use tallyline_protocol::{Network, PublicKey};
+use tallyline_link::{Guests, Link, Listener, Receiver, Sender};
+use tallyline_protocol::Network;
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
@@ -37,13 +37,13 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let unknown = || ConfigError::new(&config.network, format!("it has no validator {}", config.validator));
     let validator_key = network.validator(config.validator).ok_or_else(unknown)?.link_key;
+    let guests = Guests { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
     let witness = Witness::new(open(&config, network)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
     let mut server = Server {
-        listener: Listener::bind(config.listen, &keys.link, MAX_FRAME_BYTES).await?,
-        validator_key,
+        listener: Listener::bind_for(guests, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
         witness,
         pruning: JoinSet::new(),
         next_sequence: monitor
@@ -61,12 +61,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
 fn open(config: &Config, network: Network) -> Result<Chain, Error> {
     let disk = Arc::new(RealDisk::open(&config.data)?);
-    Ok(Chain::open(disk, Options::default(), Arc::new(network), config.validator)?)
+    Ok(Chain::open(
+        disk,
+        Options { segment_bytes: config.segment_kib << 10 },
+        Arc::new(network),
+        config.validator,
+    )?)
 }
 
 struct Server {
     listener: Listener,
-    validator_key: PublicKey,
     witness: Witness,
     pruning: JoinSet<tallyline_store::Result<()>>,
     next_sequence: Gauge,
@@ -76,7 +80,7 @@ struct Server {
 impl Server {
     /// Serves one link at a time. A new one from the validator replaces the old, which may be dead unnoticed.
     async fn serve(&mut self) -> Result<(), Error> {
-        let mut link = accept(&self.listener, self.validator_key).await;
+        let mut link = self.listener.accept().await;
         for session in (0..).map(Session) {
             self.connected.set(1);
             let (receiver, sender) = link.split();
@@ -84,7 +88,7 @@ impl Server {
             self.connected.set(0);
             link = match successor {
                 Some(link) => link,
-                None => accept(&self.listener, self.validator_key).await,
+                None => self.listener.accept().await,
             };
         }
         Ok(())
@@ -98,7 +102,7 @@ impl Server {
     ) -> Result<Option<Link>, Error> {
         loop {
             let request = tokio::select! {
-                successor = accept(&self.listener, self.validator_key) => return Ok(Some(successor)),
+                successor = self.listener.accept() => return Ok(Some(successor)),
                 request = receiver.next::<ToWitness>() => request,
             };
             let Ok(request) = request.inspect_err(|error| tracing::warn!(%error, "lost the validator"))
@@ -109,7 +113,7 @@ impl Server {
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
             tokio::select! {
-                successor = accept(&self.listener, self.validator_key) => return Ok(Some(successor)),
+                successor = self.listener.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
             }
             self.next_sequence.set(self.witness.chain().extent().next.0 as i64);
@@ -128,15 +132,5 @@ impl Server {
             self.pruning.spawn_blocking(move || pruner.prune(before.0));
         }
         Ok(())
-    }
-}
-
-async fn accept(listener: &Listener, validator_key: PublicKey) -> Link {
-    loop {
-        let link = listener.accept().await;
-        if link.peer() == Some(validator_key) {
-            return link;
-        }
-        tracing::warn!(peer = %link.peer_address(), "turned away a client that is not this witness's validator");
     }
 }

@@ -57,6 +57,7 @@ impl Witness {
                 self.chain.enter_term(term)?;
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
+            ToWitness::Copy(sequence) => Ok(FromWitness::Copy(self.chain.history().entry(sequence).ok())),
             ToWitness::Discard { from, term } => self.discard(from, term, now),
         }
     }

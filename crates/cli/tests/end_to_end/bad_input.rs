@@ -2,14 +2,14 @@
 
 use tallyline_devnet::Role;
 use tallyline_link::connect;
-use tallyline_protocol::wire::{MAX_FRAME_BYTES, Rejection};
-use tallyline_protocol::{Offset, Payment, SecretKey, Terms};
+use tallyline_protocol::wire::{Greeting, MAX_FRAME_BYTES, Rejection, ToValidator};
+use tallyline_protocol::{Offset, Payment, Retry, SecretKey, Terms};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::client::{LIMIT, payer};
-use crate::program::PATIENCE;
+use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
 
 /// Invalid payments, each with words that its refusal must have.
@@ -65,4 +65,55 @@ fn garbage_on_any_link_ends_only_that_link() {
     rig.wait_ready();
     rig.stamp_at(0..1, rig.payment(0, 1));
     rig.submit(0, &rig.payment(1, 1)).unwrap();
+}
+
+#[test]
+fn a_bad_frame_is_answered_with_the_reason() {
+    let mut rig = Rig::whole();
+    for role in [Role::Validator, Role::Gateway, Role::Archive] {
+        let (address, key) =
+            (&rig.node(role.node(0)).address, rig.devnet.keys(role.node(0)).unwrap().link.public());
+        let link = async || connect(address, &key, None, MAX_FRAME_BYTES).await.unwrap().split();
+        rig.runtime.block_on(async {
+            for (frame, words) in
+                [(vec![0xff; 64], "malformed"), (vec![0; MAX_FRAME_BYTES + 1], "over the limit")]
+            {
+                let (mut receiver, mut sender) = link().await;
+                // The server may hang up before all of a long frame is written, so it is read meanwhile.
+                let send = async { drop(sender.feed(&frame).await.and(sender.flush().await)) };
+                let ((), answer) = tokio::join!(send, timeout(PATIENCE, receiver.frame()));
+                let error = answer.unwrap().unwrap_err();
+                assert!(error.to_string().contains(words) && error.retry() == Retry::No, "{role:?}: {error}");
+            }
+            // A message that is cut short inside a whole frame.
+            let (mut receiver, mut sender) = link().await;
+            sender.send(&if role == Role::Archive { 3u8 } else { 0 }).await.unwrap();
+            let error = timeout(PATIENCE, receiver.frame()).await.unwrap().unwrap_err();
+            assert!(error.to_string().contains("ends too soon"), "{role:?}: {error}");
+        });
+    }
+    rig.wait_ready();
+    rig.stamp_at(0..1, rig.payment(0, 1));
+}
+
+#[test]
+fn idle_strangers_keep_neither_a_gateway_nor_another_stranger_out() {
+    let mut rig = Rig::bare();
+    rig.kill(Role::Validator, 5..6);
+    let info = rig.devnet.network().file().validators[0].clone();
+    let link = || connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES);
+    let greeting =
+        Greeting { network: rig.devnet.network().id(), newest_seal: None, newest_vote: None, submits: false };
+    let welcomed = async || {
+        let (mut receiver, mut sender) = link().await.ok()?.split();
+        sender.send(&ToValidator::Greeting(Box::new(greeting.clone()))).await.ok()?;
+        receiver.frame().await.ok().map(|_| (receiver, sender))
+    };
+    let _crowd: Vec<_> = (0..300).map(|_| rig.runtime.block_on(welcomed())).collect();
+    eventually("another stranger gets a seat", || rig.runtime.block_on(welcomed()));
+
+    rig.kill(Role::Gateway, 0..1);
+    rig.restart(Role::Gateway, 0..1);
+    rig.wait_ready();
+    rig.submit(0, &rig.payment(0, 1)).unwrap();
 }

@@ -2,11 +2,13 @@
 //!
 //! These tests check answers and never speeds, so they pass on a slow machine. `tallyline-lab` measures speed.
 
+mod amnesia;
 mod auditing;
 mod bad_input;
 mod client;
 mod crashes;
 mod devnet;
+mod disks;
 mod examples;
 mod following;
 mod forming;

@@ -3,11 +3,11 @@
 use std::fs;
 use std::ops::Range;
 
-use tallyline_devnet::{Devnet, Node, NodeId, Plan, Processes, Role};
+use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::program::{PATIENCE, Ran, TALLYLINE, run};
+use crate::program::{PATIENCE, Ran, TALLYLINE, eventually, run};
 
 /// Six validators, of which five confirm. The fields drop in order: processes first, their folder last.
 pub struct Rig {
@@ -28,7 +28,7 @@ impl Rig {
         Self::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, ..Plan::default() })
     }
 
-    fn start(plan: &Plan) -> Self {
+    pub fn start(plan: &Plan) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let devnet = Devnet::create(&folder, plan).unwrap();
         let mut processes = Processes::new(TALLYLINE).unwrap();
@@ -64,6 +64,20 @@ impl Rig {
         self.runtime.block_on(self.processes.wait_ready(PATIENCE)).unwrap_or_else(|error| panic!("{error}"));
     }
 
+    /// Whether one node is ready, or else why not.
+    pub fn readiness(&self, node: &Node) -> Result<(), String> {
+        self.runtime.block_on(Probe::new().ready(&node.http))
+    }
+
+    /// Waits for a node to stop by itself with an error, and returns that.
+    #[track_caller]
+    pub fn last_words(&mut self, id: NodeId) -> String {
+        let (ended, status) = eventually("the node stops", || self.processes.reap().pop());
+        assert_eq!((ended, status.code()), (id, Some(1)));
+        let log = fs::read_to_string(&self.node(id).log).unwrap();
+        log.lines().rfind(|line| line.starts_with("error")).unwrap_or_default().to_owned()
+    }
+
     /// Runs `tallyline LINE` in the network's folder.
     pub fn run(&self, line: &str) -> Ran {
         run(self.devnet.dir(), line)
@@ -72,7 +86,7 @@ impl Rig {
     /// Checks that the log comes to hold just so many confirmed payments, and nothing against any validator.
     #[track_caller]
     pub fn assert_audit(&self, confirmed: u64) {
-        let audit = crate::program::eventually("the audit has every payment", || {
+        let audit = eventually("the audit has every payment", || {
             let audit = self.run("audit --network network.toml --json").json();
             (audit["confirmed"].as_u64().unwrap() >= confirmed).then_some(audit)
         });

@@ -40,7 +40,7 @@ async fn admit(
     next: Next,
 ) -> Result<Response, Response> {
     let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
-    if !monitoring && !rate.lock().admit(client.ip(), Instant::now()) {
+    if !monitoring && !rate.lock().admit(tallyline_link::source(client.ip()), Instant::now()) {
         let detail = "too many requests from this address; try again in a second";
         return Err(Problem::from_status(StatusCode::TOO_MANY_REQUESTS, detail).into_response());
     }

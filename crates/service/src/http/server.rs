@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tallyline_link::{Seats, tcp};
+use tallyline_link::{Seat, Seats, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -70,13 +70,15 @@ impl Server {
                 continue;
             };
             let Some(seat) = seats.take(client.ip()) else { continue };
-            let connection = Connection { client, routes: routes.clone(), shutdown: shutdown.clone() };
+            let connection = Connection { client, seat, routes: routes.clone(), shutdown: shutdown.clone() };
             let tls = self.tls.clone();
             connections.spawn(async move {
-                if let Err(error) = connection.run(socket, tls).await {
-                    tracing::debug!(%client, %error, "an HTTP connection failed");
+                tokio::select! {
+                    () = connection.seat.lost() => {}
+                    outcome = connection.run(socket, tls) => if let Err(error) = outcome {
+                        tracing::debug!(%client, %error, "an HTTP connection failed");
+                    },
                 }
-                drop(seat);
             });
         }
         drop(self.listener);
@@ -87,6 +89,7 @@ impl Server {
 
 struct Connection {
     client: SocketAddr,
+    seat: Seat,
     routes: Router,
     shutdown: Shutdown,
 }
@@ -104,6 +107,7 @@ impl Connection {
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
         let routes = TowerToHyperService::new(self.routes);
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
+            self.seat.touch();
             request.extensions_mut().insert(ConnectInfo(self.client));
             routes.call(request)
         });

@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_chain::Entry;
-use tallyline_link::{Link, Listener, Outbox, Receiver, outbox};
-use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_BODY_REQUESTS, Start, ToValidator};
-use tallyline_protocol::{BundleRoot, Network, PublicKey, Sequence, Utterance};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tokio::task::JoinSet;
+use tallyline_link::{Link, Outbox, Receiver, Toll, outbox};
+use tallyline_protocol::wire::{self, FromValidator, MAX_BODY_REQUESTS, Start, ToValidator};
+use tallyline_protocol::{BundleRoot, PublicKey, Sequence, Utterance};
+use tokio::sync::{mpsc, watch};
 
 use super::Error;
 use super::feed::{Feed, Standing};
@@ -20,25 +18,21 @@ use crate::rules::{Client, Sender, Submission};
 const OUTBOX_BYTES: usize = 1 << 20;
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// With their queues and buffers full, this many take under a gigabyte.
-const MAX_STRANGERS: usize = 256;
+/// The shortest frame is as much work for the thread that makes seals as receiving this many bytes.
+const LEAST_FRAME_BYTES: usize = 4 << 10;
+
+/// The same for starting a stream, which may read and sign a run of old seals.
+const FOLLOW_BYTES: usize = 64 << 10;
 
 /// Requests for bodies that may wait on one link before it is no longer read.
 const BODY_REQUESTS: usize = 16;
 
-/// Accepts clients, and holds them at their greeting until it is opened fully.
-pub(super) struct Door {
-    welcoming: watch::Sender<bool>,
-    _accepting: JoinSet<()>,
-    _strangers_stop: oneshot::Sender<()>,
-}
-
 #[derive(Clone)]
-struct Shared {
-    feed: Arc<Feed>,
-    pruning: Arc<Pruning>,
-    events: mpsc::Sender<Event>,
-    welcoming: watch::Receiver<bool>,
+pub(super) struct Shared {
+    pub(super) feed: Arc<Feed>,
+    pub(super) pruning: Arc<Pruning>,
+    pub(super) events: mpsc::Sender<Event>,
+    pub(super) welcoming: watch::Receiver<bool>,
 }
 
 struct Connection {
@@ -49,104 +43,72 @@ struct Connection {
     outbox: Outbox,
 }
 
-impl Door {
-    pub(super) fn open(
-        listener: Listener,
-        feed: Arc<Feed>,
-        pruning: Arc<Pruning>,
-        events: mpsc::Sender<Event>,
-    ) -> std::io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_time().build()?;
-        let strangers = runtime.handle().clone();
-        let (stop, stopped) = oneshot::channel::<()>();
-        std::thread::Builder::new().name("strangers".into()).spawn(move || runtime.block_on(stopped))?;
-
-        let welcoming = watch::Sender::new(false);
-        let mut accepting = JoinSet::new();
-        accepting.spawn(accept(
-            listener,
-            strangers,
-            Shared { feed, pruning, events, welcoming: welcoming.subscribe() },
-        ));
-        Ok(Self { welcoming, _accepting: accepting, _strangers_stop: stop })
-    }
-
-    pub(super) fn welcome(&self) {
-        self.welcoming.send_replace(true);
-    }
-}
-
-async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
-    let seats = Arc::new(Semaphore::new(MAX_STRANGERS));
-    let mut connections = JoinSet::new();
-    for client in (0..).map(Client) {
-        let link = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        if let Some(number) = link.peer().and_then(|key| listed(&shared.feed.identity.network, key)) {
-            connections.spawn(serve(shared.clone(), client, Sender::Listed(number), link));
-        } else if let Ok(seat) = seats.clone().try_acquire_owned() {
-            let serving = serve(shared.clone(), client, Sender::Stranger(client), link);
-            connections.spawn_on(async move { drop((serving.await, seat)) }, &strangers);
-        }
-    }
-}
-
-fn listed(network: &Network, key: PublicKey) -> Option<usize> {
-    network.file().gateways.iter().chain(&network.file().archives).position(|service| service.link_key == key)
-}
-
-async fn serve(shared: Shared, client: Client, sender: Sender, link: Link) {
-    let (peer, address) = (link.peer(), link.peer_address());
-    let (receiver, writer) = link.split();
+/// Serves one link until it ends.
+pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: Toll, link: Link) {
+    let (peer, address, unseated) = (link.peer(), link.peer_address(), link.unseated());
+    let (mut receiver, mut writer) = link.split();
     let (outbox, drain) = outbox(OUTBOX_BYTES);
     let connection = Connection { shared, client, sender, peer, outbox };
-    let outcome = tokio::select! {
-        outcome = connection.run(receiver) => outcome,
-        outcome = drain.run(writer) => outcome.map_err(Hangup::from),
+    let mut joined = false;
+    let converse = async {
+        connection.greet(&mut receiver).await?;
+        joined = true;
+        connection.run(&mut receiver, toll).await
     };
-    let events = &connection.shared.events;
-    match outcome {
-        Err(Hangup::Fatal(failure)) => drop(events.send(Event::Failed(failure)).await),
-        Err(Hangup::Unreadable(error)) => tracing::error!(%error, "cannot read the log for a client"),
-        Err(Hangup::Client(reason)) => tracing::debug!(%address, reason, "a client left"),
-        Ok(()) => {}
+    let hangup = tokio::select! {
+        Err(hangup) = converse => hangup,
+        Err(error) = drain.run_on(&mut writer) => error.into(),
+        error = unseated => error.into(),
+    };
+    let Shared { events, feed, .. } = &connection.shared;
+    match hangup {
+        Hangup::Fatal(failure) => drop(events.send(Event::Failed(failure)).await),
+        Hangup::Unreadable(error) if feed.damage.note(&error) => {}
+        Hangup::Unreadable(error) => tracing::error!(%error, "cannot read the log for a client"),
+        Hangup::Link(error) => {
+            tracing::debug!(%address, %error, "a client left");
+            writer.hang_up(&error).await;
+        }
     }
-    let _ = events.send(Event::Left(client)).await;
+    // Until the validator has started, nothing may queue ahead of the news that it has forgotten a seal.
+    if joined {
+        let _ = events.send(Event::Left(client)).await;
+    }
 }
 
 enum Hangup {
     /// The client left or broke the protocol.
-    Client(String),
+    Link(tallyline_link::Error),
     Unreadable(tallyline_chain::Error),
     /// The validator must stop.
     Fatal(Error),
 }
 
 impl Connection {
-    async fn run(&self, mut receiver: Receiver) -> Result<(), Hangup> {
-        match tokio::time::timeout(GREETING_PATIENCE, receiver.next()).await {
-            Ok(Ok(ToValidator::Greeting(greeting))) => self.greet(*greeting).await?,
-            Ok(Err(error)) => return Err(error.into()),
-            _ => return Err(Hangup::Client("it did not start with a greeting".into())),
-        }
+    async fn run(&self, receiver: &mut Receiver, mut toll: Toll) -> Result<(), Hangup> {
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
             loop {
-                match receiver.next().await? {
+                let frame = receiver.frame().await?;
+                match wire::decode(&frame).map_err(Hangup::malformed)? {
                     ToValidator::Submit(root, body) => {
                         let Self { client, sender, .. } = *self;
                         self.tell(Event::Submitted(Submission { client, sender, root, body })).await?;
                     }
-                    ToValidator::Follow(start) => drop(follow.send_replace(Some(start))),
+                    ToValidator::Follow(start) => {
+                        follow.send_replace(Some(start));
+                        toll.pay(FOLLOW_BYTES).await;
+                    }
                     ToValidator::GetBodies(wanted) if wanted.len() <= MAX_BODY_REQUESTS => {
                         drop(ask.send(wanted).await)
                     }
                     ToValidator::Archived(next) => self.shared.pruning.handle_archived(self.peer, next),
                     ToValidator::Greeting(_) | ToValidator::GetBodies(_) => {
-                        return Err(Hangup::Client("it greeted twice or asked for too many bodies".into()));
+                        return Err(Hangup::malformed("it is a second greeting, or names too many bodies"));
                     }
                 }
+                toll.pay(frame.len().max(LEAST_FRAME_BYTES)).await;
             }
         };
         tokio::select! {
@@ -156,26 +118,25 @@ impl Connection {
         }
     }
 
-    async fn greet(&self, greeting: Greeting) -> Result<(), Hangup> {
+    async fn greet(&self, receiver: &mut Receiver) -> Result<(), Hangup> {
+        let first = tokio::time::timeout(GREETING_PATIENCE, receiver.next()).await;
+        let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
+            return Err(Hangup::malformed("a link must start with a greeting"));
+        };
         let feed = &self.shared.feed;
         if greeting.network != feed.identity.network.id() {
-            return Err(Hangup::Client("it means another network".into()));
+            return Err(Hangup::malformed("the greeting is for another network"));
         }
         let vote = greeting.newest_vote.map(|(bundle, vote)| Utterance::Vote(bundle, vote));
         for shown in greeting.newest_seal.map(Utterance::Seal).into_iter().chain(vote) {
-            feed.check_shown(shown).await.map_err(|failure| match failure {
-                Error::Log(error) => Hangup::Unreadable(error),
-                failure => Hangup::Fatal(failure),
-            })?;
+            if let Some(amnesia) = feed.check_shown(shown, self.standing()).await? {
+                return Err(Hangup::Fatal(amnesia.into()));
+            }
         }
         let _ = self.shared.welcoming.clone().wait_for(|&welcoming| welcoming).await;
-        self.tell(Event::Joined {
-            client: self.client,
-            outbox: self.outbox.clone(),
-            submits: greeting.submits,
-        })
-        .await?;
-        self.send(&FromValidator::Welcome { first: feed.first(), next: feed.released() }).await
+        self.send(&FromValidator::Welcome { first: feed.first(), next: feed.released() }).await?;
+        let (client, outbox) = (self.client, self.outbox.clone());
+        self.tell(Event::Joined { client, outbox, submits: greeting.submits }).await
     }
 
     async fn follow(&self, mut starts: watch::Receiver<Option<Start>>) -> Result<(), Hangup> {
@@ -225,6 +186,8 @@ impl Connection {
                 let found =
                     held.as_ref().and_then(|entry| entry.bodies().find(|(stamp, _)| stamp.bundle == root));
                 self.send(&FromValidator::Body(root, found.map(|(_, body)| body))).await?;
+                // Other links, and for a listed client the seals too, wait for this thread.
+                tokio::task::yield_now().await;
             }
         }
         Ok(())
@@ -239,19 +202,25 @@ impl Connection {
     }
 
     async fn tell(&self, event: Event) -> Result<(), Hangup> {
-        self.shared.events.send(event).await.map_err(|_| Hangup::Client("the validator is stopping".into()))
+        self.shared.events.send(event).await.map_err(|_| tallyline_link::Error::Closed.into())
+    }
+}
+
+impl Hangup {
+    fn malformed(reason: impl ToString) -> Self {
+        Self::Link(tallyline_link::Error::Malformed(reason.to_string()))
     }
 }
 
 impl From<tallyline_link::Error> for Hangup {
     fn from(error: tallyline_link::Error) -> Self {
-        Self::Client(error.to_string())
+        Self::Link(error)
     }
 }
 
 impl From<tallyline_link::PushError> for Hangup {
-    fn from(error: tallyline_link::PushError) -> Self {
-        Self::Client(error.to_string())
+    fn from(_: tallyline_link::PushError) -> Self {
+        Self::Link(tallyline_link::Error::Closed)
     }
 }
 

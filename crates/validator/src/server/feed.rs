@@ -13,8 +13,9 @@ use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Record, Sequence, Utterance};
 use tokio::sync::{Semaphore, watch};
 
-use super::{Error, blocking};
-use crate::rules::{Identity, check_shown};
+use super::blocking;
+use super::mending::Damage;
+use crate::rules::{Amnesia, Identity, check_shown};
 
 const TAIL_BYTES: usize = 48 << 20;
 const TAIL_ENTRIES: usize = 1024;
@@ -31,10 +32,11 @@ pub(super) enum Standing {
 
 pub(super) struct Feed {
     pub(super) identity: Identity,
+    pub(super) damage: Damage,
     history: History,
     tail: RwLock<Tail>,
     released: watch::Sender<Sequence>,
-    reads: [Semaphore; 2],
+    reads: [Arc<Semaphore>; 2],
 }
 
 #[derive(Default)]
@@ -58,8 +60,9 @@ impl Tail {
 impl Feed {
     /// The feed of a log that has just been reconciled, so that all of it may be signed.
     pub(super) fn new(identity: Identity, history: History) -> Self {
-        let (released, reads) = (watch::Sender::new(history.next()), [Semaphore::new(2), Semaphore::new(1)]);
-        Self { identity, history, tail: RwLock::default(), released, reads }
+        let (released, reads) =
+            (watch::Sender::new(history.next()), [2, 1].map(Semaphore::new).map(Arc::new));
+        Self { identity, damage: Damage::default(), history, tail: RwLock::default(), released, reads }
     }
 
     pub(super) fn first(&self) -> Sequence {
@@ -83,11 +86,14 @@ impl Feed {
         }
     }
 
-    /// Fails if the validator's key has signed `shown` and its log does not have it.
-    pub(super) async fn check_shown(&self, shown: Utterance) -> Result<(), Error> {
+    /// Finds out whether the validator's key has signed `shown` though its log does not have it.
+    pub(super) async fn check_shown(
+        &self,
+        shown: Utterance,
+        standing: Standing,
+    ) -> Result<Option<Amnesia>, tallyline_chain::Error> {
         let (identity, released) = (self.identity.clone(), self.released());
-        let check = move |history: &History| check_shown(&identity, history, released, &shown);
-        self.read(Standing::Listed, check).await?.map_or(Ok(()), |amnesia| Err(amnesia.into()))
+        self.read(standing, move |history| check_shown(&identity, history, released, &shown)).await
     }
 
     pub(super) async fn find(
@@ -149,8 +155,13 @@ impl Feed {
         standing: Standing,
         work: impl FnOnce(&History) -> T + Send + 'static,
     ) -> T {
-        let _turn = self.reads[standing as usize].acquire().await;
+        let turn = self.reads[standing as usize].clone().acquire_owned().await;
         let history = self.history.clone();
-        blocking(move || work(&history)).await
+        blocking(move || {
+            // The turn goes with the thread, since a client that asks for something else does not stop the read.
+            let _turn = turn;
+            work(&history)
+        })
+        .await
     }
 }

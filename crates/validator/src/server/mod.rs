@@ -2,11 +2,13 @@
 //!
 //! One thread runs the [`node`] loop and the links of listed gateways and archives. Signatures are checked on
 //! worker threads, the log is written on its own, and strangers' links share one more, so that however many
-//! they open they can take at most that thread.
+//! they open they can take at most that thread. Handshakes have yet another.
 
 mod connection;
 mod disk;
+mod door;
 mod feed;
+mod mending;
 mod metrics;
 mod node;
 mod pruning;

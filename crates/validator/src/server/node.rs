@@ -14,9 +14,10 @@ use tallyline_protocol::{BundleError, Network, Sequence, ValidBundle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::connection::Door;
 use super::disk::Writer;
+use super::door::Door;
 use super::feed::Feed;
+use super::mending::mend;
 use super::metrics::Metrics;
 use super::pruning::{Pruned, Pruning};
 use super::witness::{WitnessDialer, WitnessLink};
@@ -267,6 +268,7 @@ impl Node {
                     self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.started.elapsed());
                 }
             }
+            Ok(FromWitness::Copy(copy)) => self.parts.writer.run(|chain| _ = mend(chain, copy)),
             Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),
             lost => {
                 tracing::warn!(reason = ?lost.err(), "lost the witness; nothing is signed until it is back");
@@ -307,6 +309,7 @@ impl Node {
         metrics.accounts.set(stamper.memory().accounts() as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
+        self.witness.iter().for_each(|witness| feed.damage.ask(witness));
         if !std::mem::replace(&mut self.is_pruning, true) {
             let (pruning, released) = (pruning.clone(), stamper.released());
             self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released)));

@@ -10,11 +10,13 @@ use tallyline_protocol::{PublicKey, Sequence};
 use tallyline_store::{Disk, Pruner};
 
 use super::Error;
+use super::mending::Damage;
 use crate::config::Config;
 use crate::rules::prunable;
 
 pub(super) struct Pruning {
     history: History,
+    damage: Damage,
     pruner: Pruner,
     disk: Arc<dyn Disk>,
     retention: Duration,
@@ -32,9 +34,16 @@ pub(super) struct Pruned {
 }
 
 impl Pruning {
-    pub(super) fn new(config: &Config, history: History, pruner: Pruner, disk: Arc<dyn Disk>) -> Self {
+    pub(super) fn new(
+        config: &Config,
+        history: History,
+        damage: Damage,
+        pruner: Pruner,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
         Self {
             history,
+            damage,
             pruner,
             disk,
             retention: Duration::from_secs(config.retention_s),
@@ -53,7 +62,10 @@ impl Pruning {
     /// Prunes, and measures the room left. It blocks on the disk.
     pub(super) fn run(&self, released: Sequence) -> Result<Pruned, Error> {
         let archived = self.archived.lock().values().min().copied();
-        let before = prunable(&self.history, released, self.retention, archived)?;
+        let before = match prunable(&self.history, released, self.retention, archived) {
+            Err(error) if self.damage.note(&error) => Sequence(0),
+            before => before?,
+        };
         self.pruner.prune(before.0).map_err(tallyline_chain::Error::from)?;
         let free_bytes = self.disk.free_bytes()?;
         Ok(Pruned { before, free_bytes, short_of_room: free_bytes < self.reserve_bytes })

@@ -11,16 +11,16 @@ use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, h
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 
-use super::connection::Door;
 use super::disk::Writer;
-use super::feed::Feed;
+use super::door::Door;
+use super::feed::{Feed, Standing};
 use super::metrics::Metrics;
 use super::node::{Event, Node};
 use super::pruning::Pruning;
 use super::witness::WitnessDialer;
-use super::{Clocks, Environment, Error, blocking};
+use super::{Clocks, Environment, Error, blocking, mending};
 use crate::config::Config;
-use crate::rules::{Identity, Intake, Memory, Phase, Stamper};
+use crate::rules::{Identity, Intake, Phase, Stamper};
 
 /// While a file of this name is in the data folder, the validator does not start.
 pub(super) const HALTED: &str = "HALTED";
@@ -32,7 +32,7 @@ const LISTENING: Duration = Duration::from_millis(600);
 /// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
     let (identity, _) = identify(config)?;
-    Ok(open(Arc::new(RealDisk::open(&config.data)?), &identity)?.create()?)
+    Ok(open(Arc::new(RealDisk::open(&config.data)?), config.tuning.layout(), &identity)?.create()?)
 }
 
 /// Runs a validator until `shutdown`, or until it must not go on.
@@ -74,25 +74,27 @@ async fn validate(
     let (events, inbox) = mpsc::channel(Node::INBOX);
 
     monitor.set_not_ready("opening the log");
-    let (opener, disk) = (identity.clone(), environment.disk.clone());
-    let chain = blocking(move || open(disk, &opener)).await?;
+    let (opener, disk, layout) = (identity.clone(), environment.disk.clone(), config.tuning.layout());
+    let chain = blocking(move || open(disk, layout, &opener)).await?;
     let (history, pruner) = (chain.history().clone(), chain.pruner());
     let writer = Writer::start(chain)?;
 
     let dialer =
         WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
-    let witness = dialer.reconcile(Phase::Starting).await?;
+    let mut witness = dialer.reconcile(Phase::Starting).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let feed = Arc::new(Feed::new(identity.clone(), history.clone()));
-    let pruning = Arc::new(Pruning::new(config, history.clone(), pruner, environment.disk));
-    let listener = Listener::bind(config.listen, &link_key, MAX_FRAME_BYTES).await?;
+    let pruning =
+        Arc::new(Pruning::new(config, history.clone(), feed.damage.clone(), pruner, environment.disk));
+    let guests = Door::guests(&identity.network);
+    let listener = Listener::bind_for(guests, config.listen, &link_key, MAX_FRAME_BYTES).await?;
     let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone())?;
-    let (replayer, pace) = (identity.clone(), config.tuning.pace());
+    let pace = config.tuning.pace();
     let (memory, (), ()) = tokio::join!(
-        blocking(move || Memory::replay(&replayer, &pace, &history)),
+        mending::replay(&identity, pace, &history, writer.handle(), &mut witness),
         ask_archives(&identity, &link_key, &feed, &events),
         tokio::time::sleep(LISTENING),
     );
@@ -126,8 +128,8 @@ fn identify(config: &Config) -> Result<(Identity, SecretKey), Error> {
     Ok((Identity { network, index, key: signing }, link))
 }
 
-fn open(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {
-    Chain::open(disk, Options::default(), identity.network.clone(), identity.index)
+fn open(disk: Arc<dyn Disk>, layout: Options, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {
+    Chain::open(disk, layout, identity.network.clone(), identity.index)
 }
 
 /// Asks every archive that answers in time for its newest seal of this validator.
@@ -144,8 +146,14 @@ async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, ev
     };
     let ask = async |archive| {
         if let Ok(Some(seal)) = tokio::time::timeout(2 * LISTENING, newest_seal(archive)).await
-            && let Err(failure) = feed.check_shown(Utterance::Seal(*seal)).await
+            && let Some(failure) =
+                feed.check_shown(Utterance::Seal(*seal), Standing::Listed).await.transpose()
         {
+            // A damaged entry is still one that the log has, and that the witness has agreed with.
+            let failure = match failure {
+                Err(error) if feed.damage.note(&error) => return,
+                failure => failure.map_or_else(Error::from, Error::from),
+            };
             let _ = events.send(Event::Failed(failure)).await;
         }
     };

@@ -1,0 +1,155 @@
+//! A validator that could contradict itself stops first: a second copy of it, or one whose disks both went back.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
+use tallyline_devnet::{Node, Role};
+use tallyline_protocol::ValidatorIndex;
+use tallyline_protocol::wire::{self, FromArchive, ToArchive};
+
+use crate::program::{TALLYLINE, eventually};
+use crate::rig::Rig;
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Another process with validator 0's keys and witness, under a name that the devnet does not use.
+fn twin(rig: &Rig) -> Node {
+    let (first, folder) = (rig.node(Validator.node(0)), rig.devnet.dir());
+    let spare = |index| -> std::net::SocketAddr {
+        ([127, 0, 0, 1], rig.node(Validator.node(index)).spare_port).into()
+    };
+    let twin = Node {
+        id: Validator.node(99),
+        listen: spare(0),
+        http_listen: spare(1),
+        http: format!("http://{}", spare(1)),
+        config: first.config.with_file_name("twin.toml"),
+        data: folder.join("twin"),
+        log: folder.join("twin.log"),
+        ..first.clone()
+    };
+    let mut config: toml::Table = fs::read_to_string(&first.config).unwrap().parse().unwrap();
+    config["data"] = "../twin".into();
+    config["listen"] = twin.listen.to_string().into();
+    config["http"]["listen"] = twin.http_listen.to_string().into();
+    fs::write(&twin.config, config.to_string()).unwrap();
+    twin
+}
+
+#[test]
+fn a_validator_that_wakes_to_find_a_second_copy_is_fenced() {
+    let mut rig = Rig::whole();
+    let (first, twin) = (Validator.node(0), twin(&rig));
+    rig.stamp_at(0..6, rig.payment(0, 10));
+    rig.processes.pause(first).unwrap();
+    rig.processes.start_with(&twin, twin.argv(Path::new(TALLYLINE))).unwrap();
+    eventually("the twin is ready", || rig.readiness(&twin).ok());
+    // One seal that the first copy cannot have made.
+    let witnessed = |rig: &Rig| {
+        fs::read_dir(&rig.node(Witness.node(0)).data)
+            .unwrap()
+            .map(|file| file.unwrap().metadata().unwrap().len())
+            .sum::<u64>()
+    };
+    let before = witnessed(&rig);
+    eventually("the twin seals", || (witnessed(&rig) > before).then_some(()));
+
+    rig.processes.resume(first).unwrap();
+    assert!(rig.last_words(first).contains("a second copy of this validator"));
+
+    // Readers now get all that either copy signed.
+    rig.processes.kill(twin.id).unwrap();
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    rig.assert_taken(0, 1);
+    rig.stamp_at(0..6, rig.payment(10, 10));
+    rig.assert_audit(2);
+}
+
+#[test]
+fn of_two_copies_that_run_at_once_one_stops() {
+    let mut rig = Rig::bare();
+    let twin = twin(&rig);
+    rig.processes.start_with(&twin, twin.argv(Path::new(TALLYLINE))).unwrap();
+    let mut offsets = 1..;
+    let (fenced, _) = eventually("one copy stops", || {
+        rig.submit(0, &rig.payment(offsets.next().unwrap(), 1)).unwrap();
+        rig.processes.reap().pop()
+    });
+    let log = if fenced == twin.id { &twin.log } else { &rig.node(Validator.node(0)).log };
+    assert!(fs::read_to_string(log).unwrap().contains("a second copy of this validator"));
+
+    let survivor = if fenced == twin.id { Validator.node(0) } else { twin.id };
+    rig.processes.kill(survivor).unwrap();
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    rig.assert_audit(offsets.next().unwrap());
+}
+
+/// Backs up both of validator 0's disks, lets it vote once more, stops it, and puts the backups in their place.
+fn roll_back(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) {
+    let backup = |rig: &Rig, role: Role| -> (PathBuf, PathBuf) {
+        let data = rig.node(role.node(0)).data.clone();
+        (data.with_extension("backup"), data)
+    };
+    for role in [Validator, Witness] {
+        rig.kill(role, 0..1);
+        let (backup, data) = backup(rig, role);
+        copy_folder(&data, &backup);
+    }
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    rig.wait_ready();
+    meanwhile(rig);
+    for role in [Validator, Witness] {
+        rig.kill(role, 0..1);
+        rig.wipe(role, 0..1);
+        let (backup, data) = backup(rig, role);
+        copy_folder(&backup, &data);
+    }
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+}
+
+#[track_caller]
+fn assert_stops_for_good(rig: &mut Rig) {
+    assert!(rig.last_words(Validator.node(0)).contains("was shown its own signature"));
+    rig.restart(Validator, 0..1);
+    assert!(rig.last_words(Validator.node(0)).contains("has stopped for good"));
+}
+
+#[test]
+fn an_archive_stops_a_validator_whose_disks_both_went_back() {
+    let mut rig = Rig::whole();
+    rig.kill(Gateway, 0..2);
+    roll_back(&mut rig, |rig| {
+        let voted = rig.offer(0, &[rig.payment(0, 10)]).unwrap().vote.unwrap().sequence;
+        let archive = rig.node(Archive.node(0));
+        let key = rig.devnet.keys(archive.id).unwrap().link.public();
+        let newest = async || {
+            let link = tallyline_link::connect(&archive.address, &key, None, wire::MAX_FRAME_BYTES);
+            let (mut receiver, mut sender) = link.await.unwrap().split();
+            sender.send(&ToArchive::NewestSeal(ValidatorIndex(0))).await.unwrap();
+            let FromArchive::NewestSeal(seal) = receiver.next().await.unwrap() else { panic!("not a seal") };
+            seal.filter(|seal| seal.header.sequence >= voted)
+        };
+        eventually("the archive has the vote", || rig.runtime.block_on(newest()));
+    });
+    assert_stops_for_good(&mut rig);
+}
+
+#[test]
+fn a_gateways_greeting_stops_a_validator_whose_disks_both_went_back() {
+    let mut rig = Rig::bare();
+    roll_back(&mut rig, |rig| {
+        // With another validator down, the receipt needs validator 0's vote.
+        rig.kill(Validator, 5..6);
+        rig.submit(0, &rig.payment(0, 10)).unwrap();
+    });
+    assert_stops_for_good(&mut rig);
+}

@@ -1,0 +1,168 @@
+//! Validators' disks that fill, fail, rot, and are pruned.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use tallyline_devnet::Role::{Archive, Validator, Witness};
+use tallyline_devnet::{NodeId, Plan};
+use tallyline_protocol::wire::{self, FromValidator, Rejection, ToValidator};
+use tallyline_protocol::{Bundle, Payment, Sequence};
+
+use crate::program::{TALLYLINE, eventually};
+use crate::rig::Rig;
+
+/// Restarts a node with another config, and returns the one that it had.
+fn reconfigure(rig: &mut Rig, id: NodeId, change: impl FnOnce(&mut toml::Table)) -> toml::Table {
+    let path = &rig.node(id).config;
+    let before: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    let mut config = before.clone();
+    change(&mut config);
+    fs::write(path, config.to_string()).unwrap();
+    rig.processes.kill(id).and_then(|()| rig.processes.restart(id)).unwrap();
+    before
+}
+
+/// The first thing that validator 0 says to a request, unless it hangs up.
+fn ask(rig: &Rig, request: &ToValidator) -> Option<FromValidator> {
+    rig.runtime.block_on(async {
+        let (mut receiver, mut sender) = rig.greet(0).await;
+        sender.send(request).await.unwrap();
+        receiver.next().await.ok()
+    })
+}
+
+fn submission(rig: &Rig, payment: Payment) -> ToValidator {
+    let bundle = Bundle::new(rig.devnet.network(), vec![payment]);
+    ToValidator::Submit(bundle.root(), bundle.body().clone())
+}
+
+#[test]
+fn a_full_disk_on_either_side_stops_stamping_until_there_is_room() {
+    let mut rig = Rig::bare();
+    let more_than_any_disk = toml::toml! { reserve_mib = 1_000_000_000_000i64 };
+    let for_validator = toml::Table::from_iter([("tuning".to_owned(), more_than_any_disk.clone().into())]);
+    for (role, full, offset) in [(Validator, for_validator, 0), (Witness, more_than_any_disk, 1)] {
+        let roomy = reconfigure(&mut rig, role.node(0), |config| config.extend(full));
+        eventually("the validator says that a disk is full", || {
+            rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
+        });
+        let answer = ask(&rig, &submission(&rig, rig.payment(offset, 1)));
+        assert!(matches!(answer, Some(FromValidator::Rejected(_, Rejection::Busy))), "{answer:?}");
+
+        reconfigure(&mut rig, role.node(0), |config| *config = roomy);
+        rig.wait_ready();
+        rig.stamp_at(0..6, rig.payment(offset, 1));
+    }
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_failed_write_on_either_side_stops_the_process_and_loses_nothing() {
+    let mut rig = Rig::bare();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    let mut paid = 1;
+    for role in [Validator, Witness] {
+        let node = rig.node(role.node(0)).clone();
+        // Writes to the log fail once it has grown by a few kilobytes. The limit is in blocks of 512 bytes.
+        let blocks = fs::metadata(newest_segment(&node.data)).unwrap().len() / 512 + 16;
+        let limited = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$@\"");
+        let shell = ["/bin/sh", "-c", &limited, "sh"].map(str::to_owned);
+        rig.kill(role, 0..1);
+        rig.processes.start_with(&node, [&shell[..], &node.argv(Path::new(TALLYLINE))].concat()).unwrap();
+        let (stopped, status) = eventually("the process stops", || {
+            rig.submit(0, &rig.payment(paid, 1)).unwrap();
+            paid += 1;
+            rig.processes.reap().pop()
+        });
+        assert_eq!((stopped, status.code()), (node.id, Some(1)));
+        assert!(fs::read_to_string(&node.log).unwrap().contains("disk error"));
+        rig.processes.start(&node).unwrap();
+        rig.wait_ready();
+    }
+    rig.assert_taken(0, 1);
+    rig.assert_audit(paid);
+}
+
+fn newest_segment(data: &Path) -> std::path::PathBuf {
+    segments(data).pop().unwrap()
+}
+
+fn segments(data: &Path) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    let mut segments: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect();
+    segments.sort();
+    segments
+}
+
+/// Flips one bit of a payment in a node's log.
+fn rot(rig: &Rig, id: NodeId, payment: &Payment) {
+    let (segment, signature) = (newest_segment(&rig.node(id).data), wire::encode(&payment.signature));
+    let at = fs::read(&segment).unwrap().windows(signature.len()).position(|it| it == signature).unwrap();
+    File::options().write(true).open(segment).unwrap().write_all_at(&[signature[0] ^ 1], at as u64).unwrap();
+}
+
+#[test]
+fn a_damaged_entry_is_mended_from_the_witness_or_else_named() {
+    let mut rig = Rig::bare();
+    let (validator, payment) = (Validator.node(0), rig.payment(0, 10));
+    let answer = rig.offer(0, &[payment]).unwrap();
+    let sequence = answer.vote.unwrap().sequence;
+    rig.stamp_at(0..6, payment);
+    // Well behind the end of the log, where it could pass for a torn write.
+    (10..14).for_each(|offset| rig.stamp_at(0..6, rig.payment(offset, 1)));
+
+    rig.kill(Validator, 0..1);
+    rot(&rig, validator, &payment);
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    rig.assert_taken(0, 1);
+
+    // Since that restart the entry is on disk alone.
+    rot(&rig, validator, &payment);
+    let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
+    assert_eq!(ask(&rig, &request), None, "it served a damaged body");
+    let mended = eventually("the body is served", || ask(&rig, &request));
+    assert!(matches!(mended, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));
+    rig.assert_audit(5);
+
+    rig.kill(Validator, 0..1);
+    [validator, Witness.node(0)].into_iter().for_each(|id| rot(&rig, id, &payment));
+    rig.restart(Validator, 0..1);
+    assert!(rig.last_words(validator).contains(&format!("record {sequence} is damaged")));
+}
+
+/// The oldest seal that validator 0 retains, and the one after its newest.
+fn extent(rig: &Rig) -> (Sequence, Sequence) {
+    let metrics = tallyline_devnet::Probe::new();
+    let metrics = rig.runtime.block_on(metrics.metrics(&rig.node(Validator.node(0)).http)).unwrap();
+    let gauge = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).map(Sequence);
+    let gauges = ["tallyline_validator_first_sequence ", "tallyline_validator_next_sequence "];
+    gauges.map(|name| gauge(name).unwrap()).into()
+}
+
+#[test]
+fn pruning_waits_for_archives_and_a_pruned_witness_restores_the_ranges() {
+    let validator = toml::toml! { retention_s = 0  tuning = { segment_kib = 4, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator), (Witness, toml::toml! { segment_kib = 4 })].into();
+    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    rig.kill(Archive, 1..2);
+    let payment = rig.payment(0, 10);
+    let stamped = rig.offer(0, &[payment]).unwrap().vote.unwrap().sequence;
+    rig.stamp_at(1..6, payment);
+    let witnessed = newest_segment(&rig.node(Witness.node(0)).data);
+
+    // Several checkpoint cycles, segments and rounds of pruning.
+    eventually("the log has grown", || (extent(&rig).1.0 > stamped.0 + 40).then_some(()));
+    assert!(extent(&rig).0 <= stamped, "it pruned what an archive does not hold");
+    rig.restart(Archive, 1..2);
+    eventually("both copies are pruned", || (extent(&rig).0 > stamped && !witnessed.exists()).then_some(()));
+
+    rig.kill(Validator, 0..1);
+    rig.wipe(Validator, 0..1);
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    rig.assert_taken(9, 5);
+    rig.stamp_at(0..6, rig.payment(10, 10));
+    rig.assert_audit(2);
+}

@@ -1,0 +1,83 @@
+//! Lets clients in, and gives each the thread and the toll that go with its standing.
+
+use std::sync::Arc;
+
+use tallyline_link::{Guests, Listener, Toll};
+use tallyline_protocol::{Network, PublicKey};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use super::connection::{Shared, serve};
+use super::feed::Feed;
+use super::node::Event;
+use super::pruning::Pruning;
+use crate::rules::{Client, Sender};
+
+/// With their queues and buffers full, this many take about a gigabyte.
+const MAX_STRANGERS: usize = 256;
+
+/// What each listed key may send: four times the whole network's peak.
+const LISTED_BYTES_PER_S: u32 = 128 << 20;
+/// What all strangers together may send: several times the payments that the intake takes from them.
+const STRANGER_BYTES_PER_S: u32 = 32 << 20;
+
+/// Accepts clients, and holds them at their greeting until it is opened fully.
+pub(super) struct Door {
+    welcoming: watch::Sender<bool>,
+    _accepting: JoinSet<()>,
+    _strangers_stop: oneshot::Sender<()>,
+}
+
+impl Door {
+    /// Whom the listener should let in.
+    pub(super) fn guests(network: &Network) -> Guests {
+        Guests { listed: listed(network), strangers: MAX_STRANGERS }
+    }
+
+    pub(super) fn open(
+        listener: Listener,
+        feed: Arc<Feed>,
+        pruning: Arc<Pruning>,
+        events: mpsc::Sender<Event>,
+    ) -> std::io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_time().build()?;
+        let strangers = runtime.handle().clone();
+        let (stop, stopped) = oneshot::channel::<()>();
+        std::thread::Builder::new().name("strangers".into()).spawn(move || runtime.block_on(stopped))?;
+
+        let welcoming = watch::Sender::new(false);
+        let mut accepting = JoinSet::new();
+        accepting.spawn(accept(
+            listener,
+            strangers,
+            Shared { feed, pruning, events, welcoming: welcoming.subscribe() },
+        ));
+        Ok(Self { welcoming, _accepting: accepting, _strangers_stop: stop })
+    }
+
+    pub(super) fn welcome(&self) {
+        self.welcoming.send_replace(true);
+    }
+}
+
+fn listed(network: &Network) -> Vec<PublicKey> {
+    network.file().gateways.iter().chain(&network.file().archives).map(|service| service.link_key).collect()
+}
+
+async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
+    let listed = listed(&shared.feed.identity.network);
+    let tolls: Vec<_> = listed.iter().map(|_| Toll::new(LISTED_BYTES_PER_S)).collect();
+    let strangers_toll = Toll::new(STRANGER_BYTES_PER_S);
+    let mut connections = JoinSet::new();
+    for client in (0..).map(Client) {
+        let (link, shared) = (listener.accept().await, shared.clone());
+        while connections.try_join_next().is_some() {}
+        if let Some(number) = listed.iter().position(|&key| link.peer() == Some(key)) {
+            connections.spawn(serve(shared, client, Sender::Listed(number), tolls[number].clone(), link));
+        } else {
+            let serving = serve(shared, client, Sender::Stranger(client), strangers_toll.clone(), link);
+            connections.spawn_on(serving, &strangers);
+        }
+    }
+}
