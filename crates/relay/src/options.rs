@@ -36,6 +36,8 @@ pub struct Options {
     pub max_waiting: usize,
     /// When bundles take longer than this, new ones leave only as fast as old ones finish.
     pub target_delay_ms: u64,
+    /// Up to this much delay is not counted against the target, if it comes from a time in which nothing finished.
+    pub longest_stall_ms: u64,
     /// The most payments held in bundles that have not finished. Each validator's vote counts as one too.
     pub max_in_flight: usize,
     /// A validator that is this far behind the quorum gets no more bundles until it catches up.
@@ -57,6 +59,7 @@ impl Default for Options {
             max_wait_ms: 150,
             max_waiting: 32_768,
             target_delay_ms: 500,
+            longest_stall_ms: 2_000,
             max_in_flight: 131_072,
             straggler_ms: 400,
             timeout_ms: 5_000,

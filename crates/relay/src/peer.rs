@@ -11,8 +11,8 @@ use tallyline_protocol::{BundleRoot, Timestamp};
 
 use crate::options::ms;
 
-/// Twice what one relay carrying a whole network's peak has on a distant link.
-pub(crate) const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+/// What a relay that carries a quarter of a network's peak sends during the longest stall.
+pub(crate) const MAX_UNANSWERED_BYTES: usize = 16 << 20;
 const MAX_UNANSWERED_BUNDLES: usize = 4096;
 /// A straggler still gets a bundle this often, in case what it has left unanswered was lost.
 const PROBE_INTERVAL: Duration = ms(1000);
@@ -33,6 +33,7 @@ pub(crate) struct Peer {
     unanswered: VecDeque<Sent>,
     unanswered_bytes: usize,
     busy_until: Option<Timestamp>,
+    shedding_until: Timestamp,
     distrusted_until: Timestamp,
     /// Whether some unfinished bundle may not have been sent to it.
     pub owed: bool,
@@ -46,6 +47,7 @@ impl Peer {
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             busy_until: None,
+            shedding_until: Timestamp::ZERO,
             distrusted_until: Timestamp::ZERO,
             owed: false,
         }
@@ -125,6 +127,12 @@ impl Peer {
     pub fn was_busy(&mut self, now: Timestamp) {
         // Not extended while it runs, or a validator that is often busy would never be sent anything again.
         self.busy_until.get_or_insert(now + BUSY_PAUSE);
+        self.shedding_until = now + self.patience;
+    }
+
+    /// Whether it has lately said that it is busy.
+    pub fn is_shedding(&self, now: Timestamp) -> bool {
+        now < self.shedding_until
     }
 
     /// Links are authenticated, so whoever sends a false signature is a liar, and a quorum needs no liar.

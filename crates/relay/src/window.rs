@@ -4,49 +4,98 @@
 //! once. Otherwise the limit is what finished during the last such delay. By Little's law that holds the delay
 //! near the target at whatever rate the validators can do. If they do nothing, almost nothing is sent, and so
 //! few payments have their votes spread over several bundles when they return.
+//!
+//! A stall is not an overload: the validators that still run can do the work now, and refusing it only brings it
+//! back later as retries. So time in which nothing finishes is excused, up to a bound, and the excuse wears off
+//! at a pace that the backlog has to match. Validators that are merely too slow earn none.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tallyline_protocol::Timestamp;
 
+use crate::options::ms;
+
 /// Always allowed, so that a stalled relay finds out when the stall is over.
 const LEAST_PAYMENTS: usize = 512;
 /// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
 const STEPS: usize = 16;
+/// A shorter silence is only the time between two bundles.
+const SHORTEST_STALL: Duration = ms(60);
+/// An excuse lasts this many times its length, which is enough for validators with a fifth to spare.
+const WEAR: u32 = 5;
 
 #[derive(Debug)]
 pub(crate) struct Window {
     target: Duration,
+    longest_stall: Duration,
     /// How many payments finished at each time, during the last `target`.
     finished: VecDeque<(Timestamp, usize)>,
     total: usize,
+    finished_at: Timestamp,
+    /// How much of the present delay is due to stalls that have ended.
+    excused: Duration,
     limited_until: Timestamp,
 }
 
 impl Window {
-    pub fn new(target: Duration) -> Self {
-        Self { target, finished: VecDeque::new(), total: 0, limited_until: Timestamp::ZERO }
+    pub fn new(target: Duration, longest_stall: Duration) -> Self {
+        Self {
+            target,
+            longest_stall,
+            finished: VecDeque::new(),
+            total: 0,
+            finished_at: Timestamp::ZERO,
+            excused: Duration::ZERO,
+            limited_until: Timestamp::ZERO,
+        }
     }
 
-    pub fn record(&mut self, now: Timestamp, payments: usize) {
+    /// Some payments of a bundle that left at `sent_at` have finished.
+    pub fn record(&mut self, now: Timestamp, sent_at: Timestamp, payments: usize) {
         self.forget(now);
+        self.excused = self.excuse(now, sent_at);
+        self.finished_at = now;
         self.finished.push_back((now, payments));
         self.total += payments;
     }
 
     /// How many payments the next bundle may have, given when the oldest flight left and how many are in flight.
-    pub fn room(&mut self, now: Timestamp, oldest: Option<Timestamp>, load: impl FnOnce() -> usize) -> usize {
-        if oldest.is_some_and(|sent_at| now.since(sent_at) > self.target) {
+    /// Validators that are `shedding` have said that they are overloaded, so nothing is excused.
+    pub fn room(
+        &mut self,
+        now: Timestamp,
+        oldest: Option<Timestamp>,
+        shedding: impl FnOnce() -> bool,
+        load: impl FnOnce() -> usize,
+    ) -> usize {
+        self.forget(now);
+        let delay = now.since(oldest.unwrap_or(now));
+        self.excused = self.excused.min(delay);
+        let excuse = self.excuse(now, oldest.unwrap_or(now));
+        let is_late = delay > self.target + excuse || delay > self.target && shedding();
+        let is_still_out = now < self.limited_until && oldest.is_some() && self.total == 0;
+        if is_late || is_still_out {
             // Lifting the limit at the first good news would let all that waits rush in, and make it late again.
             self.limited_until = now + self.target;
         }
         if now >= self.limited_until {
             return usize::MAX;
         }
-        self.forget(now);
         let limit = LEAST_PAYMENTS + self.total;
         if load() < limit { limit / STEPS } else { 0 }
+    }
+
+    /// How late a bundle that left at `sent_at` may be through stalls, the present one included.
+    fn excuse(&self, now: Timestamp, sent_at: Timestamp) -> Duration {
+        if now < self.limited_until {
+            return Duration::ZERO;
+        }
+        let silence = now.since(self.finished_at.max(sent_at));
+        match silence >= SHORTEST_STALL {
+            true => self.longest_stall.min(self.excused + silence),
+            false => self.excused.saturating_sub(silence / WEAR),
+        }
     }
 
     fn forget(&mut self, now: Timestamp) {

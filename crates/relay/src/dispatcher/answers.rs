@@ -73,7 +73,7 @@ impl Dispatcher {
         }
         let finished = flight.open().is_empty();
         if !hopeless.is_empty() {
-            self.window.record(now, hopeless.len());
+            self.window.record(now, flight.sent_at, hopeless.len());
             self.fail(hopeless);
         }
         if finished {

@@ -121,7 +121,7 @@ impl Dispatcher {
         let first_receipts = flight.answered_at.filter(|_| flight.open().len() == flight.len());
         let confirmed = flight.end_check(id.source, good);
         if !confirmed.is_empty() {
-            self.window.record(now, confirmed.len());
+            self.window.record(now, flight.sent_at, confirmed.len());
             self.confirm(id.flight, confirmed);
             if let Some(answered_at) = first_receipts {
                 self.measure(Measure::Took(Stage::Check, now.since(answered_at)));

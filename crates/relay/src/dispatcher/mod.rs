@@ -86,7 +86,7 @@ impl Dispatcher {
         Self {
             awaiting: HashMap::default(),
             intake: Intake::new(options.clone()),
-            window: Window::new(ms(options.target_delay_ms)),
+            window: Window::new(ms(options.target_delay_ms), ms(options.longest_stall_ms)),
             flights: BTreeMap::new(),
             flight_ids: HashMap::default(),
             next_flight: FlightId::default(),
@@ -161,9 +161,10 @@ impl Dispatcher {
                 _ => return 0,
             }
         }
-        let oldest = self.flights.values().next().map(|flight| flight.sent_at);
-        self.window
-            .room(now, oldest, || self.jobs.packing + self.flights.values().map(Flight::load).sum::<usize>())
+        let oldest = self.flights.values().find(|flight| flight.load() > 0).map(|flight| flight.sent_at);
+        let willing = || self.peers.iter().filter(|peer| !peer.is_shedding(now)).count();
+        let load = || self.jobs.packing + self.flights.values().map(Flight::load).sum::<usize>();
+        self.window.room(now, oldest, || willing() < self.network.quorum().size(), load)
     }
 
     /// Forgets a flight, and gives up on any payments that are still open in it.

@@ -2,8 +2,11 @@
 //! so this is where one sender is kept from crowding out the rest.
 //!
 //! Senders take turns. Strangers can open any number of connections, so they share one budget and are never
-//! batched with listed senders, whose batches a forgery would spoil. Whatever cannot be served soon is shed,
-//! oldest first: after a pause the backlog is confirmed already, and new traffic is what needs the vote.
+//! batched with listed senders, whose batches a forgery would spoil. Whatever cannot be served in time is shed,
+//! oldest first.
+//!
+//! Listed senders may queue the whole of a short stall. A relay stops feeding a validator that its quorum can do
+//! without, so a long backlog from one means that the quorum is waiting for it, and it would only be sent again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -25,6 +28,10 @@ const PENALTY: Duration = Duration::from_secs(2);
 
 /// Finding the forgery in a batch costs about this many times what checking it did.
 const FORGERY_COST: usize = 4;
+
+/// Strangers have a small budget, so what they queue beyond these would only go stale.
+const STRANGERS_PATIENCE: Duration = Duration::from_millis(400);
+const STRANGERS_WAITING: usize = 65_536;
 
 /// How much unused budget may be saved up.
 const BURST: Duration = Duration::from_millis(250);
@@ -56,10 +63,13 @@ pub struct Submission {
 pub struct Quotas {
     /// The least time between two batches that are not full.
     pub batch_interval: Duration,
-    /// A bundle that has waited this long is shed.
+    /// A listed sender's bundle that has waited this long is shed.
     pub patience: Duration,
-    /// The most payments that may wait, for listed senders together and again for strangers together.
+    /// The most payments that may wait, for listed senders together. Each takes about 240 bytes.
     pub waiting_payments: usize,
+    /// While this many checked payments wait for a seal, no more are checked. Checking goes on while the
+    /// disk or the witness stalls, so that little is left to do afterwards.
+    pub checked_payments: usize,
     /// The most bundles a second from one listed sender.
     pub listed_bundles_per_s: u32,
     /// The most payments a second from all strangers together.
@@ -70,8 +80,9 @@ impl Default for Quotas {
     fn default() -> Self {
         Self {
             batch_interval: Duration::from_millis(2),
-            patience: Duration::from_millis(400),
-            waiting_payments: 65_536,
+            patience: Duration::from_secs(2),
+            waiting_payments: 327_680,
+            checked_payments: 131_072,
             listed_bundles_per_s: 2000,
             stranger_payments_per_s: 20_000,
         }
@@ -139,23 +150,28 @@ impl Intake {
         }
     }
 
+    /// Whether more may be checked while this many checked payments wait for a seal.
+    pub fn may_check(&self, checked_payments: usize) -> bool {
+        checked_payments < self.quotas.checked_payments
+    }
+
     /// Queues a bundle, or sheds it.
     pub fn handle_submission(&mut self, submission: Submission, uptime: Duration) {
         let refused = self.refused_until.get(&submission.sender).is_some_and(|&until| uptime < until);
-        let lane = match submission.sender {
-            Sender::Stranger(_) if !refused => &mut self.strangers,
+        let (lane, limit) = match submission.sender {
+            Sender::Stranger(_) if !refused => (&mut self.strangers, STRANGERS_WAITING),
             Sender::Listed(number) if !refused && self.ready_at(Some(number)) <= uptime => {
                 self.spend(
                     Some(number),
                     Duration::from_secs(1) / self.quotas.listed_bundles_per_s.max(1),
                     uptime,
                 );
-                &mut self.listed
+                (&mut self.listed, self.quotas.waiting_payments)
             }
             _ => return self.shed.push_back(submission),
         };
         lane.push(submission, uptime);
-        while lane.cost > self.quotas.waiting_payments {
+        while lane.cost > limit {
             self.shed.extend(lane.pop_from_longest());
         }
     }
@@ -201,10 +217,8 @@ impl Intake {
 
     /// Sheds the bundles that have waited too long.
     pub fn handle_time(&mut self, uptime: Duration) {
-        if let Some(cutoff) = uptime.checked_sub(self.quotas.patience) {
-            self.listed.shed_older(cutoff, &mut self.shed);
-            self.strangers.shed_older(cutoff, &mut self.shed);
-        }
+        self.listed.shed_older(uptime.saturating_sub(self.quotas.patience), &mut self.shed);
+        self.strangers.shed_older(uptime.saturating_sub(STRANGERS_PATIENCE), &mut self.shed);
     }
 
     /// A bundle that will not be checked. Its sender is told to retry later.

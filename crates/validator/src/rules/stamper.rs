@@ -46,6 +46,7 @@ pub struct Stamper {
     memory: Memory,
     timekeeper: Timekeeper,
     waiting: VecDeque<(Client, ValidBundle)>,
+    waiting_payments: usize,
     unsigned: VecDeque<Unsigned>,
     /// The sequence numbers after the newest entry that each copy has synced.
     synced: Sequence,
@@ -73,6 +74,7 @@ impl Stamper {
             identity,
             memory,
             waiting: VecDeque::new(),
+            waiting_payments: 0,
             unsigned: VecDeque::new(),
             synced: next,
             witnessed: next,
@@ -85,6 +87,7 @@ impl Stamper {
 
     /// Queues a bundle for the next entry. The caller bounds the queue by [`Self::waiting_payments`].
     pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle) {
+        self.waiting_payments += bundle.ids().len();
         self.waiting.push_back((client, bundle));
     }
 
@@ -180,7 +183,7 @@ impl Stamper {
 
     /// The payments that are checked and not yet in an entry.
     pub fn waiting_payments(&self) -> usize {
-        self.waiting.iter().map(|(_, bundle)| bundle.ids().len()).sum()
+        self.waiting_payments
     }
 
     /// Whether the wall clock has leapt, and is being ignored.
@@ -201,7 +204,10 @@ impl Stamper {
             before < MAX_ENTRY_PAYMENTS
         };
         let count = self.waiting.iter().take(MAX_SEAL_STAMPS).take_while(fits).count();
-        self.waiting.drain(..count).collect()
+        self.waiting
+            .drain(..count)
+            .inspect(|(_, bundle)| self.waiting_payments -= bundle.ids().len())
+            .collect()
     }
 
     /// A gap runs from the last seal to this one, so no stamp can ever fall strictly inside it.

@@ -24,9 +24,6 @@ use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
 use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
 
-/// While this many checked payments wait for a seal, no more are checked.
-const MAX_WAITING_PAYMENTS: usize = 16_384;
-
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
 /// What clients' links tell the loop.
@@ -147,7 +144,7 @@ impl Node {
     fn can_check(&self) -> bool {
         self.checking < self.parts.verify_threads
             && self.has_room()
-            && self.parts.stamper.waiting_payments() < MAX_WAITING_PAYMENTS
+            && self.parts.intake.may_check(self.parts.stamper.waiting_payments())
     }
 
     fn has_room(&self) -> bool {

@@ -70,7 +70,7 @@ fn a_forger_is_refused_for_a_while() {
 
 #[test]
 fn a_backlog_is_shed_so_that_new_traffic_goes_first() {
-    let mut intake = Intake::new(Quotas::default());
+    let mut intake = Intake::new(Quotas { patience: MS * 400, ..Quotas::default() });
     intake.handle_submission(of_size(Sender::Listed(0), 1), MS);
     let new = of_size(Sender::Listed(0), 2);
     intake.handle_submission(new.clone(), MS * 1000);

@@ -10,9 +10,11 @@ use tallyline_protocol::{Confirmation, Invalid, Network, Payment, PaymentId, Ran
 pub struct CourierOptions {
     /// The routes that share the payments which name none. Empty means all of them.
     pub prefer: Vec<usize>,
-    /// How long a payment goes unanswered before a copy takes another route.
+    /// The longest that a payment goes unanswered before a copy may take another route. Where receipts
+    /// usually come much sooner, so does the copy.
     pub hedge_after: Duration,
-    /// How long a payment goes unanswered before it is taken for lost and sent again, even in an overload.
+    /// How long a payment goes unanswered before it is taken for lost and sent again. While no payment
+    /// is answered promptly, only a few are.
     pub patience: Duration,
     /// The most submissions that may be waiting for their outcome to be read.
     pub max_in_flight: usize,

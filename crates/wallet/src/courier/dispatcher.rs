@@ -4,12 +4,12 @@
 //! is believed: a receipt is verified before it gets here, "invalid" is checked, and "overlaps" is passed on
 //! as the hint that it is.
 //!
-//! Extra copies must not feed an overload. A hedge goes only to a prompt route, and is paid for by earlier
-//! prompt receipts. A retry waits for room in a window that halves whenever its route is busy. The newest
-//! retry goes first, so that after an outage fresh payments do not queue behind the backlog.
+//! Extra copies must not feed an overload. A hedge waits for a route that has just proved prompt, and is paid for
+//! by earlier prompt receipts. A retry waits for room in a window that halves whenever its route is busy or late.
+//! The newest retry goes first, so that after an outage fresh payments do not queue behind the backlog.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ use super::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 const HEDGE_PRICE: u32 = 2;
 /// Enough to move all that a frozen gateway took in before it was found out, at 60,000 payments a second.
 const MAX_HEDGE_CREDIT: u32 = 16_384 * HEDGE_PRICE;
-/// How often retries look for a route that has finished resting.
+/// How often hedges and retries look for a route, if no answer makes them.
 const RETRY_TICK: Duration = Duration::from_millis(10);
 /// How many retries in a row may find no route before the rest are left for later.
 const MAX_PASSED_OVER: usize = 64;
@@ -44,6 +44,8 @@ pub struct Dispatcher {
     timers: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
     /// Flights waiting for a route, by when they were submitted.
     retries: BinaryHeap<(Timestamp, PaymentId)>,
+    /// For each route, the flights that are waiting for a hedge, with when they were sent, oldest first.
+    overdue: Vec<VecDeque<(Timestamp, PaymentId)>>,
     retried_at: Timestamp,
     hedge_credit: u32,
     outgoing: Vec<Vec<Payment>>,
@@ -61,6 +63,7 @@ impl Dispatcher {
             flights: HashMap::default(),
             timers: BinaryHeap::new(),
             retries: BinaryHeap::new(),
+            overdue: vec![VecDeque::new(); routes],
             retried_at: Timestamp::ZERO,
             hedge_credit: MAX_HEDGE_CREDIT,
             outgoing: vec![Vec::new(); routes],
@@ -134,6 +137,7 @@ impl Dispatcher {
                 self.finish(id, flight, outcome);
             }
         }
+        self.send_hedges(now);
         self.send_retries(now);
     }
 
@@ -162,12 +166,14 @@ impl Dispatcher {
                 self.wake(now, id);
             }
         }
+        self.send_hedges(now);
         self.send_retries(now);
     }
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let retry = (!self.retries.is_empty()).then(|| self.retried_at + RETRY_TICK);
+        let is_waiting = !self.retries.is_empty() || self.overdue.iter().any(|queue| !queue.is_empty());
+        let retry = is_waiting.then(|| self.retried_at + RETRY_TICK);
         self.timers.peek().map(|timer| timer.0.0).into_iter().chain(retry).min()
     }
 
@@ -255,19 +261,32 @@ impl Dispatcher {
         let attempts = self.flights[&id].attempts();
         let Some(newest) = attempts.max_by_key(|attempt| attempt.sent) else { return self.queue_retry(id) };
         self.routes.note_overdue(newest.route, newest.sent);
-        if now.since(newest.sent) >= self.options.patience {
-            let mut attempts: Vec<_> = self.flights[&id].attempts().collect();
-            attempts.sort_by_key(|attempt| attempt.sent);
-            return attempts.into_iter().for_each(|attempt| self.end_attempt(now, id, attempt.route));
+        let lost_at = newest.sent + self.options.patience;
+        if now < lost_at {
+            self.overdue[newest.route].push_back((newest.sent, id));
+            return self.wait_until(id, lost_at);
         }
-        let may_hedge = self.flights[&id].attempts().count() == 1 && self.hedge_credit >= HEDGE_PRICE;
-        match may_hedge.then(|| self.routes.for_hedge(now, newest.route)).flatten() {
-            Some(route) => {
-                self.hedge_credit -= HEDGE_PRICE;
-                self.counts.hedges += 1;
-                self.send(now, id, route, false);
+        if !self.routes.presume_lost(now, newest.sent) {
+            return self.wait_until(id, now + self.options.hedge_after);
+        }
+        let mut attempts: Vec<_> = self.flights[&id].attempts().collect();
+        attempts.sort_by_key(|attempt| attempt.sent);
+        attempts.into_iter().for_each(|attempt| self.end_attempt(now, id, attempt.route));
+    }
+
+    fn send_hedges(&mut self, now: Timestamp) {
+        for first in 0..self.overdue.len() {
+            while let Some(&(sent, id)) = self.overdue[first].front() {
+                if self.flights.get(&id).is_some_and(|flight| flight.is_only_on(first, sent)) {
+                    let affordable = self.hedge_credit >= HEDGE_PRICE;
+                    let route = affordable.then(|| self.routes.for_hedge(now, id, first, sent));
+                    let Some(route) = route.flatten() else { break };
+                    self.hedge_credit -= HEDGE_PRICE;
+                    self.counts.hedges += 1;
+                    self.send(now, id, route, false);
+                }
+                self.overdue[first].pop_front();
             }
-            None => self.wait_until(id, now + self.options.hedge_after),
         }
     }
 
@@ -281,7 +300,8 @@ impl Dispatcher {
         match pause {
             Some(Duration::ZERO) => self.queue_retry(id),
             Some(pause) => self.wait_until(id, now + pause),
-            None => {}
+            // The copy that is left may be hedged afresh.
+            None => self.wait_until(id, now + self.routes.overdue_after()),
         }
     }
 
@@ -320,7 +340,7 @@ impl Dispatcher {
         let slot = flight.attempts.iter_mut().find(|slot| slot.is_none()).expect("callers check for room");
         *slot = Some(Attempt { route, sent: now, is_retry });
         self.outgoing[route].push(*flight.payment);
-        self.wait_until(id, now + self.options.hedge_after);
+        self.wait_until(id, now + self.routes.overdue_after());
     }
 
     fn wait_until(&mut self, id: PaymentId, due: Timestamp) {

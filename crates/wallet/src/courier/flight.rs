@@ -64,6 +64,11 @@ impl Flight {
         self.attempts().find(|attempt| attempt.route == route)
     }
 
+    /// Whether its one unanswered copy is this one.
+    pub fn is_only_on(&self, route: usize, sent: Timestamp) -> bool {
+        self.attempts().map(|attempt| (attempt.route, attempt.sent)).eq([(route, sent)])
+    }
+
     pub fn take_attempt_on(&mut self, route: usize) -> Option<Attempt> {
         self.attempts.iter_mut().find_map(|slot| slot.take_if(|attempt| attempt.route == route))
     }

@@ -3,6 +3,13 @@
 //! The danger is to mistake an overloaded network for a bad gateway, and stampede onto whichever one answered
 //! last. So a route that is merely slow or busy is avoided only while at least half of them are prompt, which
 //! at worst doubles the load on those. A silent route is avoided whenever any other is answering.
+//!
+//! A stalled quorum looks just like a frozen gateway, and an idle route looks well whatever has happened since it
+//! was used. So traffic moves only to a route that has answered something sent since the trouble began. A few
+//! hedges go ahead as scouts to find one.
+//!
+//! Traffic that moves stays together. A bundle's votes cost the same however few of its payments are ours, so
+//! spreading over many gateways would multiply the work just when there is none to spare.
 
 use std::time::Duration;
 
@@ -16,6 +23,14 @@ const REST: Duration = Duration::from_millis(20);
 const RUN: u64 = 64;
 /// The bounds on how many retries may be unanswered on one route.
 const WINDOW: std::ops::RangeInclusive<usize> = 64..=8192;
+/// How many prompt receipts widen a window by one.
+const WIDENING_PRICE: usize = 4;
+/// The least time between two copies that are sent with no sign that they will help.
+const SCOUT_INTERVAL: Duration = Duration::from_millis(25);
+/// The first payments to be late cannot wait for a scout's return, so this much of the traffic goes with it.
+const VANGUARD: Duration = Duration::from_millis(30);
+/// However quick receipts usually are, a busy machine can lose this much time.
+const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,17 +48,52 @@ struct Health {
     last_receipt_at: Timestamp,
     /// When the newest payment that it has brought a receipt for was sent.
     answered_up_to: Timestamp,
+    /// When the first payment that it was late with was sent. Zero while it is prompt or down.
+    troubled_since: Timestamp,
+    /// The route that takes its new payments meanwhile.
+    stand_in: Option<usize>,
     retries: usize,
+    /// In receipts, [`WIDENING_PRICE`] for each retry.
     window: usize,
+    narrowed_at: Timestamp,
     probe: Option<(PaymentId, Timestamp)>,
 }
 
 impl Health {
     fn new(standing: Standing) -> Self {
         let never = Timestamp::ZERO;
-        let (rests_until, last_receipt_at, answered_up_to) = (never, never, never);
-        let window = *WINDOW.end();
-        Self { standing, rests_until, last_receipt_at, answered_up_to, retries: 0, window, probe: None }
+        Self {
+            standing,
+            rests_until: never,
+            last_receipt_at: never,
+            answered_up_to: never,
+            troubled_since: never,
+            stand_in: None,
+            retries: 0,
+            window: WINDOW.end() * WIDENING_PRICE,
+            narrowed_at: never,
+            probe: None,
+        }
+    }
+
+    fn note_late(&mut self, standing: Standing, sent: Timestamp) {
+        if self.standing == Standing::Prompt {
+            self.troubled_since = sent;
+        }
+        self.standing = standing;
+    }
+
+    fn narrow(&mut self, now: Timestamp) {
+        self.narrowed_at = now;
+        self.window = (self.window / 2).max(WINDOW.start() * WIDENING_PRICE);
+    }
+
+    fn has_room(&self, now: Timestamp) -> bool {
+        now >= self.rests_until && self.retries < self.window / WIDENING_PRICE
+    }
+
+    fn takes_probe(&self, now: Timestamp, patience: Duration) -> bool {
+        self.probe.is_none_or(|(_, sent)| now.since(sent) >= patience)
     }
 
     fn standing(&self, now: Timestamp) -> Standing {
@@ -56,6 +106,12 @@ pub(super) struct Routes {
     health: Vec<Health>,
     prefer: Vec<usize>,
     hedge_after: Duration,
+    /// A running mean of how long receipts take, with each counted as `hedge_after` at most.
+    usual: Duration,
+    sampled_at: Timestamp,
+    /// When the newest payment that any route has answered promptly was sent.
+    prompt_up_to: Timestamp,
+    next_scout: Timestamp,
     unnamed: u64,
     turn: usize,
 }
@@ -70,6 +126,10 @@ impl Routes {
             health: vec![Health::new(Standing::Down); routes],
             prefer,
             hedge_after: options.hedge_after,
+            usual: options.hedge_after,
+            sampled_at: Timestamp::ZERO,
+            prompt_up_to: Timestamp::ZERO,
+            next_scout: Timestamp::ZERO,
             unnamed: options.seed.wrapping_mul(RUN),
             turn: options.seed as usize % routes.max(1),
         }
@@ -81,6 +141,11 @@ impl Routes {
 
     pub fn is_connected(&self, route: usize) -> bool {
         self.health.get(route).is_some_and(|health| health.standing != Standing::Down)
+    }
+
+    /// How long a payment may go unanswered before it is overdue.
+    pub fn overdue_after(&self) -> Duration {
+        (self.usual * 6 / 5).max(EARLIEST_OVERDUE).min(self.hedge_after)
     }
 
     pub fn note_connected(&mut self, route: usize) {
@@ -104,10 +169,23 @@ impl Routes {
         // Anyone can replay old receipts, so only one that we were waiting for counts.
         let Some(sent) = sent.or(probed).filter(|_| health.standing != Standing::Down) else { return false };
         let prompt = now.since(sent) < self.hedge_after;
-        health.standing = if prompt { Standing::Prompt } else { health.standing.min(Standing::Slow) };
         health.last_receipt_at = now;
         health.answered_up_to = health.answered_up_to.max(sent);
-        health.window = (health.window + 1).min(*WINDOW.end());
+        if prompt {
+            (health.standing, health.troubled_since) = (Standing::Prompt, Timestamp::ZERO);
+            health.window = (health.window + 1).min(WINDOW.end() * WIDENING_PRICE);
+            self.prompt_up_to = self.prompt_up_to.max(sent);
+        } else {
+            health.note_late(Standing::Slow, sent);
+            // So a backlog of retries gives way to new payments before the gateway has to refuse either.
+            if sent > health.narrowed_at {
+                health.narrow(now);
+            }
+        }
+        // One sample for each batch, or the mean would forget within one.
+        if std::mem::replace(&mut self.sampled_at, now) < now {
+            self.usual = (self.usual * 15 + now.since(sent).min(self.hedge_after)) / 16;
+        }
         prompt
     }
 
@@ -117,7 +195,7 @@ impl Routes {
         let health = &mut self.health[route];
         if health.answered_up_to < sent {
             let standing = if health.last_receipt_at < sent { Standing::Silent } else { Standing::Slow };
-            health.standing = health.standing.max(standing);
+            health.note_late(health.standing.max(standing), sent);
         }
     }
 
@@ -125,7 +203,7 @@ impl Routes {
         let health = &mut self.health[route];
         if now >= health.rests_until {
             health.rests_until = now + REST;
-            health.window = (health.window / 2).max(*WINDOW.start());
+            health.narrow(now);
         }
     }
 
@@ -143,33 +221,82 @@ impl Routes {
             self.unnamed = self.unnamed.wrapping_add(1);
             self.prefer.get((self.unnamed / RUN) as usize % self.prefer.len().max(1)).copied()
         })?;
-        let standing = self.health[wanted].standing(now);
-        if standing == Standing::Prompt {
+        if self.health[wanted].standing(now) == Standing::Prompt {
+            self.health[wanted].stand_in = None;
             return Some(wanted);
         }
         let tolerated = self.tolerated(now);
-        if standing <= tolerated {
-            return Some(wanted);
+        let suits = |health: &Health| health.standing(now) <= tolerated;
+        let stand_in = self.health[wanted].stand_in.filter(|&route| self.is_connected(route));
+        if let Some(route) = [wanted].into_iter().chain(stand_in).find(|&route| suits(&self.health[route])) {
+            return Some(route);
         }
-        self.next(|_, health| health.standing(now) <= tolerated)
+        let current = stand_in.unwrap_or(wanted);
+        let since = self.health[current].troubled_since;
+        let proven = self.next(|_, health| suits(health) && health.answered_up_to >= since);
+        self.health[wanted].stand_in = proven.or(stand_in);
+        proven.or(Some(current)).filter(|&route| self.is_connected(route))
     }
 
-    /// A prompt route other than `first`. In an overload there is none.
-    pub fn for_hedge(&mut self, now: Timestamp, first: usize) -> Option<usize> {
-        self.next(|route, health| route != first && health.standing(now) == Standing::Prompt)
+    /// A prompt route for a copy of `id`, which has been on `first` since `sent`. In a stall or an overload
+    /// there is none, except for scouts.
+    pub fn for_hedge(
+        &mut self,
+        now: Timestamp,
+        id: PaymentId,
+        first: usize,
+        sent: Timestamp,
+    ) -> Option<usize> {
+        let is_prompt = |route, health: &Health| route != first && health.standing(now) == Standing::Prompt;
+        let troubled_since = Some(self.health[first].troubled_since).filter(|&since| since > Timestamp::ZERO);
+        let since = troubled_since.unwrap_or(sent).min(sent);
+        if self.is_alone_in_trouble(now, first)
+            && let Some(proven) =
+                self.next(|route, health| is_prompt(route, health) && health.answered_up_to >= since)
+        {
+            return Some(proven);
+        }
+        let in_vanguard = troubled_since.is_some_and(|since| (since..since + VANGUARD).contains(&sent));
+        if !in_vanguard && now < self.next_scout {
+            return None;
+        }
+        if !in_vanguard {
+            // Each scout tries another route.
+            self.turn += 1;
+        }
+        let route = self.next(is_prompt)?;
+        self.next_scout = now + SCOUT_INTERVAL;
+        if self.health[route].takes_probe(now, 2 * self.hedge_after) {
+            self.health[route].probe = Some((id, now));
+        }
+        Some(route)
+    }
+
+    /// Whether to take a long-unanswered payment for lost. If no later one has fared better, it is more likely
+    /// waiting for a quorum like the rest, and only scouts go again.
+    pub fn presume_lost(&mut self, now: Timestamp, sent: Timestamp) -> bool {
+        if self.prompt_up_to >= sent {
+            return true;
+        }
+        let is_scout = now >= self.next_scout;
+        if is_scout {
+            self.next_scout = now + SCOUT_INTERVAL;
+        }
+        is_scout
     }
 
     /// A route with room for a retry. It is not the one that `failed` unless no other is connected, because
     /// a gateway can be prompt for everyone else and still drop this payment.
     pub fn for_retry(&mut self, now: Timestamp, failed: Option<usize>) -> Option<usize> {
         let tolerated = self.tolerated(now);
-        let has_room = |health: &Health| now >= health.rests_until && health.retries < health.window;
         let other = |route| Some(route) != failed;
         let any_other = (self.health.iter().enumerate())
             .any(|(route, health)| other(route) && health.standing(now) <= tolerated);
         let tolerated = if any_other { tolerated } else { Standing::Silent };
         let alone = self.connected() == 1;
-        self.next(|route, health| (alone || other(route)) && health.standing <= tolerated && has_room(health))
+        self.next(|route, health| {
+            (alone || other(route)) && health.standing <= tolerated && health.has_room(now)
+        })
     }
 
     /// An avoided route that is due a copy of `id`, as its chance to show that it has recovered.
@@ -177,11 +304,20 @@ impl Routes {
         let due = |(route, health): &(usize, &mut Health)| {
             matches!(health.standing, Standing::Slow | Standing::Silent)
                 && *route != taken
-                && health.probe.is_none_or(|(_, sent)| now.since(sent) >= 2 * self.hedge_after)
+                && health.takes_probe(now, 2 * self.hedge_after)
         };
         let (route, health) = self.health.iter_mut().enumerate().find(due)?;
         health.probe = Some((id, now));
         Some(route)
+    }
+
+    /// Whether a route has stopped, or is late while nearly all others are prompt. If it is only working through
+    /// the same backlog as they are, copies would lengthen that.
+    fn is_alone_in_trouble(&self, now: Timestamp, route: usize) -> bool {
+        let others = || self.health.iter().enumerate().filter(|&(other, _)| other != route);
+        let count = |standing| others().filter(|(_, health)| health.standing(now) == standing).count();
+        now.since(self.health[route].last_receipt_at) >= EARLIEST_OVERDUE
+            || count(Standing::Prompt) > 3 * count(Standing::Slow)
     }
 
     /// The worst standing that still gets traffic.
@@ -194,9 +330,10 @@ impl Routes {
         }
     }
 
+    /// The route that was last chosen if it still suits, and otherwise the next that does.
     fn next(&mut self, suits: impl Fn(usize, &Health) -> bool) -> Option<usize> {
         let routes = self.health.len();
-        self.turn = (1..=routes)
+        self.turn = (0..routes)
             .map(|step| (self.turn + step) % routes)
             .find(|&route| suits(route, &self.health[route]))?;
         Some(self.turn)

@@ -1,0 +1,91 @@
+//! What a stall costs, in virtual time, with the real couriers, relays, intakes and stampers.
+//!
+//! The seeded simulator has no notion of capacity, so it cannot see a backlog that feeds itself. This can. Validators
+//! check twice as fast as payments come. `cargo test --release -p tallyline-sim --test stalls -- --ignored --nocapture`
+//! prints the same runs at 120,000 a second.
+
+mod figures;
+mod validator;
+mod world;
+
+use figures::Figures;
+use world::{Plan, Stall, World};
+
+const START_MS: u64 = 1000;
+
+fn plan(stall: Stall, for_ms: u64, then_ms: u64) -> Plan {
+    let (stall_ms, load_ms) = (START_MS..START_MS + for_ms, START_MS + for_ms + then_ms);
+    Plan { gateways: 4, payments_per_s: 6000, capacity_per_s: 12_000, stall, stall_ms, load_ms }
+}
+
+fn overload() -> Plan {
+    Plan { payments_per_s: 18_000, ..plan(Stall::Nothing, 0, 5000) }
+}
+
+fn run(plan: Plan) -> Figures {
+    let figures = World::run(plan.clone());
+    println!("{plan:?}\n  {figures}");
+    figures
+}
+
+#[track_caller]
+fn costs_its_own_length(stall: Stall, for_ms: u64) {
+    let figures = run(plan(stall, for_ms, for_ms + 1000));
+    assert!(figures.latency_ms(100, ..) <= for_ms + 300);
+    assert!(figures.latency_ms(100, START_MS + 2 * for_ms + 300..) <= 150);
+    assert_eq!(figures.counts.busy, 0);
+    assert!(figures.counts.hedges + figures.counts.retries < figures.submitted() / 50);
+}
+
+#[test]
+fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
+    [300, 1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Stall::Validator, for_ms));
+}
+
+#[test]
+fn so_does_its_witness() {
+    [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Stall::Witness, for_ms));
+}
+
+#[test]
+fn a_gateway_that_is_frozen_or_cut_off_from_its_quorum_is_soon_passed_by() {
+    for stall in [Stall::Gateway, Stall::Link] {
+        let figures = run(plan(stall, 2000, 2000));
+        assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 400);
+    }
+}
+
+#[test]
+fn new_payments_do_not_wait_for_the_backlog_of_a_long_outage() {
+    for for_ms in [3000, 10_000] {
+        let figures = run(plan(Stall::Validator, for_ms, 8000));
+        assert!(figures.latency_ms(100, START_MS + for_ms + 4000..) < 1000);
+    }
+}
+
+#[test]
+fn a_lasting_overload_is_shed_and_confirms_at_capacity() {
+    let figures = run(overload());
+    assert!(figures.counts.busy > 0);
+    assert!(figures.confirmed_during(2000..6000) >= 4 * 11_000);
+}
+
+#[test]
+#[ignore = "takes minutes, and only prints"]
+fn at_full_scale() {
+    let plans = [
+        plan(Stall::Validator, 1000, 6000),
+        plan(Stall::Validator, 2000, 6000),
+        plan(Stall::Witness, 1000, 6000),
+        plan(Stall::Link, 1000, 2000),
+        plan(Stall::Gateway, 2000, 1000),
+        plan(Stall::Validator, 6000, 8000),
+        Plan { load_ms: 4000, ..overload() },
+    ];
+    std::thread::scope(|threads| {
+        for plan in plans {
+            let (payments_per_s, capacity_per_s) = (20 * plan.payments_per_s, 20 * plan.capacity_per_s);
+            threads.spawn(move || run(Plan { gateways: 16, payments_per_s, capacity_per_s, ..plan }));
+        }
+    });
+}
