@@ -116,10 +116,12 @@ impl Peer {
     }
 
     /// With no later answer to show a loss, a long silence has to. One bundle is enough to send again, since its
-    /// answer will show the rest.
+    /// answer will show the rest. It is the newest, because the validator may only be slow: its answer to an
+    /// older one would be taken for an answer to the copy, and its whole queue for lost.
     pub fn presume_lost(&mut self, now: Timestamp, pace: Timestamp) -> Option<BundleRoot> {
         let silent = now.since(self.unanswered.back()?.at) >= PROBE_INTERVAL;
-        let lost = self.unanswered.pop_front_if(|oldest| silent && pace.since(oldest.at) < self.patience)?;
+        let is_needed = pace.since(self.unanswered.front()?.at) < self.patience;
+        let lost = self.unanswered.pop_back_if(|_| silent && is_needed)?;
         self.unanswered_bytes -= lost.bytes;
         Some(lost.root)
     }
