@@ -4,6 +4,7 @@ from collections import Counter
 
 from ..protocol.bounds import Timing
 from ..protocol.log import cut_lengths
+from ..protocol.payment import Payment
 from .history import History
 from .ledger import Ledger
 from .registry import STUCK, check
@@ -51,6 +52,21 @@ def spoiled_files_are_refused(h: History):
             yield f"{' '.join(command['arguments'])} exited with {command['code']}"
 
 
+def _by_receipt(h: History, statement: dict) -> dict[str, Payment]:
+    payments = [Payment.from_json(h.network, receipt["payment"]) for receipt in statement["receipts"]]
+    return {payment.id: payment for payment in payments}
+
+
+@check("settlement", STUCK)
+def every_final_payment_is_settled(h: History):
+    """Every one that is in the logs, has a receipt and could be in them, or was called final by a reader or archive."""
+    settled = set(h.ledger.confirmed).union(*(_by_receipt(h, statement) for statement in h.statements))
+    for id in h.timings.keys() - settled:
+        knowers = sorted({name for name, _ in h.timings[id]})
+        if h.must_converge(id) or set(knowers) - {"receipts", "wallet"}:
+            yield f"{id} is in no statement, though confirmed by {knowers}"
+
+
 @check("settlement")
 def each_payment_is_settled_once(h: History):
     settled, previous, lengths = set(), None, [0] * h.quorum.n
@@ -58,7 +74,9 @@ def each_payment_is_settled_once(h: History):
         before, lengths = lengths, cut_lengths(statement["cut"])
         if statement["previous"] != previous or any(new < old for new, old in zip(lengths, before)):
             yield f"statement {statement['number']} does not follow the one before"
-        confirmed = Ledger(h.network, h.export, lengths).confirmed
+        confirmed = Ledger(h.network, h.export, lengths).confirmed | _by_receipt(h, statement)
+        for id in confirmed.keys() - h.confirmed.keys() - h.timings.keys():
+            yield f"statement {statement['number']} settles {id}, which nobody saw confirmed"
         new = [payment for id, payment in confirmed.items() if id not in settled]
         net = Counter()
         for payment in new:

@@ -69,8 +69,6 @@ def an_archive_takes_nothing_back(h: History):
 @check("P1", STUCK)
 def everyone_ends_with_every_confirmed_payment(h: History):
     expected = {id: payment for id, payment in h.confirmed.items() if h.must_converge(id)}
-    for id in expected.keys() - h.ledger.confirmed.keys():
-        yield f"{id} has a receipt, and no quorum in the logs"
     for name, events in h.readers.items():
         held, horizon = {event["id"] for event in events if event["event"] == "confirmed"}, h.horizon(name)
         yield from (f"{name} lacks {id}" for id, p in expected.items() if p.issued_at > horizon and id not in held)

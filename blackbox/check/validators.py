@@ -91,12 +91,16 @@ def _covered(gaps: list[tuple[int, int]], start: int, end: int) -> bool:
 
 
 def absences(h: History) -> list[tuple[int, int, int]]:
-    """Times in which a validator with a right clock was dead or frozen. The host's are trimmed, as it may act late."""
-    found = [(v, e["start"], e["end"]) for e in h.events["away"] for v in indexes(e["nodes"], "validator")]
-    for fault in h.faults:
-        if fault.kind == "power_loss":
-            found += [(v, fault.start + SECOND // 2, fault.start + SECOND) for v in indexes(fault.nodes, "validator")]
-    return [absence for absence in found if absence[0] not in h.liars]
+    """Times in which an honest validator was seen to be dead or frozen."""
+    away = [(v, e["start"], e["end"]) for e in h.events["away"] for v in indexes(e["nodes"], "validator")]
+    return [absence for absence in away if absence[0] not in h.liars]
+
+
+@check("P6", STUCK)
+def every_scheduled_crash_was_seen(h: History):
+    """Otherwise the check below would have nothing to look at."""
+    seen = {validator for validator, _, _ in absences(h)}
+    yield from (f"validator {v} was never seen down" for v in h.validators_in("kill", "power_loss") - seen - h.liars)
 
 
 @check("P6")

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from ..journal import Journal
@@ -60,9 +59,7 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int) -> None:
                 ],
                 stdout=report,
             )
-        started = time.monotonic()
         scenario.faults(rig)
-        rig.journal.write("faults over", took_s=time.monotonic() - started)
         recorder.wait()
         rig.note_who_is_not_ready()
     shutil.rmtree(rig.folder / "data")

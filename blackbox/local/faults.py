@@ -1,10 +1,12 @@
 """Faults made with signals, files and config alone. Each returns once its nodes are back."""
 
 import signal
+import socket
 import time
 import tomllib
 from dataclasses import replace
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ..journal import now
 from .lying_archive import lying_archive
@@ -90,6 +92,25 @@ def roll_back_both(rig: Rig, validator: Node, witness: Node) -> None:
         )
         rig.kill([validator])
     rig.journal.write("fault", kind="both disks rolled back", nodes=[str(validator)], start=start, end=None)
+
+
+def watch_for_absences(rig: Rig, seconds: float) -> None:
+    """For faults that someone else carries out: a validator is away while its HTTP port refuses connections."""
+    urls = [urlsplit(validator["http"]) for validator in tomllib.loads(rig.network.read_text())["validators"]]
+    refused: dict[int, list[int]] = {}
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        time.sleep(0.05)
+        for index, url in enumerate(urls):
+            asked = now()
+            try:
+                socket.create_connection((url.hostname, url.port)).close()
+            except (ConnectionRefusedError, ConnectionResetError):
+                refused.setdefault(index, [now(), 0])[1] = asked
+                continue
+            start, end = refused.pop(index, (0, 0))
+            if start < end:
+                rig.journal.write("away", nodes=[f"validator-{index}"], start=start, end=end)
 
 
 def lie_to_bank(rig: Rig, bank: Node, archive: Node) -> None:

@@ -81,7 +81,7 @@ def hosted(seconds: int, *schedule: dict) -> Scenario:
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))
 
-    return Scenario(seconds, lambda rig: None, start)
+    return Scenario(seconds, lambda rig: faults.watch_for_absences(rig, seconds), start)
 
 
 def _at(at_s: int, for_s: int, kind: str, *validators: int, **details) -> dict:

@@ -47,6 +47,16 @@ class Payment:
         numbers = [d.integer() for _ in range(4)]
         return Payment(network.id, prefix, *accounts, *numbers, d.sized(35), d.integer(), d.raw(64), d.raw(64))
 
+    @staticmethod
+    def from_json(network: Network, payment: dict) -> "Payment":
+        """As a statement writes it."""
+        terms, raw = payment["terms"], bytes.fromhex
+        accounts = [Account(terms[party]["bank"], raw(terms[party]["key"])) for party in ("payer", "payee")]
+        numbers = [int(terms[name]) for name in ("offset", "amount", "floor", "issued_at")]
+        allowance = int(terms["allowance"]["limit"]), raw(terms["allowance"]["signature"])
+        rest = raw(terms["reference"]), *allowance, raw(payment["signature"])
+        return Payment(network.id, bytes(terms["network"]), *accounts, *numbers, *rest)
+
     def encode(self) -> bytes:
         return self._terms() + self.signature
 

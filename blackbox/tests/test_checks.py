@@ -222,6 +222,11 @@ def a_reader_hides_gaps(h):
     h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event["event"] != "gap"]
 
 
+@caught_by("every_scheduled_crash_was_seen")
+def a_crash_goes_unseen(h):
+    h.events["away"].clear()
+
+
 @caught_by("nothing_is_stamped_into_a_gap")
 def a_gap_covers_stamps(h):
     change_seal(h, 1, -1, gap=(0, 2**62))
@@ -250,6 +255,11 @@ def a_spoiled_file_passes(h):
 @caught_by("each_payment_is_settled_once")
 def a_statement_is_repeated(h):
     h.statements.append(h.statements[0] | {"previous": h.statements[-1]["hash"], "cut": h.statements[-1]["cut"]})
+
+
+@caught_by("every_final_payment_is_settled")
+def a_payment_is_never_settled(h):
+    del h.ledger.confirmed[confirmations(h)[0]["id"]]
 
 
 @caught_by("no_money_is_confirmed_twice")
