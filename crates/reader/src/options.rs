@@ -55,7 +55,7 @@ impl Default for Options {
             lone_bytes_per_s: 256 << 10,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
-            memory_bytes: 768 << 20,
+            memory_bytes: 672 << 20,
             check_after: Duration::from_millis(100),
             review_after: Duration::from_millis(250),
             resend_after: Duration::from_secs(1),

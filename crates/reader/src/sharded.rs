@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Account, BundleRoot, PaymentId};
+use tallyline_protocol::BundleRoot;
 
 const SHARDS: usize = 64;
 
@@ -31,20 +31,8 @@ impl<K, V> Default for Sharded<K, V> {
     }
 }
 
-impl Spread for PaymentId {
-    fn byte(&self) -> u8 {
-        self.0[0]
-    }
-}
-
 impl Spread for BundleRoot {
     fn byte(&self) -> u8 {
         self.0[0]
-    }
-}
-
-impl Spread for Account {
-    fn byte(&self) -> u8 {
-        self.key.0[0]
     }
 }

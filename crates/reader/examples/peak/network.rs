@@ -11,8 +11,11 @@ use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Offset, Payment, PublicKey, Record, Sequence, Stamp, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, MAX_SEAL_STAMPS, Offset, Payment, PublicKey, Record, Sequence, Stamp,
+    Timestamp, ValidatorIndex,
 };
+
+use crate::scenario::{Scenario, Trouble};
 
 pub const PAYMENTS_PER_S: u64 = 120_000;
 const LIARS: u16 = 29;
@@ -20,21 +23,23 @@ const SEAL_INTERVAL: Duration = Duration::from_millis(5);
 /// Checking a bundle, and syncing it here and at the witness.
 const COMMIT: Duration = Duration::from_millis(5);
 const HEARTBEAT: Duration = Duration::from_millis(100);
-const KEPT_BODIES: usize = 8192;
+const KEPT_BODIES: usize = 32_768;
+const SKEW: Duration = Duration::from_secs(2);
+/// From the start of the load.
+const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
+/// What a frozen validator's sockets hold. It stamps these when it wakes.
+const BUFFERED_BUNDLES: usize = 1000;
+const STALL_EVERY_S: f64 = 30.0;
+/// How many of a bundle's payments come again, and how many bundles later.
+const REPEATED: usize = 24;
+const REPEATED_AFTER: usize = 75;
 
-#[derive(Clone, Copy)]
-pub struct Scenario {
-    pub name: &'static str,
-    pub bundle_payments: u64,
-    pub lie: Option<Lie>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Lie {
-    /// Each liar leaves out each payment with even odds.
-    Exclude,
-    /// Liars stamp, and never answer a request for a body.
-    Withhold,
+/// A frame on its way to the reader.
+pub struct Frame {
+    pub validator: ValidatorIndex,
+    /// Whether it travels on the log's connection, or on the one for bodies.
+    pub is_log: bool,
+    pub bytes: Bytes,
 }
 
 pub struct Model {
@@ -47,15 +52,18 @@ pub struct Model {
     validators: Vec<Validator>,
     bodies: HashMap<BundleRoot, Body>,
     body_order: VecDeque<BundleRoot>,
-    in_flight: BTreeMap<Timestamp, Vec<(ValidatorIndex, Bytes)>>,
+    to_repeat: VecDeque<Vec<Payment>>,
+    in_flight: BTreeMap<Timestamp, Vec<Frame>>,
 }
 
 #[derive(Default)]
 struct Validator {
-    arriving: VecDeque<(Timestamp, BundleRoot)>,
+    arriving: VecDeque<(Timestamp, Stamp)>,
     last: Option<Record>,
     /// `None` until the reader follows it.
     seal_at: Option<Timestamp>,
+    /// The next stall of each connection.
+    stalls: [Range<Timestamp>; 2],
 }
 
 fn one_way(validator: u16) -> Duration {
@@ -66,16 +74,24 @@ impl Model {
     pub fn new(sample: Sample, scenario: Scenario, load: Range<Timestamp>) -> Self {
         let (random, template) = (SmallRng::seed_from_u64(1), sample.payment(0, 1, 0, 100));
         let validators = sample.validators.iter().map(|_| Validator::default()).collect();
-        let (bodies, body_order, in_flight) = Default::default();
-        Self { sample, scenario, load, random, template, paid: 0, validators, bodies, body_order, in_flight }
-    }
-
-    pub fn is_loaded(&self, now: Timestamp) -> bool {
-        self.load.contains(&now)
+        let (paid, bodies, body_order, to_repeat, in_flight) = Default::default();
+        Self {
+            sample,
+            scenario,
+            load,
+            random,
+            template,
+            paid,
+            validators,
+            bodies,
+            body_order,
+            to_repeat,
+            in_flight,
+        }
     }
 
     /// The frames that have reached the reader by `now`.
-    pub fn advance(&mut self, now: Timestamp) -> Vec<(ValidatorIndex, Bytes)> {
+    pub fn advance(&mut self, now: Timestamp) -> Vec<Frame> {
         loop {
             let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / PAYMENTS_PER_S);
             if due > now || due >= self.load.end {
@@ -111,7 +127,7 @@ impl Model {
                 let phase = SEAL_INTERVAL.mul_f64(self.random.random());
                 self.validators[usize::from(validator)].seal_at.get_or_insert(arrives + phase);
             }
-            ToValidator::GetBodies(wanted) if !self.lies(validator, Lie::Withhold) => {
+            ToValidator::GetBodies(wanted) if self.answers(validator, arrives) => {
                 for (_, root) in wanted {
                     self.send(
                         validator,
@@ -125,10 +141,30 @@ impl Model {
     }
 
     fn broadcast(&mut self, now: Timestamp) {
-        let payments = (0..self.scenario.bundle_payments).map(|_| self.payment(now)).collect();
+        let number = self.paid / self.scenario.bundle_payments;
+        let mut payments: Vec<_> = (0..self.scenario.bundle_payments).map(|_| self.payment(now)).collect();
+        let fresh = payments.len();
+        let repeats =
+            self.scenario.has(Trouble::Duplicates) && now + Duration::from_millis(100) < self.load.end;
+        self.to_repeat.push_back(if repeats { payments[..REPEATED].to_vec() } else { Vec::new() });
+        if self.to_repeat.len() > REPEATED_AFTER {
+            payments.extend(self.to_repeat.pop_front().into_iter().flatten());
+        }
         let bundle = Bundle::new(&self.sample.network, payments);
-        for (index, validator) in (0..).zip(&mut self.validators) {
-            validator.arriving.push_back((now + one_way(index), bundle.root()));
+        for index in 0..self.validators.len() as u16 {
+            // `REPEATED_AFTER` is a multiple of three, so the same third takes a payment's second copy.
+            let exclusions = if self.lies(index, Trouble::Excluding) {
+                (0..fresh).filter(|_| self.random.random()).collect()
+            } else if (number + u64::from(index)).is_multiple_of(3) {
+                (0..REPEATED).filter(|_| repeats).collect()
+            } else {
+                (fresh..bundle.ids().len()).collect()
+            };
+            let is_frozen = self.is_frozen(index, now);
+            let arriving = &mut self.validators[usize::from(index)].arriving;
+            if !is_frozen || arriving.len() < BUFFERED_BUNDLES {
+                arriving.push_back((now + one_way(index), Stamp { bundle: bundle.root(), exclusions }));
+            }
         }
         self.bodies.insert(bundle.root(), bundle.body().clone());
         self.body_order.push_back(bundle.root());
@@ -152,33 +188,60 @@ impl Model {
     }
 
     fn seal(&mut self, index: u16, now: Timestamp) {
-        let excludes = self.lies(index, Lie::Exclude);
-        let validator = &mut self.validators[usize::from(index)];
-        let mut stamps = Vec::new();
-        while let Some((_, bundle)) = validator.arriving.pop_front_if(|(arrives, _)| *arrives <= now) {
-            let positions = 0..self.scenario.bundle_payments as usize;
-            stamps.push(Stamp {
-                bundle,
-                exclusions: positions.filter(|_| excludes && self.random.random()).collect(),
-            });
+        self.validators[usize::from(index)].seal_at = Some(now + SEAL_INTERVAL);
+        if self.is_frozen(index, now) {
+            return;
         }
-        validator.seal_at = Some(now + SEAL_INTERVAL);
+        let (clock, validator) = (self.clock(index, now), &mut self.validators[usize::from(index)]);
+        let arrived = std::iter::from_fn(|| validator.arriving.pop_front_if(|(arrives, _)| *arrives <= now));
+        let stamps: Vec<_> = arrived.map(|(_, stamp)| stamp).take(MAX_SEAL_STAMPS).collect();
         if stamps.is_empty()
-            && validator.last.as_ref().is_some_and(|last| now.since(last.seal.header.timestamp) < HEARTBEAT)
+            && validator.last.as_ref().is_some_and(|last| clock.since(last.seal.header.timestamp) < HEARTBEAT)
         {
             return;
         }
-        let record = self.sample.record(index, validator.last.as_ref(), now, stamps);
+        let record = self.sample.record(index, validator.last.as_ref(), clock, stamps);
         validator.last = Some(record.clone());
         self.send(index, now + COMMIT, &FromValidator::Record(Box::new(record)));
     }
 
-    fn lies(&self, validator: u16, lie: Lie) -> bool {
-        validator < LIARS && self.scenario.lie == Some(lie)
+    fn lies(&self, validator: u16, lie: Trouble) -> bool {
+        validator < LIARS && self.scenario.has(lie)
     }
 
-    fn send(&mut self, validator: u16, at: Timestamp, message: &FromValidator) {
-        let frames = self.in_flight.entry(at + one_way(validator)).or_default();
-        frames.push((ValidatorIndex(validator), wire::encode(message)));
+    /// Whether `trouble` strikes this one. Each takes its own fifth of every group, less one: 29 in all.
+    fn strikes(&self, validator: u16, trouble: Trouble, fifth: u16) -> bool {
+        self.scenario.has(trouble) && validator % 5 == fifth && validator / 5 < LIARS
+    }
+
+    fn is_frozen(&self, validator: u16, now: Timestamp) -> bool {
+        self.strikes(validator, Trouble::Frozen, 0) && FREEZE.contains(&now.since(self.load.start))
+    }
+
+    fn answers(&self, validator: u16, now: Timestamp) -> bool {
+        !self.lies(validator, Trouble::Withholding) && !self.is_frozen(validator, now)
+    }
+
+    fn clock(&self, validator: u16, now: Timestamp) -> Timestamp {
+        match self.strikes(validator, Trouble::Skewed, 1) {
+            true if validator.is_multiple_of(2) => now + SKEW,
+            true => now - SKEW,
+            false => now,
+        }
+    }
+
+    fn send(&mut self, validator: u16, mut at: Timestamp, message: &FromValidator) {
+        let is_log = !matches!(message, FromValidator::Body(..));
+        if self.scenario.has(Trouble::Stalls) {
+            let stall = &mut self.validators[usize::from(validator)].stalls[usize::from(is_log)];
+            if at >= stall.end {
+                let start = at
+                    + Duration::from_secs_f64(-STALL_EVERY_S * self.random.random_range(1e-9..1.0f64).ln());
+                *stall = start..start + Duration::from_millis(self.random.random_range(200..1500));
+            }
+            at = if stall.contains(&at) { stall.end } else { at };
+        }
+        let frame = Frame { validator: ValidatorIndex(validator), is_log, bytes: wire::encode(message) };
+        self.in_flight.entry(at + one_way(validator)).or_default().push(frame);
     }
 }

@@ -1,7 +1,8 @@
 //! Fetching each bundle's body once, soon, and at a cost that no validator or gateway can choose.
 //!
 //! The first validator to show a stamp is usually a near one, so it is asked at once, and the body is here
-//! before the far validators' votes are. One that keeps the reader waiting is passed over from then on.
+//! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
+//! still in time, and the first is passed over until it has answered.
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
@@ -9,10 +10,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Quorum, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
 
 use super::source::Source;
 use crate::sharded::Sharded;
@@ -23,6 +25,8 @@ const MAX_HELD: usize = 900_000;
 const BETTER_OFFER: Duration = Duration::from_millis(10);
 /// The longest wait between two tries, and the patience shown to everyone while catching up.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// What jitter alone may add to an answer.
+const JITTER: Duration = Duration::from_millis(10);
 const UPKEEP: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
@@ -72,6 +76,10 @@ impl Bodies {
         self.held.of(root).contains_key(root)
     }
 
+    pub(super) fn is_lone(&self, root: &BundleRoot) -> bool {
+        self.wanted.get(root).is_some_and(|wanted| wanted.stampers.len() <= self.byzantine)
+    }
+
     /// Notes that the consumer has this body, and says whether that is news.
     pub(super) fn hold(&mut self, root: BundleRoot) -> bool {
         if self.held.of_mut(&root).insert(root, ()).is_some() {
@@ -102,7 +110,6 @@ impl Bodies {
         if self.holds(&root) {
             return;
         }
-        let (prompt, patience) = (self.prompt(), self.patience(0));
         let wanted = self.wanted.entry(root).or_insert_with(|| {
             self.timers.push(Reverse((now + BETTER_OFFER, root)));
             Wanted { stampers: Vec::new(), asked: None, tries: 0, due: now + BETTER_OFFER }
@@ -111,12 +118,15 @@ impl Bodies {
             return;
         }
         wanted.stampers.push((validator, sequence));
-        let (source, lone) =
-            (&mut self.sources[validator.as_usize()], wanted.stampers.len() <= self.byzantine);
-        if wanted.asked.is_none() && source.latency <= prompt && source.can_be_asked(&root, lone) {
-            source.ask(sequence, root, now);
-            (wanted.asked, wanted.due) = (Some(validator), now + patience);
-            self.timers.push(Reverse((wanted.due, root)));
+        if wanted.asked.is_some() {
+            return;
+        }
+        // The stamp that ends a bundle's loneness lifts the budgets of the earlier stampers, who are nearer.
+        let from = if wanted.stampers.len() == self.byzantine + 1 { 0 } else { wanted.stampers.len() - 1 };
+        if let Some(offer) = self.best_offer(&root, from)
+            && self.sources[offer.0.as_usize()].latency() <= self.prompt()
+        {
+            self.ask(root, offer, now);
         }
     }
 
@@ -136,20 +146,20 @@ impl Bodies {
         roots
     }
 
-    /// The bundle, if this answer is the first good one.
+    /// The bundle, if this answer is the first good one. It is decoded only if it is still wanted.
     pub(super) fn handle_body(
         &mut self,
-        network: &Network,
         validator: ValidatorIndex,
-        (root, body): (BundleRoot, Option<Body>),
+        (root, bytes): (BundleRoot, usize),
+        decode: impl FnOnce() -> Option<Arc<Bundle>>,
         now: Timestamp,
-    ) -> Option<Bundle> {
+    ) -> Option<Arc<Bundle>> {
         let source = &mut self.sources[validator.as_usize()];
         let wanted = source.answered(&root, now).then(|| self.wanted.get_mut(&root))??;
         if wanted.stampers.len() <= self.byzantine {
-            source.lone_budget.spend(body.as_ref().map_or(0, |body| body.0.len()));
+            source.lone_budget.spend(bytes);
         }
-        let Some(bundle) = body.and_then(|body| Bundle::decode_as(network, root, body).ok()) else {
+        let Some(bundle) = decode() else {
             source.disgrace();
             if wanted.tries == 0 {
                 wanted.due = now;
@@ -182,24 +192,35 @@ impl Bodies {
 
     /// Asks the quickest stamper that does not already owe the body.
     fn try_again(&mut self, root: BundleRoot, now: Timestamp) {
-        let patience = self.patience(self.wanted[&root].tries);
-        let wanted = self.wanted.get_mut(&root).expect("its timer is live");
-        if let Some(late) = wanted.asked.take() {
-            self.sources[late.as_usize()].kept_waiting(&root, now);
+        let Wanted { asked, tries, .. } = self.wanted[&root];
+        if let Some(late) = asked {
+            self.sources[late.as_usize()].kept_waiting(root);
         }
-        let lone = wanted.stampers.len() <= self.byzantine;
-        let best = (wanted.stampers.iter())
-            .filter(|(stamper, _)| self.sources[stamper.as_usize()].can_be_asked(&root, lone))
-            .min_by_key(|(stamper, _)| self.sources[stamper.as_usize()].latency);
-        let wait = if let Some(&(stamper, sequence)) = best {
-            self.sources[stamper.as_usize()].ask(sequence, root, now);
-            wanted.asked = Some(stamper);
-            patience
-        } else {
-            LONGEST_WAIT.min(BETTER_OFFER * (1 << wanted.tries.min(8)))
-        };
-        (wanted.tries, wanted.due) = (wanted.tries.saturating_add(1), now + wait);
-        self.timers.push(Reverse((wanted.due, root)));
+        match self.best_offer(&root, 0) {
+            Some(offer) => self.ask(root, offer, now),
+            None => self.wait(root, None, now + LONGEST_WAIT.min(BETTER_OFFER * (1 << tries.min(8)))),
+        }
+        self.wanted.entry(root).and_modify(|wanted| wanted.tries = tries.saturating_add(1));
+    }
+
+    /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`.
+    fn best_offer(&self, root: &BundleRoot, skipped: usize) -> Option<(ValidatorIndex, Sequence)> {
+        let stampers = &self.wanted[root].stampers;
+        let lone = stampers.len() <= self.byzantine;
+        (stampers[skipped..].iter().copied())
+            .filter(|(stamper, _)| self.sources[stamper.as_usize()].can_be_asked(root, lone))
+            .min_by_key(|(stamper, _)| self.sources[stamper.as_usize()].latency())
+    }
+
+    fn ask(&mut self, root: BundleRoot, (stamper, sequence): (ValidatorIndex, Sequence), now: Timestamp) {
+        let patience = self.patience(self.sources[stamper.as_usize()].latency(), self.wanted[&root].tries);
+        self.sources[stamper.as_usize()].ask(sequence, root, now);
+        self.wait(root, Some(stamper), now + patience);
+    }
+
+    fn wait(&mut self, root: BundleRoot, asked: Option<ValidatorIndex>, due: Timestamp) {
+        self.wanted.entry(root).and_modify(|wanted| (wanted.asked, wanted.due) = (asked, due));
+        self.timers.push(Reverse((due, root)));
     }
 
     /// The latency up to which a validator is asked at first sight.
@@ -209,7 +230,8 @@ impl Bodies {
 
     /// How long one validator is given before another is asked. It grows slowly with each try, so that a
     /// reader that is itself the bottleneck does not fetch everything many times.
-    fn patience(&self, tries: u32) -> Duration {
-        self.prompt() + Duration::from_millis(20) * (1 + tries.min(25))
+    fn patience(&self, latency: Duration, tries: u32) -> Duration {
+        let usual = if self.catching_up { LONGEST_WAIT } else { self.prompt().min(latency * 3 / 2) };
+        usual + JITTER * (1 + 2 * tries.min(25))
     }
 }

@@ -15,6 +15,7 @@ use tallyline_protocol::{
 };
 
 use super::bodies::Bodies;
+use super::checks::Ticket;
 use crate::budget::Budget;
 
 /// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
@@ -41,6 +42,8 @@ pub(super) struct Chain {
     /// What must be received next, and what must be accepted next.
     to_receive: Start,
     to_accept: Start,
+    /// Counts the times that received records were dropped, so that those still being checked are too.
+    stream: u64,
     /// The sequence number that the validator had reached when it was last greeted.
     backlog_end: Sequence,
     pub(super) accepted: Option<(Seal, SealHash)>,
@@ -52,6 +55,8 @@ pub(super) struct Chain {
     looked_at: (usize, usize),
     /// How many stamps of the first queued record were found to have their bodies.
     stamps_ready: usize,
+    /// Whether the first queued record waits for a lone bundle.
+    waits_alone: bool,
     /// When the validator first denied having a body that the first queued record names.
     denied_at: Option<Timestamp>,
     budget: Budget,
@@ -79,6 +84,7 @@ impl Chain {
             link: Link::Down,
             to_receive: start,
             to_accept: start,
+            stream: 0,
             backlog_end: Sequence(u64::MAX),
             accepted: None,
             taken: None,
@@ -86,6 +92,7 @@ impl Chain {
             weight: 0,
             looked_at: (0, 0),
             stamps_ready: 0,
+            waits_alone: false,
             denied_at: None,
             budget: Budget::new(WEIGHT_PER_S, 2),
             heard_at: now,
@@ -94,9 +101,10 @@ impl Chain {
         }
     }
 
-    /// Drops all that is queued, and goes on from `sequence`. Nothing may be waiting to be accepted.
+    /// Drops all that is received and not taken, and goes on from `sequence`.
     pub(super) fn jump_to(&mut self, sequence: Sequence) {
         (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
+        self.stream += 1;
         self.queue.clear();
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
         (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
@@ -131,13 +139,18 @@ impl Chain {
         true
     }
 
+    /// What a record that has just been received must show when it has been checked.
+    pub(super) fn ticket(&self) -> Ticket {
+        Ticket { validator: self.validator, stream: self.stream }
+    }
+
     /// Queues a received record, and returns what it proves against its signer, if anything.
     ///
     /// A record that breaks the chain is queued all the same. Its signer is then one of the β, whose votes
     /// the bounds allow for whatever they say, and they may be needed for a quorum.
-    pub(super) fn accept(&mut self, record: VerifiedRecord, now: Timestamp) -> Vec<Evidence> {
+    pub(super) fn accept(&mut self, stream: u64, record: VerifiedRecord, now: Timestamp) -> Vec<Evidence> {
         let mut evidence = Vec::new();
-        if now < self.shunned_until {
+        if stream != self.stream {
             return evidence;
         }
         let seal = record.seal;
@@ -158,6 +171,7 @@ impl Chain {
     /// Drops a received record that failed its check, and those received after it.
     pub(super) fn reject(&mut self, now: Timestamp) {
         (self.to_receive, self.shunned_until) = (self.to_accept, now + SHUN);
+        self.stream += 1;
         self.weight = self.queue.iter().map(|(record, _)| weight(record)).sum();
     }
 
@@ -176,6 +190,7 @@ impl Chain {
 
     /// The next record, if the consumer has all its bodies.
     pub(super) fn take(&mut self, bodies: &mut Bodies, now: Timestamp) -> Option<Arc<VerifiedRecord>> {
+        self.waits_alone = false;
         let (record, _) = self.queue.front().filter(|_| self.looked_at.0 > 0)?;
         // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.
         for from in [self.stamps_ready].into_iter().chain((self.stamps_ready > 0).then_some(0)) {
@@ -184,6 +199,7 @@ impl Chain {
                 self.stamps_ready = from + missing;
                 let root = record.stamps[self.stamps_ready].bundle;
                 bodies.want(root, self.validator, record.header().sequence, now);
+                self.waits_alone = bodies.is_lone(&root);
                 return None;
             }
         }
@@ -238,12 +254,15 @@ impl Chain {
 
     /// How far the log has been read, for keeping the logs in step: unbounded if it is current, and `None`
     /// if it is not worth waiting for.
+    ///
+    /// A log that waits for a bundle which the others have yet to show is ahead of them, whatever a slow clock
+    /// makes its timestamps say. If they waited for it, each would be waiting for the other.
     pub(super) fn position(&self, until: Timestamp, now: Timestamp) -> Option<Timestamp> {
         let next = self.queue.front().map(|(record, _)| record.header().timestamp);
         let held_back = next.is_some_and(|next| next > until);
         if now.since(self.moved_at) >= SILENCE && !held_back {
             None
-        } else if self.is_behind() {
+        } else if self.is_behind() && !self.waits_alone {
             next.or(self.taken.map(|seal| seal.header.timestamp)).or(Some(Timestamp::ZERO))
         } else {
             (self.link == Link::Up).then_some(Timestamp(u64::MAX))

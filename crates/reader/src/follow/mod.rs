@@ -8,6 +8,7 @@
 
 mod bodies;
 mod chain;
+mod checks;
 mod source;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,18 +17,18 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromValidator, Greeting, Start, ToValidator};
 use tallyline_protocol::{
-    Bundle, BundleRoot, Evidence, MAX_ISSUED_AHEAD, Network, ProofError, Record, Seal, Sequence, Timestamp,
+    Bundle, BundleRoot, Evidence, MAX_ISSUED_AHEAD, Network, Record, Seal, Sequence, Timestamp,
     ValidatorIndex, VerifiedRecord,
 };
 
 use self::bodies::Bodies;
 use self::chain::{Chain, Link};
+use self::checks::Ticket;
+pub(crate) use self::checks::{Checks, Verdicts};
 use crate::{Begin, Options};
 
 /// How far a log is read beyond the point that a quorum has reached.
 const LEAD: Duration = Duration::from_millis(500);
-
-type Verify = fn(&Network, Vec<Record>) -> Vec<Result<VerifiedRecord, ProofError>>;
 
 /// What a [`Follower`] yields.
 #[derive(Clone, Debug)]
@@ -65,7 +66,9 @@ pub struct Follower {
     skip_holes: bool,
     chains: Vec<Chain>,
     bodies: Bodies,
-    unchecked: Vec<Record>,
+    unchecked: VecDeque<(Ticket, Record)>,
+    /// How many batches of records the driver is checking.
+    checking: usize,
     /// No record made later than this is looked at for now.
     until: Timestamp,
     accused: BTreeSet<(ValidatorIndex, &'static str)>,
@@ -88,7 +91,8 @@ impl Follower {
             skip_holes: options.skip_holes,
             chains: network.validators().map(|(validator, _)| Chain::new(validator, start, now)).collect(),
             bodies: Bodies::new(network.quorum(), options.lone_bytes_per_s),
-            unchecked: Vec::new(),
+            unchecked: VecDeque::new(),
+            checking: 0,
             until: Timestamp::ZERO,
             accused: BTreeSet::new(),
             transmits: VecDeque::new(),
@@ -138,15 +142,17 @@ impl Follower {
                 }
             }
             (Link::Up, FromValidator::Record(record)) if chain.receive(&record, catching_up, now) => {
-                self.unchecked.push(*record);
+                self.unchecked.push_back((chain.ticket(), *record));
             }
             (Link::Up, FromValidator::Pruned(first)) => _ = self.handle_pruned(validator, first, now),
             (Link::Up, FromValidator::Body(root, body)) => {
                 if body.is_none() {
                     chain.denied(&root, now);
                 }
-                let bundle = self.bodies.handle_body(&self.network, validator, (root, body), now);
-                self.followed.extend(bundle.map(|bundle| Followed::Bundle(Arc::new(bundle))));
+                let bytes = body.as_ref().map_or(0, |body| body.0.len());
+                let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
+                let bundle = self.bodies.handle_body(validator, (root, bytes), decode, now);
+                self.followed.extend(bundle.map(Followed::Bundle));
             }
             (Link::Up, FromValidator::Answer(answer)) => {
                 self.followed.push_back(Followed::Answer(validator, answer));
@@ -155,9 +161,39 @@ impl Follower {
         }
     }
 
+    /// Takes a body that `validator` sent, and that the driver has found to have the root it was sent under.
+    pub(crate) fn handle_bundle(&mut self, validator: ValidatorIndex, bundle: Arc<Bundle>, now: Timestamp) {
+        let answer = (bundle.root(), bundle.body().0.len());
+        self.followed
+            .extend(self.bodies.handle_body(validator, answer, || Some(bundle), now).map(Followed::Bundle));
+    }
+
+    /// Up to `limit` records for the driver to check. Their verdicts must come back in the order that they left.
+    pub(crate) fn poll_checks(&mut self, limit: usize) -> Option<Checks> {
+        let count = self.unchecked.len().min(limit);
+        self.checking += usize::from(count > 0);
+        (count > 0).then(|| Checks(self.unchecked.drain(..count).collect()))
+    }
+
+    pub(crate) fn handle_verdicts(&mut self, verdicts: Verdicts, now: Timestamp) {
+        self.checking -= 1;
+        for (Ticket { validator, stream }, verdict) in verdicts.0 {
+            let chain = &mut self.chains[validator.as_usize()];
+            let Ok(record) = verdict else {
+                chain.reject(now);
+                continue;
+            };
+            for evidence in chain.accept(stream, record, now) {
+                if self.accused.insert((validator, evidence.kind())) {
+                    self.followed.push_back(Followed::Evidence(Box::new(evidence)));
+                }
+            }
+        }
+    }
+
     /// Checks what has arrived, asks for what is missing, and takes every record that is complete.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.check_records(Record::verify_each, now);
+        self.check_records(now);
         self.until = self.pace(now) + LEAD;
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
@@ -222,8 +258,9 @@ impl Follower {
     /// Takes a record of `validator` from elsewhere, as if it had come on its link, even if that is down.
     pub fn supply_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
         let catching_up = self.is_catching_up();
-        if self.chains[validator.as_usize()].receive(&record, catching_up, now) {
-            self.unchecked.push(record);
+        let chain = &mut self.chains[validator.as_usize()];
+        if chain.receive(&record, catching_up, now) {
+            self.unchecked.push_back((chain.ticket(), record));
         }
     }
 
@@ -261,26 +298,17 @@ impl Follower {
     }
 
     fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {
-        self.check_records(Record::verify_each, now);
+        self.check_records(now);
         self.chains[validator.as_usize()].jump_to(sequence);
         self.bodies.withdraw(validator);
     }
 
-    /// `verify` must be [`Record::verify_each`] or do the same.
-    pub(crate) fn check_records(&mut self, verify: Verify, now: Timestamp) {
-        let records = std::mem::take(&mut self.unchecked);
-        let signers: Vec<_> = records.iter().map(|record| record.seal.header.validator).collect();
-        for (signer, verdict) in signers.into_iter().zip(verify(&self.network, records)) {
-            let chain = &mut self.chains[signer.as_usize()];
-            let Ok(record) = verdict else {
-                chain.reject(now);
-                continue;
-            };
-            for evidence in chain.accept(record, now) {
-                if self.accused.insert((signer, evidence.kind())) {
-                    self.followed.push_back(Followed::Evidence(Box::new(evidence)));
-                }
-            }
+    /// Checks what the driver has left unchecked, unless that would overtake what it is checking.
+    fn check_records(&mut self, now: Timestamp) {
+        if self.checking == 0
+            && let Some(checks) = self.poll_checks(usize::MAX)
+        {
+            self.handle_verdicts(checks.run(&self.network), now);
         }
     }
 

@@ -15,17 +15,21 @@ const LONE_WINDOW: usize = 32;
 const EXPIRY: Duration = Duration::from_secs(3);
 /// The latency put down to a validator that denies a body or sends a wrong one.
 const DISGRACE: Duration = Duration::from_secs(2);
+/// One answer counts as no slower than the round trip and this, so that a stall is forgiven in seconds.
+const WORST_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(super) struct Source {
     /// The quickest answer on this link, or `None` without a link.
     pub(super) round_trip: Option<Duration>,
     /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
-    pub(super) latency: Duration,
+    latency: Duration,
     pub(super) lone_budget: Budget,
     /// Requests that have yet to leave.
     pub(super) unsent: Vec<(Sequence, BundleRoot)>,
     owed: BTreeMap<BundleRoot, Timestamp>,
+    /// The last of those for which the reader has had to turn to someone else.
+    overdue: Option<BundleRoot>,
 }
 
 impl Source {
@@ -37,6 +41,7 @@ impl Source {
             lone_budget,
             unsent: Vec::new(),
             owed: BTreeMap::new(),
+            overdue: None,
         }
     }
 
@@ -45,6 +50,12 @@ impl Source {
         self.latency = self.latency.max(round_trip.unwrap_or_default());
         self.unsent.clear();
         self.owed.clear();
+        self.overdue = None;
+    }
+
+    /// How long an answer is expected to take. Answers come in order, so one that is overdue holds up the next.
+    pub(super) fn latency(&self) -> Duration {
+        self.latency + if self.overdue.is_some() { DISGRACE } else { Duration::ZERO }
     }
 
     pub(super) fn can_be_asked(&self, root: &BundleRoot, lone: bool) -> bool {
@@ -62,14 +73,15 @@ impl Source {
         let Some(asked_at) = self.owed.remove(root) else { return false };
         let took = now.since(asked_at);
         self.round_trip = self.round_trip.map(|quickest| quickest.min(took));
-        self.latency = (3 * self.latency + took) / 4;
+        self.latency = (3 * self.latency + took.min(self.round_trip.unwrap_or(took) + WORST_DELAY)) / 4;
+        self.overdue.take_if(|overdue| overdue == root);
         true
     }
 
     /// Notes that the reader has had to turn to someone else for `root`.
-    pub(super) fn kept_waiting(&mut self, root: &BundleRoot, now: Timestamp) {
-        if let Some(&asked_at) = self.owed.get(root) {
-            self.latency = self.latency.max(DISGRACE.min(4 * now.since(asked_at)));
+    pub(super) fn kept_waiting(&mut self, root: BundleRoot) {
+        if self.owed.contains_key(&root) {
+            self.overdue = Some(root);
         }
     }
 
@@ -80,10 +92,11 @@ impl Source {
     /// To be called ten times a second.
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
         self.lone_budget.refill(now);
-        self.latency -= self.latency.saturating_sub(self.round_trip.unwrap_or_default()) / 128;
+        self.latency -= self.latency.saturating_sub(self.round_trip.unwrap_or_default()) / 32;
         let owed = self.owed.len();
         self.owed.retain(|_, asked_at| now.since(*asked_at) < EXPIRY);
         if self.owed.len() < owed {
+            self.overdue.take_if(|overdue| !self.owed.contains_key(overdue));
             self.disgrace();
         }
     }

@@ -1,29 +1,55 @@
-//! Checking seals on several threads. It is two fifths of a reader's work, and the only part that splits.
+//! Checking records on threads of their own, while the follower gets on with those already checked.
 
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
-use tallyline_protocol::{Network, ProofError, Record, VerifiedRecord};
+use tallyline_protocol::{Network, Timestamp};
 
-/// About 4 ms of seals at peak, so a reader that keeps up never starts a thread.
-const SHARE: usize = 128;
-const MAX_THREADS: usize = 4;
+use super::links::Arrivals;
+use crate::Follower;
+use crate::follow::{Checks, Verdicts};
 
-/// [`Record::verify_each`], sooner if there are many records.
-pub(super) fn verify_each(
-    network: &Network,
-    mut records: Vec<Record>,
-) -> Vec<Result<VerifiedRecord, ProofError>> {
-    let threads = (records.len() / SHARE).clamp(1, MAX_THREADS);
-    let share = records.len() / threads;
-    thread::scope(|scope| {
+/// One is less than half busy at peak. The other is for catching up, and for processors without IFMA.
+const THREADS: usize = 2;
+/// About 3 ms of work. Larger batches are hardly cheaper.
+const BATCH: usize = 256;
+
+/// The threads end when this is dropped. Their queues are bounded by the room that the follower has for records.
+#[derive(Debug)]
+pub(super) struct Checkers {
+    threads: Vec<(mpsc::Sender<Checks>, mpsc::Receiver<Verdicts>)>,
+    /// The thread that has each batch, oldest first.
+    busy: VecDeque<usize>,
+}
+
+impl Checkers {
+    pub(super) fn start(network: &Arc<Network>, arrivals: &Arc<Arrivals>) -> Self {
         let start = |_| {
-            let last = records.split_off(records.len() - share);
-            scope.spawn(|| Record::verify_each(network, last))
+            let ((give, given), (answer, answers)) = (mpsc::channel::<Checks>(), mpsc::channel());
+            let (network, arrivals) = (network.clone(), arrivals.clone());
+            let work = move || {
+                for checks in given {
+                    _ = answer.send(checks.run(&network));
+                    arrivals.signal.notify_one();
+                }
+            };
+            thread::Builder::new().name("reader-checks".into()).spawn(work).expect("a thread can be started");
+            (give, answers)
         };
-        let others: Vec<_> = (1..threads).map(start).collect();
-        let mut verdicts = Record::verify_each(network, records);
-        verdicts
-            .extend(others.into_iter().rev().flat_map(|other| other.join().expect("checking never panics")));
-        verdicts
-    })
+        Self { threads: (0..THREADS).map(start).collect(), busy: VecDeque::new() }
+    }
+
+    /// Gives `follower` the verdicts that are ready, in order, and takes the records that it has received.
+    pub(super) fn exchange(&mut self, follower: &mut Follower, now: Timestamp) {
+        while let Some(verdicts) = self.busy.front().and_then(|&at| self.threads[at].1.try_recv().ok()) {
+            self.busy.pop_front();
+            follower.handle_verdicts(verdicts, now);
+        }
+        while let Some(checks) = follower.poll_checks(BATCH) {
+            let thread = self.busy.back().map_or(0, |last| (last + 1) % THREADS);
+            self.threads[thread].0.send(checks).expect("checking never panics");
+            self.busy.push_back(thread);
+        }
+    }
 }

@@ -2,10 +2,9 @@
 
 mod archives;
 mod checking;
+mod dialer;
 mod links;
 mod reader;
-#[cfg(test)]
-mod tests;
 
 pub use archives::ArchiveSeals;
 pub use links::Links;

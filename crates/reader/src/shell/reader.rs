@@ -27,7 +27,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Starts following every validator. Needs a Tokio runtime, and at peak keeps one of its threads busy.
+    /// Starts following every validator. Needs a Tokio runtime, and at peak takes a third of one of its threads.
+    /// Reading and checking have threads of their own: see [`Links`].
     pub fn start(network: Arc<Network>, options: Options) -> Self {
         let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);

@@ -4,24 +4,29 @@
 //! claims are kept sorted and disjoint, and the few that did overlap one are kept aside and searched in full.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 
+use slab::Slab;
 use tallyline_protocol::{Account, Offset, Range};
 
+use super::entry::Entry;
+use super::lookup::Lookup;
 use super::memory::{EntryKey, MAX_RIVALS};
-use crate::sharded::Sharded;
 
 /// Beyond this, a payer's further double spends are matched only against its earlier payments. That can hide
 /// a death or an offence from this reader, which an audit then finds; it never makes a report wrong.
 const MAX_ASIDE: usize = 4096;
 
 #[derive(Debug, Default)]
-pub(super) struct Claims(Sharded<Account, Line>);
+pub(super) struct Claims {
+    by_payer: Lookup<Line>,
+    busy: Slab<(Account, Many)>,
+}
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Line {
-    One(Range, EntryKey),
-    Many(Box<Many>),
+    One(EntryKey),
+    /// An index into `busy`.
+    Many(u32),
 }
 
 #[derive(Debug, Default)]
@@ -31,39 +36,47 @@ struct Many {
 }
 
 impl Claims {
-    /// Adds a claim, and returns up to [`MAX_RIVALS`] others that overlap it.
-    pub(super) fn insert(&mut self, payer: Account, range: Range, key: EntryKey) -> Vec<EntryKey> {
-        let line = match self.0.of_mut(&payer).entry(payer) {
-            Entry::Occupied(line) => line.into_mut(),
-            Entry::Vacant(line) => {
-                line.insert(Line::One(range, key));
+    /// Adds a payment's claim, and returns up to [`MAX_RIVALS`] others that overlap it.
+    pub(super) fn insert(&mut self, key: EntryKey, entries: &Slab<Entry>) -> Vec<EntryKey> {
+        let Entry { payer, range, .. } = *key.of(entries);
+        let is_payers = |line| match line {
+            Line::One(other) => EntryKey::of(other, entries).payer == payer,
+            Line::Many(at) => self.busy[at as usize].0 == payer,
+        };
+        let at = match self.by_payer.find(&payer, is_payers) {
+            None => {
+                self.by_payer.insert(&payer, Line::One(key));
                 return Vec::new();
             }
-        };
-        let mut many = match std::mem::replace(line, Line::One(range, key)) {
-            Line::Many(many) => many,
-            Line::One(first, first_key) => {
-                Box::new(Many { disjoint: [(first.start, (first, first_key))].into(), aside: Vec::new() })
+            Some(Line::One(first)) => {
+                let at = self.busy.insert((payer, Many::default()));
+                self.busy[at].1.insert(first.of(entries).range, first);
+                self.by_payer.remove(&payer, Line::One(first));
+                self.by_payer.insert(&payer, Line::Many(at as u32));
+                at
             }
+            Some(Line::Many(at)) => at as usize,
         };
-        let rivals = many.insert(range, key);
-        *line = Line::Many(many);
-        rivals
+        self.busy[at].1.insert(range, key)
     }
 
-    /// Removes a claim, if it is there.
-    pub(super) fn remove(&mut self, payer: &Account, range: Range, key: EntryKey) {
-        let Entry::Occupied(mut line) = self.0.of_mut(payer).entry(*payer) else { return };
-        let emptied = match line.get_mut() {
-            Line::One(_, only) => *only == key,
-            Line::Many(many) => {
-                many.remove(range, key);
-                many.disjoint.is_empty() && many.aside.is_empty()
+    /// Removes a payment's claim, if it is there.
+    pub(super) fn remove(&mut self, key: EntryKey, &Entry { payer, range, .. }: &Entry) {
+        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at as usize].0 == payer);
+        if !self.by_payer.remove(&payer, Line::One(key))
+            && let Some(line @ Line::Many(at)) = self.by_payer.find(&payer, is_payers)
+        {
+            let many = &mut self.busy[at as usize].1;
+            many.remove(range, key);
+            if many.disjoint.is_empty() && many.aside.is_empty() {
+                self.busy.remove(at as usize);
+                self.by_payer.remove(&payer, line);
             }
-        };
-        if emptied {
-            line.remove();
         }
+    }
+
+    pub(super) fn reserve(&mut self, payers: usize) {
+        self.by_payer.reserve(payers);
     }
 }
 

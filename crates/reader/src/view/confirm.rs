@@ -16,6 +16,9 @@ impl View {
     /// Goes through every bundle whose payments have gained votes.
     pub(super) fn list_and_confirm(&mut self, now: Timestamp) {
         self.heads.state_horizon(&mut self.report);
+        for at in 0..self.changed.len() {
+            self.pass_on_to_guests(self.changed[at]);
+        }
         for key in std::mem::take(&mut self.changed) {
             self.advance(key);
             let tally = &mut self.memory[key];
@@ -25,6 +28,16 @@ impl View {
             }
             if !std::mem::replace(&mut tally.in_review, true) {
                 self.reviews.push_back((now + self.options.review_after, tally.root));
+            }
+        }
+    }
+
+    /// A stamp on a bundle may be news for the homes of its guests.
+    fn pass_on_to_guests(&mut self, key: TallyKey) {
+        for at in 0..self.memory[key].guests.len() {
+            let (position, guest) = self.memory[key].guests[at];
+            if self.memory[key].votes_for(usize::from(position)) > 0 {
+                self.mark_changed(self.memory[guest].home);
             }
         }
     }
@@ -45,6 +58,8 @@ impl View {
     pub(super) fn reckon(&self, key: TallyKey, residents: &[EntryKey]) -> Vec<Bounds> {
         let (quorum, mut all) = (self.network.quorum(), Vec::with_capacity(residents.len()));
         let mut rankings: Vec<(Option<Timestamp>, Vec<Timestamp>, Ranking)> = Vec::new();
+        // Payments that were sent again together have the same votes, so the last answer often serves.
+        let mut last = None;
         for &resident in residents {
             let entry = &self.memory[resident];
             let known =
@@ -56,11 +71,16 @@ impl View {
                     rankings.len() - 1
                 });
             let (_, heads, ranking) = &rankings[known];
-            let (timestamp, sway) = if entry.rare().ballots.is_empty() {
-                ranking.bounds(entry.index())
+            let (timestamp, sway) = if self.memory.has_votes_elsewhere(resident) {
+                let asked = (known, self.memory.votes(resident));
+                last.take_if(|(before, _)| *before != asked);
+                last.get_or_insert_with(|| {
+                    let bounds = (quorum.confirmed(&asked.1), quorum.sway(&asked.1, heads));
+                    (asked, bounds)
+                })
+                .1
             } else {
-                let votes = self.memory.votes(resident);
-                (quorum.confirmed(&votes), quorum.sway(&votes, heads))
+                ranking.bounds(entry.index())
             };
             all.push((timestamp, entry.sway.narrowed_by(&sway)));
         }
@@ -70,7 +90,8 @@ impl View {
     fn advance(&mut self, key: TallyKey) {
         let tally = &self.memory[key];
         // Most turns bring a bundle some more stamps that neither are its first nor complete a quorum.
-        if tally.all_listed && tally.watched.is_empty() && tally.stampers < self.network.quorum().size() {
+        let is_plain = tally.watched.is_empty() && !tally.is_copied;
+        if tally.all_listed && is_plain && tally.stampers < self.network.quorum().size() {
             return;
         }
         let (mut open, mut all_listed, mut ripe) =

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{Exclusions, PaymentId, Place, Sequence, Sway, Timestamp, ValidatorIndex, Vote};
+use tallyline_protocol::{
+    Account, Exclusions, PaymentId, Place, Range, Sequence, Sway, Terms, Timestamp, ValidatorIndex, Vote,
+};
 
 use super::memory::{EntryKey, TallyKey};
 use super::tally::Cast;
@@ -11,6 +13,10 @@ use crate::{Seen, Timing};
 #[derive(Debug)]
 pub(super) struct Entry {
     pub(super) id: PaymentId,
+    /// The terms that are needed after its bundle has been packed away.
+    pub(super) payer: Account,
+    pub(super) range: Range,
+    pub(super) issued_at: Timestamp,
     /// The bundle in which it was first seen, and its position there. They are forgotten together.
     pub(super) home: TallyKey,
     pub(super) position: u16,
@@ -39,8 +45,9 @@ pub(super) enum Phase {
 /// What most payments never have.
 #[derive(Debug, Default)]
 pub(super) struct Rare {
-    /// First votes that are not a first stamp on the home bundle, by ascending validator. They take
-    /// precedence over the home bundle's, so a payment never has more than one for each validator.
+    /// Its position in each of a few later bundles, whose first stamps are its votes as its home's are.
+    pub(super) copies: Vec<(TallyKey, u16)>,
+    /// Votes that are not such a stamp, by ascending validator, and at most one for each.
     pub(super) ballots: Vec<Ballot>,
     /// Valid payments that overlap it.
     pub(super) rivals: Vec<EntryKey>,
@@ -72,13 +79,30 @@ pub(super) enum Reply {
     RuledOut,
 }
 
-static NOTHING_RARE: Rare =
-    Rare { ballots: Vec::new(), rivals: Vec::new(), valid_copy: None, replies: Vec::new() };
+static NOTHING_RARE: Rare = Rare {
+    copies: Vec::new(),
+    ballots: Vec::new(),
+    rivals: Vec::new(),
+    valid_copy: None,
+    replies: Vec::new(),
+};
 
 impl Entry {
-    pub(super) fn new(id: PaymentId, home: TallyKey, position: u16) -> Self {
+    pub(super) fn new(id: PaymentId, terms: &Terms, home: TallyKey, position: u16) -> Self {
         let (sway, timestamp) = (Sway { min: Timestamp::ZERO, max: None }, Timestamp::ZERO);
-        Self { id, home, position, phase: Phase::Doubtful, horizon: None, sway, timestamp, rare: None }
+        Self {
+            id,
+            payer: terms.payer,
+            range: terms.range(),
+            issued_at: terms.issued_at,
+            home,
+            position,
+            phase: Phase::Doubtful,
+            horizon: None,
+            sway,
+            timestamp,
+            rare: None,
+        }
     }
 
     pub(super) fn rare(&self) -> &Rare {
@@ -91,6 +115,12 @@ impl Entry {
 
     pub(super) fn index(&self) -> usize {
         usize::from(self.position)
+    }
+
+    /// Its home and its copies, with its index in each.
+    pub(super) fn places(&self) -> impl Iterator<Item = (TallyKey, usize)> {
+        let copies = self.rare().copies.iter().map(|&(tally, position)| (tally, usize::from(position)));
+        std::iter::once((self.home, self.index())).chain(copies)
     }
 
     pub(super) fn timing(&self) -> Timing {

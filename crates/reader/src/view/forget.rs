@@ -84,26 +84,24 @@ impl View {
 
     fn forget_bundle(&mut self, key: TallyKey, now: Timestamp) {
         self.finish_reporting(key, now);
+        if self.memory[key].in_review {
+            self.accuse_repeat_voters(key);
+        }
         let tally = &self.memory[key];
-        let (root, residents) = (tally.root, tally.residents.clone());
-        let payments = tally.body.payments().expect("it decoded before");
-        let latest = payments.iter().map(|payment| payment.terms.issued_at).max().min(tally.stamped_at);
+        let (root, residents): (_, Vec<_>) =
+            (tally.root, tally.residents.iter().flatten().copied().collect());
+        let latest = Some(tally.issued_at).min(tally.stamped_at);
         let step = latest.unwrap_or_default().0.div_ceil(HORIZON_STEP_US);
         self.heads.raise_horizon(Timestamp(step.saturating_mul(HORIZON_STEP_US)));
 
         // Later stamps on this bundle can be ignored only if they can change nothing that is remembered.
-        let mut is_finished = true;
-        for (resident, payment) in residents.iter().zip(&payments) {
-            let Some(resident) = *resident else {
-                is_finished = false;
-                continue;
-            };
-            is_finished &= self.memory[resident].phase.is_decided();
-            self.mark_forgotten(resident, payment.terms.issued_at);
-        }
-        for (resident, payment) in residents.into_iter().zip(&payments) {
-            resident.into_iter().for_each(|resident| self.memory.remove_entry(resident, &payment.terms));
-        }
+        let tally = &self.memory[key];
+        let is_finished = tally.guests.is_empty()
+            && tally.watched.iter().all(|&position| tally.residents[usize::from(position)].is_some())
+            && residents.iter().all(|&resident| self.memory[resident].phase.is_decided());
+        residents.iter().for_each(|&resident| self.mark_forgotten(resident));
+        residents.into_iter().for_each(|resident| self.memory.remove_entry(resident));
+        self.send_guests_home(key);
         self.memory.remove_tally(key);
         if !is_finished {
             self.forgetting.released.push(root);
@@ -124,8 +122,9 @@ impl View {
         }
     }
 
-    fn mark_forgotten(&mut self, key: EntryKey, issued_at: Timestamp) {
+    fn mark_forgotten(&mut self, key: EntryKey) {
         let entry = &self.memory[key];
+        let issued_at = entry.issued_at;
         // An unlisted payment has no votes, and a doubtful one only liars'.
         if matches!(entry.phase, Phase::Doubtful | Phase::Unlisted) {
             return;

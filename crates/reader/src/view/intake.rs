@@ -26,7 +26,9 @@ impl View {
         let alone = Arc::new(Bundle::new(&self.network, vec![*receipt.payment()]));
         let entry = self.memory.entry_of(&id).unwrap_or_else(|| {
             let home = self.take_bundle(alone.clone());
-            self.memory.entry_of(&id).unwrap_or_else(|| self.memory.house(home, 0, id))
+            self.memory
+                .entry_of(&id)
+                .unwrap_or_else(|| self.memory.house(home, 0, id, &receipt.payment().terms))
         });
         self.validate(entry, None, Seen { bundle: alone, index: 0 });
         for part in &receipt.0.parts {
@@ -75,7 +77,7 @@ impl View {
             }
             return;
         }
-        // A first stamp is a resident's vote as it stands, unless the validator has voted for it elsewhere.
+        // A first stamp is a guest's vote as it stands, and a resident's unless the validator has a ballot.
         let has_voted = |resident: EntryKey| self.memory[resident].rare().find_ballot(validator).is_ok();
         let watched = tally.watched.iter().map(|&position| usize::from(position));
         let apart: Vec<_> = watched
@@ -97,7 +99,9 @@ impl View {
             let entry = match self.memory.entry_of(&id) {
                 Some(entry) => entry,
                 // Its first home is forgotten, so this bundle becomes its home.
-                None if self.memory[key].votes_for(index) <= 1 => self.memory.house(key, index as u16, id),
+                None if self.memory[key].votes_for(index) <= 1 => {
+                    self.memory.house(key, index as u16, id, &bundle.payments()[index].terms)
+                }
                 // Then it has been reported, and counting the same stamps again could report it twice.
                 None => continue,
             };
@@ -109,13 +113,56 @@ impl View {
         }
     }
 
-    /// Keeps `ballot` if it is its validator's first vote for the payment. Any other is evidence.
+    /// Turns the votes that a bundle's guests have in it into ballots, so that they outlive it.
+    pub(super) fn send_guests_home(&mut self, key: TallyKey) {
+        let mut bundle = None;
+        for (position, guest) in std::mem::take(&mut self.memory[key].guests) {
+            self.memory[guest].rare_mut().copies.retain(|&copy| copy != (key, position));
+            let index = usize::from(position);
+            let casts = self.memory[key].casts().iter().flatten().filter(|cast| cast.covers(index));
+            let mut place = None;
+            for cast in casts.cloned().collect::<Vec<_>>() {
+                let bundle = bundle.get_or_insert_with(|| self.memory.bundle(key));
+                let place = place.get_or_insert_with(|| Arc::new(bundle.place(index))).clone();
+                self.keep_ballot(
+                    guest,
+                    Ballot { validator: cast.validator(), place, origin: Origin::Log(cast) },
+                );
+            }
+        }
+    }
+
+    /// Looks for validators that voted for one of a bundle's residents in two bundles.
+    pub(super) fn accuse_repeat_voters(&mut self, key: TallyKey) {
+        let tally = &self.memory[key];
+        let mut repeats = Vec::new();
+        for &resident in tally.residents.iter().flatten().filter(|_| tally.is_copied) {
+            repeats.extend(self.memory.repeat_voters(resident).map(|voter| (resident, voter)));
+        }
+        let mut decoded = Vec::new();
+        for (resident, voter) in repeats {
+            if !self.report.has_convicted(voter, "double_vote") {
+                // Held so that each bundle is decoded once, not once for each vote.
+                decoded.extend(self.memory[resident].places().map(|(tally, _)| self.memory.bundle(tally)));
+                let ballots: Vec<_> = self.memory.ballots(resident, voter).collect();
+                ballots[1..].iter().for_each(|other| self.accuse_if_double(resident, &ballots[0], other));
+            }
+        }
+    }
+
     fn take_ballot(&mut self, key: EntryKey, ballot: Ballot) {
+        if self.keep_ballot(key, ballot) {
+            self.mark_changed(self.memory[key].home);
+        }
+    }
+
+    /// Keeps `ballot` if it is its validator's first vote for the payment, and says so. Any other is evidence.
+    fn keep_ballot(&mut self, key: EntryKey, ballot: Ballot) -> bool {
         if let Some(held) = self.memory.ballot(key, ballot.validator) {
             self.accuse_if_double(key, &held, &ballot);
             // A receipt can show a vote before the log does, so the first held need not be the first made.
             if held.origin.sequence() <= ballot.origin.sequence() {
-                return;
+                return false;
             }
         }
         let (home, position) = (self.memory[key].home, self.memory[key].position);
@@ -126,7 +173,7 @@ impl View {
         }
         self.memory[home].watch(position);
         self.memory.charge(home, BALLOT_BYTES);
-        self.mark_changed(home);
+        true
     }
 
     fn accuse_if_double(&mut self, key: EntryKey, first: &Ballot, second: &Ballot) {
@@ -147,7 +194,7 @@ impl View {
             return;
         }
         let (home, is_at_home) = (entry.home, found_in == Some(entry.home) && copy.index == entry.index());
-        self.memory.validate(key, &copy.payment().terms);
+        self.memory.validate(key);
         if !is_at_home {
             self.memory[key].rare_mut().valid_copy = Some(copy);
         }

@@ -1,30 +1,41 @@
-//! The bundles and payments that a reader remembers, and the merging of a payment's votes.
+//! The bundles and payments that a reader remembers.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use slab::Slab;
-use tallyline_protocol::{Bundle, BundleRoot, Network, PaymentId, Terms, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, Network, PaymentId, Terms};
 
 use super::claims::Claims;
-use super::entry::{Ballot, Entry, Origin, Phase};
+use super::entry::{Entry, Phase, Rare};
+use super::lookup::Lookup;
 use super::tally::{Cast, Tally};
 use crate::Seen;
-use crate::sharded::Sharded;
 
 /// An entry, and its places in two hash tables that are on average half full.
-const ENTRY_BYTES: usize = size_of::<Entry>() + 200;
+const ENTRY_BYTES: usize = size_of::<Entry>() + 56;
+/// What a payment's copy in another bundle adds to both.
+const COPY_BYTES: usize = size_of::<Rare>() + 48;
+/// Every copy is looked at whenever a payment's votes are. Its votes in yet more bundles become ballots, so a
+/// gateway that puts one payment in every bundle cannot make the work quadratic.
+const MAX_COPIES: usize = 7;
 /// A reader with this many makes room for all at once, since moving them later would be a long stall.
 const BUSY_ENTRIES: usize = 1 << 16;
 /// No honest payer makes rivals by the dozen, and each costs a pass over the votes at every review.
 pub(super) const MAX_RIVALS: usize = 32;
 
-/// Keys are reused, so only something that is forgotten together with its target may keep one.
+/// Keys are reused, so none may be kept after its target is forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct TallyKey(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EntryKey(u32);
+
+impl EntryKey {
+    pub(super) fn of(self, entries: &Slab<Entry>) -> &Entry {
+        &entries[self.0 as usize]
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Memory {
@@ -32,7 +43,7 @@ pub(super) struct Memory {
     tallies: Slab<Tally>,
     by_root: HashMap<BundleRoot, TallyKey>,
     entries: Slab<Entry>,
-    by_id: Sharded<PaymentId, EntryKey>,
+    by_id: Lookup<EntryKey>,
     claims: Claims,
     bytes: usize,
     max_bytes: usize,
@@ -58,7 +69,7 @@ impl Memory {
     }
 
     pub(super) fn entry_of(&self, id: &PaymentId) -> Option<EntryKey> {
-        self.by_id.of(id).get(id).copied()
+        self.by_id.find(id, |key| self[key].id == *id)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -76,23 +87,32 @@ impl Memory {
         let key = TallyKey(self.tallies.insert(Tally::new(bundle.clone(), validators)) as u32);
         self.by_root.insert(bundle.root(), key);
         self.charge(key, size_of::<Tally>() + bundle.body().0.len() + validators * size_of::<Option<Cast>>());
-        for (position, id) in (0..).zip(bundle.ids()) {
-            if self.entry_of(id).is_some() {
-                self[key].watched.push(position);
-            } else {
-                self.house(key, position, *id);
+        for (position, (id, payment)) in (0..).zip(bundle.ids().iter().zip(bundle.payments())) {
+            match self.entry_of(id) {
+                None => _ = self.house(key, position, *id, &payment.terms),
+                Some(guest) if self[guest].rare().copies.len() < MAX_COPIES => {
+                    let home = self[guest].home;
+                    self[guest].rare_mut().copies.push((key, position));
+                    self[key].guests.push((position, guest));
+                    self[home].is_copied = true;
+                    self.charge(home, COPY_BYTES);
+                }
+                Some(_) => self[key].watched.push(position),
             }
         }
         key
     }
 
     /// Makes an entry for a payment that has none.
-    pub(super) fn house(&mut self, home: TallyKey, position: u16, id: PaymentId) -> EntryKey {
+    pub(super) fn house(&mut self, home: TallyKey, position: u16, id: PaymentId, terms: &Terms) -> EntryKey {
         if self.entries.len() == BUSY_ENTRIES {
-            self.entries.reserve((self.max_bytes / (2 * ENTRY_BYTES)).min(64 * BUSY_ENTRIES));
+            let more = (self.max_bytes / (3 * ENTRY_BYTES)).min(64 * BUSY_ENTRIES);
+            self.entries.reserve(more);
+            self.by_id.reserve(more);
+            self.claims.reserve(more);
         }
-        let key = EntryKey(self.entries.insert(Entry::new(id, home, position)) as u32);
-        self.by_id.of_mut(&id).insert(id, key);
+        let key = EntryKey(self.entries.insert(Entry::new(id, terms, home, position)) as u32);
+        self.by_id.insert(&id, key);
         self[home].residents[usize::from(position)] = Some(key);
         self[home].open.push(key);
         self[home].all_listed = false;
@@ -101,9 +121,9 @@ impl Memory {
     }
 
     /// Notes that a doubtful payment is valid. Only then can it be anyone's rival.
-    pub(super) fn validate(&mut self, key: EntryKey, terms: &Terms) {
+    pub(super) fn validate(&mut self, key: EntryKey) {
         self[key].phase = Phase::Unlisted;
-        for rival in self.claims.insert(terms.payer, terms.range(), key) {
+        for rival in self.claims.insert(key, &self.entries) {
             if self[rival].rare().rivals.len() < MAX_RIVALS {
                 self[rival].rare_mut().rivals.push(key);
                 self[key].rare_mut().rivals.push(rival);
@@ -111,16 +131,22 @@ impl Memory {
         }
     }
 
-    pub(super) fn remove_entry(&mut self, key: EntryKey, terms: &Terms) {
+    pub(super) fn remove_entry(&mut self, key: EntryKey) {
         let entry = self.entries.remove(key.0 as usize);
-        self.by_id.of_mut(&entry.id).remove(&entry.id);
-        self.claims.remove(&terms.payer, terms.range(), key);
+        self.by_id.remove(&entry.id, key);
+        self.claims.remove(key, &entry);
+        for &(tally, position) in &entry.rare().copies {
+            self[tally].guests.retain(|&(other, _)| other != position);
+            if !entry.phase.is_decided() {
+                self[tally].watch(position);
+            }
+        }
         for &rival in &entry.rare().rivals {
             self[rival].rare_mut().rivals.retain(|&other| other != key);
         }
     }
 
-    /// Its residents must be gone already.
+    /// Its residents and guests must be gone already.
     pub(super) fn remove_tally(&mut self, key: TallyKey) {
         let tally = self.tallies.remove(key.0 as usize);
         self.by_root.remove(&tally.root);
@@ -136,40 +162,6 @@ impl Memory {
         let entry = &self[key];
         let at_home = || Seen { bundle: self.bundle(entry.home), index: entry.index() };
         entry.rare().valid_copy.clone().unwrap_or_else(at_home)
-    }
-
-    /// At least the number of validators that voted for the payment, and zero only if none did.
-    pub(super) fn votes_at_most(&self, key: EntryKey) -> usize {
-        let entry = &self[key];
-        self[entry.home].votes_for(entry.index()) + entry.rare().ballots.len()
-    }
-
-    /// The time of each validator's first vote for the payment.
-    pub(super) fn votes(&self, key: EntryKey) -> Vec<Option<Timestamp>> {
-        let entry = &self[key];
-        let vote =
-            |cast: &Option<Cast>| Some(cast.as_ref().filter(|cast| cast.covers(entry.index()))?.timestamp);
-        let mut votes: Vec<_> = self[entry.home].casts().iter().map(vote).collect();
-        for ballot in &entry.rare().ballots {
-            votes[ballot.validator.as_usize()] = Some(ballot.origin.timestamp());
-        }
-        votes
-    }
-
-    /// `validator`'s first stamp on the home bundle, if that is a vote for the payment.
-    pub(super) fn home_cast(&self, key: EntryKey, validator: ValidatorIndex) -> Option<&Cast> {
-        let entry = &self[key];
-        self[entry.home].cast(validator).filter(|cast| cast.covers(entry.index()))
-    }
-
-    /// `validator`'s first vote for the payment.
-    pub(super) fn ballot(&self, key: EntryKey, validator: ValidatorIndex) -> Option<Ballot> {
-        let entry = &self[key];
-        if let Ok(at) = entry.rare().find_ballot(validator) {
-            return Some(entry.rare().ballots[at].clone());
-        }
-        let origin = Origin::Log(self.home_cast(key, validator)?.clone());
-        Some(Ballot { validator, place: Arc::new(self.bundle(entry.home).place(entry.index())), origin })
     }
 }
 

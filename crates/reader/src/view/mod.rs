@@ -1,7 +1,7 @@
 //! What the logs say about each payment.
 //!
-//! Votes are kept by bundle (`tally`), and a payment's own record (`entry`) holds only those that it got
-//! elsewhere. Each turn then goes through the same steps, whose order is what keeps the promises:
+//! Votes are kept by bundle (`tally`), and a payment's own record (`entry`) says which bundles carry it, and
+//! holds the few votes that fit none (`votes`). Each turn then goes through the same steps, whose order is what keeps the promises:
 //!
 //! 1. `validity`: bundles that too few validators vouch for are checked.
 //! 2. `confirm`: every valid payment with a vote is listed, and those with a quorum are confirmed.
@@ -17,6 +17,7 @@ mod entry;
 mod forget;
 mod heads;
 mod intake;
+mod lookup;
 mod memory;
 mod proofs;
 mod query;
@@ -25,6 +26,7 @@ mod report;
 mod resend;
 mod tally;
 mod validity;
+mod votes;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -147,6 +149,7 @@ impl View {
         while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now) {
             let Some(key) = self.memory.tally_of(&root) else { continue };
             self.narrow(key);
+            self.accuse_repeat_voters(key);
             self.memory.collect_disputed(key, &mut disputed);
             self.plan_resend(key, now);
             self.memory[key].in_review = false;

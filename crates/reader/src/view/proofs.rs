@@ -8,8 +8,8 @@ use super::memory::{EntryKey, Memory};
 impl Memory {
     /// The payment with up to `limit` of its votes.
     pub(super) fn endorsement(&self, key: EntryKey, limit: usize) -> Endorsement {
-        // Held so that the bundle is decoded once, not once for each vote.
-        let _home = self.bundle(self[key].home);
+        // Held so that each bundle is decoded once, not once for each vote.
+        let _bundles: Vec<_> = self[key].places().map(|(tally, _)| self.bundle(tally)).collect();
         let mut parts: Vec<Part> = Vec::new();
         for ballot in self.network.validators().filter_map(|(voter, _)| self.ballot(key, voter)).take(limit) {
             let vote = ballot.origin.vote();

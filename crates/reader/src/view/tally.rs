@@ -28,13 +28,19 @@ pub(super) struct Tally {
     pub(super) open: Vec<EntryKey>,
     /// Whether all of those were listed when they were last looked at.
     pub(super) all_listed: bool,
-    /// The positions whose votes must be looked at one by one: payments that are at home elsewhere, and
-    /// residents that have votes from elsewhere.
+    /// Whether any resident has ever had a copy in another bundle.
+    pub(super) is_copied: bool,
+    /// The payments that are at home elsewhere and have a copy here, with their positions.
+    pub(super) guests: Vec<(u16, EntryKey)>,
+    /// The positions whose votes must be looked at one by one: residents that have ballots, and payments that
+    /// are neither residents nor guests. A guest that was decided and then forgotten needs no more votes.
     pub(super) watched: Vec<u16>,
     /// The positions of invalid payments, once that is known.
     pub(super) invalid: Option<Vec<u16>>,
     /// The network's clock when the bundle was first stamped.
     pub(super) stamped_at: Option<Timestamp>,
+    /// The latest `issued_at` of its payments.
+    pub(super) issued_at: Timestamp,
     /// The memory put down to this bundle.
     pub(super) bytes: usize,
     pub(super) changed: bool,
@@ -88,9 +94,17 @@ impl Tally {
             residents: vec![None; bundle.ids().len()],
             open: Vec::with_capacity(bundle.ids().len()),
             all_listed: false,
+            is_copied: false,
+            guests: Vec::new(),
             watched: Vec::new(),
             invalid: None,
             stamped_at: None,
+            issued_at: bundle
+                .payments()
+                .iter()
+                .map(|payment| payment.terms.issued_at)
+                .max()
+                .unwrap_or_default(),
             bytes: 0,
             changed: false,
             in_review: false,

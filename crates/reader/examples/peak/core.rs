@@ -1,0 +1,57 @@
+//! The reader's decisions alone, fed encoded frames in virtual time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire;
+use tallyline_reader::{Core, Options};
+
+use crate::figures::Figures;
+use crate::network::{Frame, Model};
+use crate::scenario::{PAUSE, Scenario, Trouble};
+
+const TURN: Duration = Duration::from_millis(2);
+
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is positive")
+}
+
+pub fn run(scenario: Scenario, length: Duration) -> Figures {
+    let sample = Sample::new(1, 150);
+    let (mut now, start) = (Sample::EPOCH, Sample::EPOCH + Duration::from_secs(1));
+    let mut core = Core::new(Arc::new(sample.network.clone()), &Options::default(), now);
+    sample.network.validators().for_each(|(validator, _)| core.follower.handle_connected(validator, now));
+    let mut links: Vec<VecDeque<Frame>> = (0..2 * sample.validators.len()).map(|_| VecDeque::new()).collect();
+    let mut model = Model::new(sample, scenario, start..start + length);
+    let mut figures = Figures::new(start..start + length);
+    while now < start + length + Duration::from_secs(2) {
+        now = now + TURN;
+        figures.sample_lag(now);
+        for frame in model.advance(now) {
+            figures.bytes += frame.bytes.len() as u64 + 4;
+            links[2 * frame.validator.as_usize() + usize::from(frame.is_log)].push_back(frame);
+        }
+        if scenario.has(Trouble::Paused) && PAUSE.contains(&now.since(start)) {
+            continue;
+        }
+        let started = cpu_time();
+        for link in &mut links {
+            while let Some(Frame { validator, bytes, .. }) =
+                link.pop_front_if(|frame| !frame.is_log || core.follower.wants_records(frame.validator))
+            {
+                core.follower.handle_message(validator, wire::decode(&bytes).expect("we encoded it"), now);
+            }
+        }
+        core.handle_timeout(now);
+        std::iter::from_fn(|| core.view.poll_event()).for_each(|event| figures.count(&event, now));
+        figures.cpu += cpu_time() - started;
+        while let Some((validator, message)) = core.follower.poll_transmit() {
+            model.handle(validator, message, now);
+        }
+    }
+    figures.serial_cpu = figures.cpu;
+    figures
+}

@@ -1,0 +1,77 @@
+//! What is measured. Times are in milliseconds, from the broadcast.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tallyline_protocol::Timestamp;
+use tallyline_reader::Event;
+
+use crate::network::PAYMENTS_PER_S;
+
+/// A payment that took longer than this found the reader behind.
+const LATE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Figures {
+    pub load: Range<Timestamp>,
+    pub cpu: Duration,
+    /// The part of `cpu` that more cores would not shorten.
+    pub serial_cpu: Duration,
+    pub bytes: u64,
+    past_perfect: Timestamp,
+    last_late: Timestamp,
+    latencies_ms: Vec<u16>,
+    lags_ms: Vec<u16>,
+}
+
+fn millis(duration: Duration) -> u16 {
+    duration.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+impl Figures {
+    pub const HEADING: &str = "scenario        cores serial  MB/s   p50   p99   max  lag p99  last late at s  missing  peak RSS MiB";
+
+    pub fn new(load: Range<Timestamp>) -> Self {
+        Self { load, ..Self::default() }
+    }
+
+    pub fn count(&mut self, event: &Event, now: Timestamp) {
+        match event {
+            Event::Confirmed(seen, timing) if !timing.historical => {
+                let latency = now.since(seen.payment().terms.issued_at);
+                self.last_late = if latency > LATE { now } else { self.last_late };
+                self.latencies_ms.push(millis(latency));
+            }
+            Event::PastPerfect(point) => self.past_perfect = *point,
+            _ => {}
+        }
+    }
+
+    pub fn sample_lag(&mut self, now: Timestamp) {
+        if self.load.contains(&now) {
+            self.lags_ms.push(millis(now.since(self.past_perfect.max(self.load.start))));
+        }
+    }
+
+    pub fn print(mut self, name: &str) {
+        self.latencies_ms.sort_unstable();
+        self.lags_ms.sort_unstable();
+        let at = |sorted: &[u16], percent: usize| sorted[(sorted.len() - 1) * percent / 100];
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+        let length = self.load.end.since(self.load.start);
+        println!(
+            "{name:<15} {:>5.2} {:>6.2} {:>5.1} {:>5} {:>5} {:>5} {:>8} {:>15.1} {:>8} {:>13}",
+            self.cpu.div_duration_f64(length),
+            self.serial_cpu.div_duration_f64(length),
+            self.bytes as f64 / 1e6 / length.as_secs_f64(),
+            at(&self.latencies_ms, 50),
+            at(&self.latencies_ms, 99),
+            at(&self.latencies_ms, 100),
+            at(&self.lags_ms, 99),
+            self.last_late.since(self.load.start).as_secs_f64(),
+            (PAYMENTS_PER_S * length.as_secs()) as i64 - self.latencies_ms.len() as i64,
+            peak.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or_default() / 1024,
+        );
+    }
+}

@@ -1,0 +1,59 @@
+//! The cases that are measured.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use self::Trouble::{Duplicates, Excluding, Frozen, Paused, Skewed, Stalls, Withholding};
+
+/// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
+pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
+
+pub const SCENARIOS: [Scenario; 11] = [
+    Scenario::new("ordinary", &[]),
+    // 800 payments a second each, bundled for 25 ms.
+    Scenario { bundle_payments: 20, ..Scenario::new("150-gateways", &[]) },
+    Scenario::new("29-excluding", &[Excluding]),
+    Scenario::new("29-withholding", &[Withholding]),
+    Scenario::new("29-skewed", &[Skewed]),
+    Scenario::new("29-frozen", &[Frozen]),
+    Scenario::new("stalls", &[Stalls]),
+    Scenario::new("duplicates", &[Duplicates]),
+    Scenario::new("paused", &[Paused]),
+    Scenario::new("paused-skewed", &[Paused, Skewed, Frozen]),
+    Scenario::new("storm", &[Skewed, Frozen, Stalls, Duplicates]),
+];
+
+#[derive(Clone, Copy)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub bundle_payments: u64,
+    troubles: &'static [Trouble],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trouble {
+    /// Each of 29 liars leaves out each payment with even odds.
+    Excluding,
+    /// 29 liars stamp, and never answer a request for a body.
+    Withholding,
+    /// 29 clocks are two seconds fast or slow.
+    Skewed,
+    /// 29 other validators stop for ten seconds, and then stamp what their sockets held.
+    Frozen,
+    /// Every connection stalls for 0.2 to 1.5 s, about twice a minute.
+    Stalls,
+    /// Half of all payments come in two bundles, and a third of the validators vote on the second.
+    Duplicates,
+    /// The reader stops for four seconds, and must catch up.
+    Paused,
+}
+
+impl Scenario {
+    const fn new(name: &'static str, troubles: &'static [Trouble]) -> Self {
+        Self { name, bundle_payments: 48, troubles }
+    }
+
+    pub fn has(&self, trouble: Trouble) -> bool {
+        self.troubles.contains(&trouble)
+    }
+}

@@ -1,0 +1,137 @@
+//! A whole reader in real time, with the model's frames carried over TLS on the loopback interface.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tallyline_link::{Listener, Outbox, outbox};
+use tallyline_protocol::sample::{self, Sample};
+use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{Network, Timestamp, ValidatorIndex};
+use tallyline_reader::{Options, Reader};
+use tallyline_service::{Clock, SystemClock};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::figures::Figures;
+use crate::network::Model;
+use crate::scenario::{PAUSE, Scenario, Trouble};
+
+const STAND_IN: &str = "stand-in";
+/// The one worker of the reader's runtime, which makes its decisions.
+const SERIAL: &str = "serial";
+const GRACE: Duration = Duration::from_secs(2);
+
+/// A message from the reader, and the way back on its connection.
+type Request = (ValidatorIndex, ToValidator, Outbox);
+
+pub fn run(scenario: Scenario, length: Duration) -> Figures {
+    tallyline_service::raise_descriptor_limit();
+    let (stand_ins, readers) = (runtime(STAND_IN, 3), runtime(SERIAL, 1));
+    let (requests, requested) = mpsc::channel();
+    let sample = stand_ins.block_on(listen(requests));
+    let (network, start) = (Arc::new(sample.network.clone()), SystemClock.now() + GRACE);
+    let model = Model::new(sample, scenario, start..start + length);
+    stand_ins.spawn_blocking(move || serve(model, &requested, start + length + GRACE));
+    readers.block_on(measure(network, scenario, Figures::new(start..start + length)))
+}
+
+fn runtime(name: &str, workers: usize) -> Runtime {
+    Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(workers)
+        .enable_all()
+        .build()
+        .expect("threads")
+}
+
+async fn measure(network: Arc<Network>, scenario: Scenario, mut figures: Figures) -> Figures {
+    let cpu_before = cpu_time(|name| name != STAND_IN);
+    let mut reader = Reader::start(network, Options::default());
+    let mut ticks = tokio::time::interval(Duration::from_millis(10));
+    let mut pause_at = scenario.has(Trouble::Paused).then_some(figures.load.start + PAUSE.start);
+    while SystemClock.now() < figures.load.end + GRACE {
+        tokio::select! {
+            events = reader.next() => {
+                let now = SystemClock.now();
+                events.iter().for_each(|event| figures.count(event, now));
+            }
+            _ = ticks.tick() => figures.sample_lag(SystemClock.now()),
+        }
+        if pause_at.take_if(|at| *at <= SystemClock.now()).is_some() {
+            reader.ask(|_| std::thread::sleep(PAUSE.end - PAUSE.start)).await;
+        }
+    }
+    figures.cpu = cpu_time(|name| name != STAND_IN).saturating_sub(cpu_before);
+    (figures.serial_cpu, figures.bytes) = (cpu_time(|name| name == SERIAL), reader.bytes_received());
+    figures
+}
+
+/// The CPU time of the living threads with these names.
+fn cpu_time(counts: impl Fn(&str) -> bool) -> Duration {
+    let time = |thread: std::fs::DirEntry| {
+        let read = |file| std::fs::read_to_string(thread.path().join(file)).ok();
+        read("comm").filter(|name| counts(name.trim()))?;
+        read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    };
+    std::fs::read_dir("/proc/self/task").expect("this is Linux").flatten().filter_map(time).sum()
+}
+
+/// A sample network whose validators' addresses are listened on.
+async fn listen(requests: mpsc::Sender<Request>) -> Sample {
+    let mut sample = Sample::new(1, 150);
+    let mut file = sample.network.file().clone();
+    for (index, info) in (0..).zip(&mut file.validators) {
+        let key = sample::key(1, "validator-link", u64::from(index));
+        let listener =
+            Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.expect("a port");
+        info.address = listener.local_addr().to_string();
+        tokio::spawn(accept(ValidatorIndex(index), listener, requests.clone()));
+    }
+    sample.network = Network::new(file).expect("only addresses changed");
+    sample
+}
+
+async fn accept(validator: ValidatorIndex, listener: Listener, requests: mpsc::Sender<Request>) {
+    loop {
+        let (mut incoming, outgoing) = listener.accept().await.split();
+        let ((back, drain), requests) = (outbox(256 << 20), requests.clone());
+        tokio::spawn(drain.run(outgoing));
+        tokio::spawn(async move {
+            while let Ok(message) = incoming.next().await {
+                _ = requests.send((validator, message, back.clone()));
+            }
+        });
+    }
+}
+
+fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, until: Timestamp) {
+    // By validator: the connection for bodies, and the log's.
+    let mut links: Vec<[Option<Outbox>; 2]> = vec![[None, None]; 150];
+    while SystemClock.now() < until {
+        std::thread::sleep(Duration::from_micros(100));
+        let now = SystemClock.now();
+        for (validator, message, back) in requested.try_iter() {
+            let [bodies, log] = &mut links[validator.as_usize()];
+            match message {
+                ToValidator::Follow(_) => *log = Some(back),
+                ToValidator::GetBodies(_) => *bodies = Some(back),
+                // Either greeting may come first, so both are welcomed once both have come.
+                ToValidator::Greeting(_) if bodies.is_none() => {
+                    *bodies = Some(back);
+                    continue;
+                }
+                ToValidator::Greeting(_) => *log = Some(back),
+                _ => {}
+            }
+            model.handle(validator, message, now);
+        }
+        for frame in model.advance(now) {
+            let [bodies, log] = &links[frame.validator.as_usize()];
+            let is_welcome = matches!(frame.bytes[..], [0, ..]);
+            for (link, is_log) in [(bodies, false), (log, true)] {
+                if let Some(link) = link.as_ref().filter(|_| is_welcome || is_log == frame.is_log) {
+                    _ = link.try_push(frame.bytes.clone());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Checking records: the largest part of a reader's work, and one that needs none of its state.
+
+use tallyline_protocol::{Network, ProofError, Record, ValidatorIndex, VerifiedRecord};
+
+/// Which stream of which log a record came in. A log gets a new stream whenever what it had received is dropped.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    pub(super) validator: ValidatorIndex,
+    pub(super) stream: u64,
+}
+
+/// Records to be checked together, on any thread.
+#[derive(Debug)]
+pub(crate) struct Checks(pub(super) Vec<(Ticket, Record)>);
+
+/// The verdicts on some [`Checks`], in their order.
+#[derive(Debug)]
+pub(crate) struct Verdicts(pub(super) Vec<(Ticket, Result<VerifiedRecord, ProofError>)>);
+
+impl Checks {
+    pub(crate) fn run(self, network: &Network) -> Verdicts {
+        let (tickets, records): (Vec<_>, _) = self.0.into_iter().unzip();
+        Verdicts(tickets.into_iter().zip(Record::verify_each(network, records)).collect())
+    }
+}

@@ -1,0 +1,147 @@
+//! The connections to one validator, and the thread on which all of them are read.
+//!
+//! Each validator gets two connections that live and die together. The log has one to itself, so that the
+//! reader can stop reading it while records wait for their bodies, and the bodies still get through.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
+use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{Bundle, Network, SecretKey, ValidatorIndex};
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::links::Arrivals;
+
+pub(super) const QUEUED_RECORDS: usize = 64;
+pub(super) const QUEUED_REPLIES: usize = 32;
+const OUTBOX_BYTES: usize = 1 << 20;
+/// A log that is silent for this long, heartbeats and all, is tried on a new connection.
+const SILENCE: Duration = Duration::from_secs(10);
+/// The sockets are looked at no more often than this. At peak a frame comes every 30 µs, and being woken for
+/// each costs more than reading it.
+const GATHER: Duration = Duration::from_millis(1);
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub(super) log: Lane<FromValidator>,
+    pub(super) requests: Lane<Reply>,
+    /// The bodies asked for and not yet received. No more are hashed, however many the validator sends.
+    pub(super) owed: Arc<AtomicUsize>,
+}
+
+#[derive(Debug)]
+pub(super) struct Lane<T> {
+    pub(super) outbox: Outbox,
+    pub(super) inbox: mpsc::Receiver<T>,
+}
+
+#[derive(Debug)]
+pub(super) enum Reply {
+    /// A body that has the root that it was sent under.
+    Bundle(Arc<Bundle>),
+    Other(FromValidator),
+}
+
+pub(super) struct Dialer {
+    pub(super) network: Arc<Network>,
+    pub(super) validator: ValidatorIndex,
+    pub(super) identity: Option<SecretKey>,
+    pub(super) opened: mpsc::Sender<Session>,
+    pub(super) arrivals: Arc<Arrivals>,
+}
+
+/// Runs `dialers` on a new thread, until what is returned is dropped.
+pub(super) fn spawn(dialers: Vec<Dialer>) -> oneshot::Sender<()> {
+    thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
+    let gather = || {
+        thread::sleep(GATHER.saturating_sub(LOOKED_AT.get().elapsed()));
+        LOOKED_AT.set(Instant::now());
+    };
+    let (stop, stopped) = oneshot::channel();
+    let work = move || {
+        let runtime = Builder::new_current_thread().enable_all().on_thread_park(gather).build();
+        runtime.expect("a runtime can be started").block_on(async {
+            dialers.into_iter().for_each(|dialer| drop(tokio::spawn(dialer.run())));
+            _ = stopped.await;
+        });
+    };
+    thread::Builder::new().name("reader-links".into()).spawn(work).expect("a thread can be started");
+    stop
+}
+
+impl Dialer {
+    async fn run(self) {
+        let mut backoff = Backoff::new();
+        loop {
+            let started = Instant::now();
+            if let Err(error) = self.session().await {
+                tracing::debug!(validator = %self.validator, %error, "the link to a validator ended");
+            }
+            if started.elapsed() > SILENCE {
+                backoff.reset();
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn session(&self) -> tallyline_link::Result<()> {
+        let info = self.network.validator(self.validator).expect("the index came from the network");
+        let dial = || connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES);
+        let (log, requests) = tokio::try_join!(dial(), dial())?;
+        let ((log_in, log_out), (replies_in, mut requests_out)) = (log.split(), requests.split());
+        let greeting =
+            Greeting { network: self.network.id(), newest_seal: None, newest_vote: None, submits: false };
+        requests_out.send(&ToValidator::Greeting(Box::new(greeting))).await?;
+
+        let ((log_outbox, log_drain), (outbox, drain)) = (outbox(OUTBOX_BYTES), outbox(OUTBOX_BYTES));
+        let ((records, log_inbox), (replies, inbox)) =
+            (mpsc::channel(QUEUED_RECORDS), mpsc::channel(QUEUED_REPLIES));
+        let (log, owed) = (Lane { outbox: log_outbox, inbox: log_inbox }, Arc::<AtomicUsize>::default());
+        _ = self.opened.send(Session { log, requests: Lane { outbox, inbox }, owed: owed.clone() }).await;
+        self.arrivals.signal.notify_one();
+        tokio::select! {
+            ended = self.receive(log_in, records, SILENCE, |message| message) => ended,
+            ended = self.receive(replies_in, replies, Duration::MAX, |message| self.unpack(message, &owed)) => ended,
+            ended = log_drain.run(log_out) => ended,
+            ended = drain.run(requests_out) => ended,
+        }
+    }
+
+    async fn receive<T>(
+        &self,
+        mut link: Receiver,
+        inbox: mpsc::Sender<T>,
+        patience: Duration,
+        prepare: impl Fn(FromValidator) -> T,
+    ) -> tallyline_link::Result<()> {
+        loop {
+            let frame = timeout(patience, link.frame()).await.map_err(|_| Error::TimedOut)??;
+            self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+            let message = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
+            if inbox.send(prepare(message)).await.is_err() {
+                return Ok(());
+            }
+            self.arrivals.signal.notify_one();
+        }
+    }
+
+    /// Saves the follower the hashing of a good body. It judges any other for itself.
+    fn unpack(&self, message: FromValidator, owed: &AtomicUsize) -> Reply {
+        // Only this task lowers the count, so it cannot go below zero.
+        if let FromValidator::Body(root, body) = &message
+            && owed.load(Ordering::Relaxed) > 0
+        {
+            owed.fetch_sub(1, Ordering::Relaxed);
+            if let Some(Ok(bundle)) = body.clone().map(|body| Bundle::decode_as(&self.network, *root, body)) {
+                return Reply::Bundle(Arc::new(bundle));
+            }
+        }
+        Reply::Other(message)
+    }
+}
