@@ -2,7 +2,7 @@
 
 ## The problem
 
-A payment with its votes, and what it takes to prove them, is about 780 bytes: 94 MB a second at peak. A reader must
+A payment with its votes, and what it takes to prove them, is about 690 bytes: 82 MB a second at peak. A reader must
 forget, and must never let a head stand in for a vote that it has forgotten.
 
 ## Options
@@ -16,7 +16,7 @@ None of these was timed. The first two fail on paper.
    When ids from the far future fill half their room, their voters' logs are marked as having a hole instead. That is
    sound whoever the voters are, and costs nothing if they are liars.
 
-Decided payments go after ten minutes, or when 768 MiB is used, which at peak is about eight seconds. Undecided ones may
+Decided payments go after ten minutes, or when 672 MiB is used, which at peak is about eight seconds. Undecided ones may
 stay an hour, in up to half the memory. So at peak a payment that is first stamped more than eight seconds after it was
 issued is reported as historical: still confirmed, with the range that a receipt gives.
 

@@ -53,7 +53,7 @@ impl Command {
             Self::Bounds => bounds::run().map(|()| true)?,
             Self::Plan(args) => plan::run(args, json).map(|()| true)?,
             Self::Host(args) => block_on(2, host::run(args))?,
-            Self::Watch(args) => block_on(3, watch::run(args, json)).map(|()| true)?,
+            Self::Watch(args) => block_on(2, watch::run(args, json)).map(|()| true)?,
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyValidator(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
         };

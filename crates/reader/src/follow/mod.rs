@@ -10,6 +10,8 @@ mod bodies;
 mod chain;
 mod checks;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -90,7 +90,7 @@ impl View {
     fn advance(&mut self, key: TallyKey) {
         let tally = &self.memory[key];
         // Most turns bring a bundle some more stamps that neither are its first nor complete a quorum.
-        let is_plain = tally.watched.is_empty() && !tally.is_copied;
+        let is_plain = tally.watched.is_empty() && tally.copied.is_empty();
         if tally.all_listed && is_plain && tally.stampers < self.network.quorum().size() {
             return;
         }

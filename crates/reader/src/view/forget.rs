@@ -84,9 +84,6 @@ impl View {
 
     fn forget_bundle(&mut self, key: TallyKey, now: Timestamp) {
         self.finish_reporting(key, now);
-        if self.memory[key].in_review {
-            self.accuse_repeat_voters(key);
-        }
         let tally = &self.memory[key];
         let (root, residents): (_, Vec<_>) =
             (tally.root, tally.residents.iter().flatten().copied().collect());

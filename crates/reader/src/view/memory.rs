@@ -91,10 +91,13 @@ impl Memory {
             match self.entry_of(id) {
                 None => _ = self.house(key, position, *id, &payment.terms),
                 Some(guest) if self[guest].rare().copies.len() < MAX_COPIES => {
-                    let home = self[guest].home;
+                    let Entry { home, position: at_home, .. } = self[guest];
+                    if self[guest].rare().copies.is_empty() && !self[home].copied.contains(&(at_home, guest))
+                    {
+                        self[home].copied.push((at_home, guest));
+                    }
                     self[guest].rare_mut().copies.push((key, position));
                     self[key].guests.push((position, guest));
-                    self[home].is_copied = true;
                     self.charge(home, COPY_BYTES);
                 }
                 Some(_) => self[key].watched.push(position),

@@ -149,7 +149,6 @@ impl View {
         while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now) {
             let Some(key) = self.memory.tally_of(&root) else { continue };
             self.narrow(key);
-            self.accuse_repeat_voters(key);
             self.memory.collect_disputed(key, &mut disputed);
             self.plan_resend(key, now);
             self.memory[key].in_review = false;

@@ -28,8 +28,8 @@ pub(super) struct Tally {
     pub(super) open: Vec<EntryKey>,
     /// Whether all of those were listed when they were last looked at.
     pub(super) all_listed: bool,
-    /// Whether any resident has ever had a copy in another bundle.
-    pub(super) is_copied: bool,
+    /// The residents that have ever had a copy in another bundle, with their positions.
+    pub(super) copied: Vec<(u16, EntryKey)>,
     /// The payments that are at home elsewhere and have a copy here, with their positions.
     pub(super) guests: Vec<(u16, EntryKey)>,
     /// The positions whose votes must be looked at one by one: residents that have ballots, and payments that
@@ -94,7 +94,7 @@ impl Tally {
             residents: vec![None; bundle.ids().len()],
             open: Vec::with_capacity(bundle.ids().len()),
             all_listed: false,
-            is_copied: false,
+            copied: Vec::new(),
             guests: Vec::new(),
             watched: Vec::new(),
             invalid: None,

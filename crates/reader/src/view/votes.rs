@@ -65,15 +65,18 @@ impl Memory {
         self.own_ballot(key, validator).cloned().into_iter().chain(stamps)
     }
 
-    /// The validators of which more than one vote for the payment is held. It may be the same vote twice.
-    pub(super) fn repeat_voters(&self, key: EntryKey) -> impl Iterator<Item = ValidatorIndex> {
-        let has_any = self.has_votes_elsewhere(key)
-            && self.votes(key).iter().flatten().count() < self.votes_at_most(key);
-        let validators =
-            (0..).map(ValidatorIndex).take(if has_any { self.network.quorum().validators() } else { 0 });
-        validators.filter(move |&voter| {
-            self.casts(key, voter).count() + usize::from(self.own_ballot(key, voter).is_some()) > 1
-        })
+    /// Whether a vote of `validator` for the payment is held, other than a stamp on it at `place`.
+    pub(super) fn has_voted_elsewhere(
+        &self,
+        key: EntryKey,
+        validator: ValidatorIndex,
+        place: (TallyKey, usize),
+    ) -> bool {
+        let covers = |(tally, index): (TallyKey, usize)| {
+            self[tally].cast(validator).is_some_and(|cast| cast.covers(index))
+        };
+        self[key].places().filter(|&other| other != place).any(covers)
+            || self.own_ballot(key, validator).is_some()
     }
 
     fn own_ballot(&self, key: EntryKey, validator: ValidatorIndex) -> Option<&Ballot> {

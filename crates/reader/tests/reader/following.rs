@@ -298,3 +298,29 @@ fn a_backlog_is_read_in_step_and_no_minority_can_hold_it_up() {
     rig.run(ms(1200));
     assert!(rig.taken(10).len() == 300 && !rig.follower.is_catching_up());
 }
+
+#[test]
+fn a_slow_clock_does_not_hold_up_a_backlog_when_every_log_is_needed() {
+    let mut rig = Rig::new(&Options { lone_bytes_per_s: 0, ..Options::default() });
+    for tenth in 0..100 {
+        let (stamps, time) = ([rig.stamp(tenth)], at(10) + ms(100 * tenth));
+        rig.seal([2], time - ms(2000), &stamps);
+        rig.seal(3..VALIDATORS, time, &stamps);
+    }
+    rig.connect();
+    rig.run(ms(1500));
+    assert_eq!((rig.taken(2).len(), rig.taken(10).len()), (100, 100));
+}
+
+#[test]
+fn a_stalled_source_is_soon_replaced_and_is_not_asked_again_meanwhile() {
+    let mut rig = live(&Options::default());
+    rig.validators[0].serves = Serves::Nothing;
+    for round in 0..10 {
+        let stamps = [rig.stamp(round)];
+        rig.seal(0..VALIDATORS, at(round), &stamps);
+        rig.run(ms(50));
+        assert_eq!(rig.taken(5).len() as u64, round + 1);
+    }
+    assert_eq!(rig.validators[0].bodies_asked, 1);
+}

@@ -56,3 +56,38 @@ fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
     assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (at(1), at(2)));
     assert!(stage.events.iter().any(|event| matches!(event, Event::Horizon(_))));
 }
+
+#[test]
+fn votes_on_a_second_bundle_outlive_it_while_the_payment_waits() {
+    let mut stage = stage(&Options { retention: Duration::from_secs(1), ..Options::default() });
+    let (payment, other) = (stage.payment_at(1, at(0)), stage.payment_at(2, at(0)));
+    let (home, again) = (stage.bundle(&[payment]), stage.bundle(&[other, payment]));
+    stage.seal(0..4, at(1), &[stamp(&home, &[])]);
+    stage.seal(0..4, at(1), &[stamp(&again, &[1])]);
+    stage.seal(4..8, at(1), &[stamp(&again, &[])]);
+    stage.seal([8], at(1), &[stamp(&again, &[1])]);
+    stage.turn(Duration::from_secs(1));
+    assert_eq!(stage.view.status(&again.ids()[0]), None);
+
+    stage.seal([9], at(3), &[stamp(&again, &[0])]);
+    assert_eq!(stage.story(home.ids()[0]), ["pending", "confirmed"]);
+    stage.view.receipt(&home.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
+    stage.seal([4], at(4), &[stamp(&home, &[])]);
+    assert_eq!(stage.convictions(), [(4, "double_vote")]);
+}
+
+#[test]
+fn a_payment_with_each_vote_in_a_different_bundle_is_confirmed_and_forgotten() {
+    let mut stage = stage(&Options::default());
+    let payment = stage.payment_at(100, at(0));
+    for validator in 0..VALIDATORS {
+        let bundle = stage.bundle(&[payment, stage.payment_at(validator.into(), at(0))]);
+        stage.seal([validator], at(1), &[stamp(&bundle, &[])]);
+    }
+    stage.settle();
+    let id = payment.id(&stage.sample.network);
+    assert_eq!(stage.view.status(&id).unwrap().votes, usize::from(VALIDATORS));
+    stage.view.receipt(&id).unwrap().verify(&stage.sample.network).unwrap();
+    (0..2).for_each(|_| stage.turn(Options::default().pending_retention));
+    assert_eq!((stage.view.memory_bytes(), stage.convictions()), (0, vec![]));
+}
