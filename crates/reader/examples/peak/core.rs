@@ -10,7 +10,7 @@ use tallyline_protocol::wire;
 use tallyline_reader::{Core, Options};
 
 use crate::figures::Figures;
-use crate::network::{Frame, Model};
+use crate::network::{Frame, MARGIN, Model, START};
 use crate::scenario::{PAUSE, Scenario, Trouble};
 
 const TURN: Duration = Duration::from_millis(2);
@@ -21,20 +21,20 @@ fn cpu_time() -> Duration {
 
 pub fn run(scenario: Scenario, length: Duration) -> Figures {
     let sample = Sample::new(1, 150);
-    let (mut now, start) = (Sample::EPOCH, Sample::EPOCH + Duration::from_secs(1));
+    let mut now = Sample::EPOCH;
     let mut core = Core::new(Arc::new(sample.network.clone()), &Options::default(), now);
     sample.network.validators().for_each(|(validator, _)| core.follower.handle_connected(validator, now));
     let mut links: Vec<VecDeque<Frame>> = (0..2 * sample.validators.len()).map(|_| VecDeque::new()).collect();
-    let mut model = Model::new(sample, scenario, start..start + length);
-    let mut figures = Figures::new(start..start + length);
-    while now < start + length + Duration::from_secs(2) {
+    let mut model = Model::new(sample, scenario, length);
+    let mut figures = Figures::new(length);
+    while now < START + length + MARGIN {
         now = now + TURN;
         figures.sample_lag(now);
         for frame in model.advance(now) {
             figures.bytes += frame.bytes.len() as u64 + 4;
             links[2 * frame.validator.as_usize() + usize::from(frame.is_log)].push_back(frame);
         }
-        if scenario.has(Trouble::Paused) && PAUSE.contains(&now.since(start)) {
+        if scenario.has(Trouble::Paused) && PAUSE.contains(&now.since(START)) {
             continue;
         }
         let started = cpu_time();
@@ -53,5 +53,5 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
         }
     }
     figures.serial_cpu = figures.cpu;
-    figures
+    figures.finish()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 use tallyline_reader::Event;
 
-use crate::network::PAYMENTS_PER_S;
+use crate::network::{PAYMENTS_PER_S, START};
 
 /// A payment that took longer than this found the reader behind.
 const LATE: Duration = Duration::from_millis(300);
@@ -18,6 +18,8 @@ pub struct Figures {
     /// The part of `cpu` that more cores would not shorten.
     pub serial_cpu: Duration,
     pub bytes: u64,
+    /// Resident memory at the start, and in the end how much it has grown.
+    resident_kib: u64,
     past_perfect: Timestamp,
     last_late: Timestamp,
     latencies_ms: Vec<u16>,
@@ -28,11 +30,22 @@ fn millis(duration: Duration) -> u16 {
     duration.as_millis().try_into().unwrap_or(u16::MAX)
 }
 
-impl Figures {
-    pub const HEADING: &str = "scenario        cores serial  MB/s   p50   p99   max  lag p99  last late at s  missing  peak RSS MiB";
+fn resident_kib() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    kib.and_then(|kib| kib.parse().ok()).unwrap_or_default()
+}
 
-    pub fn new(load: Range<Timestamp>) -> Self {
-        Self { load, ..Self::default() }
+impl Figures {
+    pub const HEADING: &str = "scenario        cores serial  MB/s   p50   p99   max  lag p99  last late at s  missing  RSS gain MiB";
+
+    pub fn new(length: Duration) -> Self {
+        Self { load: START..START + length, resident_kib: resident_kib(), ..Self::default() }
+    }
+
+    /// To be called while the reader is still alive.
+    pub fn finish(self) -> Self {
+        Self { resident_kib: resident_kib().saturating_sub(self.resident_kib), ..self }
     }
 
     pub fn count(&mut self, event: &Event, now: Timestamp) {
@@ -57,8 +70,6 @@ impl Figures {
         self.latencies_ms.sort_unstable();
         self.lags_ms.sort_unstable();
         let at = |sorted: &[u16], percent: usize| sorted[(sorted.len() - 1) * percent / 100];
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
         let length = self.load.end.since(self.load.start);
         println!(
             "{name:<15} {:>5.2} {:>6.2} {:>5.1} {:>5} {:>5} {:>5} {:>8} {:>15.1} {:>8} {:>13}",
@@ -71,7 +82,7 @@ impl Figures {
             at(&self.lags_ms, 99),
             self.last_late.since(self.load.start).as_secs_f64(),
             (PAYMENTS_PER_S * length.as_secs()) as i64 - self.latencies_ms.len() as i64,
-            peak.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or_default() / 1024,
+            self.resident_kib / 1024,
         );
     }
 }

@@ -1,5 +1,7 @@
 //! Gateways and validators, as a reader hears them. The validators are in three equal groups at round trips
 //! of 20, 40 and 80 ms from both. Liars are among the nearest, where they do most harm.
+//!
+//! The logs are written beforehand, so that signing them does not compete with the reader.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
@@ -23,7 +25,10 @@ const SEAL_INTERVAL: Duration = Duration::from_millis(5);
 /// Checking a bundle, and syncing it here and at the witness.
 const COMMIT: Duration = Duration::from_millis(5);
 const HEARTBEAT: Duration = Duration::from_millis(100);
-const KEPT_BODIES: usize = 32_768;
+/// The logs start this long before the load, and go on for this long after it.
+pub const MARGIN: Duration = Duration::from_secs(2);
+/// When the load starts. A reader that connects at [`Sample::EPOCH`] is in time for the logs.
+pub const START: Timestamp = Timestamp(Sample::EPOCH.0 + 4_000_000);
 const SKEW: Duration = Duration::from_secs(2);
 /// From the start of the load.
 const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
@@ -35,6 +40,7 @@ const REPEATED: usize = 24;
 const REPEATED_AFTER: usize = 75;
 
 /// A frame on its way to the reader.
+#[derive(Clone)]
 pub struct Frame {
     pub validator: ValidatorIndex,
     /// Whether it travels on the log's connection, or on the one for bodies.
@@ -51,17 +57,17 @@ pub struct Model {
     paid: u64,
     validators: Vec<Validator>,
     bodies: HashMap<BundleRoot, Body>,
-    body_order: VecDeque<BundleRoot>,
     to_repeat: VecDeque<Vec<Payment>>,
     in_flight: BTreeMap<Timestamp, Vec<Frame>>,
+    /// Every log frame by time of arrival, and how many have arrived.
+    logs: Vec<(Timestamp, Frame)>,
+    delivered: usize,
 }
 
 #[derive(Default)]
 struct Validator {
     arriving: VecDeque<(Timestamp, Stamp)>,
     last: Option<Record>,
-    /// `None` until the reader follows it.
-    seal_at: Option<Timestamp>,
     /// The next stall of each connection.
     stalls: [Range<Timestamp>; 2],
 }
@@ -71,11 +77,12 @@ fn one_way(validator: u16) -> Duration {
 }
 
 impl Model {
-    pub fn new(sample: Sample, scenario: Scenario, load: Range<Timestamp>) -> Self {
+    pub fn new(sample: Sample, scenario: Scenario, length: Duration) -> Self {
+        let load = START..START + length;
         let (random, template) = (SmallRng::seed_from_u64(1), sample.payment(0, 1, 0, 100));
         let validators = sample.validators.iter().map(|_| Validator::default()).collect();
-        let (paid, bodies, body_order, to_repeat, in_flight) = Default::default();
-        Self {
+        let (paid, bodies, to_repeat, in_flight, logs, delivered) = Default::default();
+        let mut model = Self {
             sample,
             scenario,
             load,
@@ -84,28 +91,23 @@ impl Model {
             paid,
             validators,
             bodies,
-            body_order,
             to_repeat,
             in_flight,
-        }
+            logs,
+            delivered,
+        };
+        model.write_logs();
+        model
     }
 
     /// The frames that have reached the reader by `now`.
     pub fn advance(&mut self, now: Timestamp) -> Vec<Frame> {
-        loop {
-            let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / PAYMENTS_PER_S);
-            if due > now || due >= self.load.end {
-                break;
-            }
-            self.broadcast(due);
-        }
-        for validator in 0..self.validators.len() as u16 {
-            if let Some(at) = self.validators[usize::from(validator)].seal_at.filter(|&at| at <= now) {
-                self.seal(validator, at);
-            }
-        }
+        let due = self.logs[self.delivered..].iter().take_while(|(at, _)| *at <= now);
+        let mut frames: Vec<_> = due.map(|(_, frame)| frame.clone()).collect();
+        self.delivered += frames.len();
         let later = self.in_flight.split_off(&Timestamp(now.0 + 1));
-        std::mem::replace(&mut self.in_flight, later).into_values().flatten().collect()
+        frames.extend(std::mem::replace(&mut self.in_flight, later).into_values().flatten());
+        frames
     }
 
     pub fn handle(
@@ -123,10 +125,6 @@ impl Model {
                     &FromValidator::Welcome { first: Sequence(0), next: Sequence(0) },
                 );
             }
-            ToValidator::Follow(_) => {
-                let phase = SEAL_INTERVAL.mul_f64(self.random.random());
-                self.validators[usize::from(validator)].seal_at.get_or_insert(arrives + phase);
-            }
             ToValidator::GetBodies(wanted) if self.answers(validator, arrives) => {
                 for (_, root) in wanted {
                     self.send(
@@ -137,6 +135,26 @@ impl Model {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn write_logs(&mut self) {
+        let phase = |_| SEAL_INTERVAL.mul_f64(self.random.random());
+        let phases: Vec<_> = (0..self.validators.len()).map(phase).collect();
+        let mut now = self.load.start - MARGIN;
+        while now < self.load.end + MARGIN {
+            loop {
+                let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / PAYMENTS_PER_S);
+                if due > now || due >= self.load.end {
+                    break;
+                }
+                self.broadcast(due);
+            }
+            (0..).zip(&phases).for_each(|(validator, &phase)| self.seal(validator, now + phase));
+            now = now + SEAL_INTERVAL;
+        }
+        for (at, frames) in std::mem::take(&mut self.in_flight) {
+            self.logs.extend(frames.into_iter().map(|frame| (at, frame)));
         }
     }
 
@@ -167,10 +185,6 @@ impl Model {
             }
         }
         self.bodies.insert(bundle.root(), bundle.body().clone());
-        self.body_order.push_back(bundle.root());
-        if self.body_order.len() > KEPT_BODIES {
-            self.bodies.remove(&self.body_order.pop_front().expect("it is not empty"));
-        }
     }
 
     /// One payment in ten is from a single busy payer, and the rest from payers never seen before. The
@@ -188,7 +202,6 @@ impl Model {
     }
 
     fn seal(&mut self, index: u16, now: Timestamp) {
-        self.validators[usize::from(index)].seal_at = Some(now + SEAL_INTERVAL);
         if self.is_frozen(index, now) {
             return;
         }
@@ -232,7 +245,7 @@ impl Model {
 
     fn send(&mut self, validator: u16, mut at: Timestamp, message: &FromValidator) {
         let is_log = !matches!(message, FromValidator::Body(..));
-        if self.scenario.has(Trouble::Stalls) {
+        if self.scenario.has(Trouble::Stalls) && self.load.start <= at {
             let stall = &mut self.validators[usize::from(validator)].stalls[usize::from(is_log)];
             if at >= stall.end {
                 let start = at

@@ -1,37 +1,47 @@
 //! A whole reader in real time, with the model's frames carried over TLS on the loopback interface.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyline_link::{Listener, Outbox, outbox};
 use tallyline_protocol::sample::{self, Sample};
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex};
 use tallyline_reader::{Options, Reader};
-use tallyline_service::{Clock, SystemClock};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::figures::Figures;
-use crate::network::Model;
+use crate::network::{MARGIN, Model, START};
 use crate::scenario::{PAUSE, Scenario, Trouble};
 
 const STAND_IN: &str = "stand-in";
 /// The one worker of the reader's runtime, which makes its decisions.
 const SERIAL: &str = "serial";
-const GRACE: Duration = Duration::from_secs(2);
 
 /// A message from the reader, and the way back on its connection.
 type Request = (ValidatorIndex, ToValidator, Outbox);
+
+/// The model's time, running in real time from [`Sample::EPOCH`].
+#[derive(Clone, Copy)]
+struct Clock(Instant);
+
+impl Clock {
+    fn now(self) -> Timestamp {
+        Sample::EPOCH + self.0.elapsed()
+    }
+}
 
 pub fn run(scenario: Scenario, length: Duration) -> Figures {
     tallyline_service::raise_descriptor_limit();
     let (stand_ins, readers) = (runtime(STAND_IN, 3), runtime(SERIAL, 1));
     let (requests, requested) = mpsc::channel();
     let sample = stand_ins.block_on(listen(requests));
-    let (network, start) = (Arc::new(sample.network.clone()), SystemClock.now() + GRACE);
-    let model = Model::new(sample, scenario, start..start + length);
-    stand_ins.spawn_blocking(move || serve(model, &requested, start + length + GRACE));
-    readers.block_on(measure(network, scenario, Figures::new(start..start + length)))
+    let network = Arc::new(sample.network.clone());
+    let model = Model::new(sample, scenario, length);
+    let clock = Clock(Instant::now());
+    // The model is handed back, so that its memory is not freed before the reader's is measured.
+    let _served = stand_ins.spawn_blocking(move || serve(model, &requested, clock, START + length + MARGIN));
+    readers.block_on(measure(network, scenario, clock, Figures::new(length)))
 }
 
 fn runtime(name: &str, workers: usize) -> Runtime {
@@ -43,26 +53,26 @@ fn runtime(name: &str, workers: usize) -> Runtime {
         .expect("threads")
 }
 
-async fn measure(network: Arc<Network>, scenario: Scenario, mut figures: Figures) -> Figures {
+async fn measure(network: Arc<Network>, scenario: Scenario, clock: Clock, mut figures: Figures) -> Figures {
     let cpu_before = cpu_time(|name| name != STAND_IN);
     let mut reader = Reader::start(network, Options::default());
     let mut ticks = tokio::time::interval(Duration::from_millis(10));
     let mut pause_at = scenario.has(Trouble::Paused).then_some(figures.load.start + PAUSE.start);
-    while SystemClock.now() < figures.load.end + GRACE {
+    while clock.now() < figures.load.end + MARGIN {
         tokio::select! {
             events = reader.next() => {
-                let now = SystemClock.now();
+                let now = clock.now();
                 events.iter().for_each(|event| figures.count(event, now));
             }
-            _ = ticks.tick() => figures.sample_lag(SystemClock.now()),
+            _ = ticks.tick() => figures.sample_lag(clock.now()),
         }
-        if pause_at.take_if(|at| *at <= SystemClock.now()).is_some() {
+        if pause_at.take_if(|at| *at <= clock.now()).is_some() {
             reader.ask(|_| std::thread::sleep(PAUSE.end - PAUSE.start)).await;
         }
     }
     figures.cpu = cpu_time(|name| name != STAND_IN).saturating_sub(cpu_before);
     (figures.serial_cpu, figures.bytes) = (cpu_time(|name| name == SERIAL), reader.bytes_received());
-    figures
+    figures.finish()
 }
 
 /// The CPU time of the living threads with these names.
@@ -103,12 +113,12 @@ async fn accept(validator: ValidatorIndex, listener: Listener, requests: mpsc::S
     }
 }
 
-fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, until: Timestamp) {
+fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, clock: Clock, until: Timestamp) -> Model {
     // By validator: the connection for bodies, and the log's.
     let mut links: Vec<[Option<Outbox>; 2]> = vec![[None, None]; 150];
-    while SystemClock.now() < until {
-        std::thread::sleep(Duration::from_micros(100));
-        let now = SystemClock.now();
+    while clock.now() < until {
+        std::thread::sleep(Duration::from_micros(200));
+        let now = clock.now();
         for (validator, message, back) in requested.try_iter() {
             let [bodies, log] = &mut links[validator.as_usize()];
             match message {
@@ -134,4 +144,5 @@ fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, until: Timestamp
             }
         }
     }
+    model
 }
