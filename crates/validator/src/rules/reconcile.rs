@@ -117,7 +117,7 @@ impl Reconciler {
                 entries.iter().try_for_each(|entry| chain.append(entry))?;
                 chain.sync()?;
             }
-            (FromWitness::Saved { through, status }, Some((next, _))) => {
+            (FromWitness::Saved { through, status }, Some((next, _))) if next <= chain.extent().next => {
                 self.witness = Some((through.unwrap_or(next), status));
             }
             (FromWitness::Rejected(sequence), _) => return Err(ReconcileError::Fenced(sequence)),

@@ -3,7 +3,7 @@
 use tallyline_chain::{FromWitness, ToWitness};
 use tallyline_protocol::{Sequence, Utterance};
 use tallyline_store::MemoryDisk;
-use tallyline_validator::rules::{Amnesia, Memory, Phase, ReconcileError, check_shown};
+use tallyline_validator::rules::{Amnesia, Memory, Phase, ReconcileError, Reconciler, check_shown};
 
 use crate::rig::{PACE, Running, Site, open};
 
@@ -204,4 +204,16 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
     site.save_locally(&mut running, &entry);
     let replayed = Memory::replay(&site.identity, &PACE, running.chain.history());
     assert!(matches!(replayed, Err(tallyline_chain::Error::Foreign(_))));
+}
+
+#[test]
+fn an_acknowledgement_out_of_turn_does_not_end_a_refill() {
+    let (mut site, running) = busy_site();
+    let mut chain = open(&site.identity, &MemoryDisk::new());
+    let (mut reconciler, hello) = Reconciler::start(Phase::Starting, &chain);
+    let holds = site.tell_witness(&running, hello);
+    let FromWitness::Holds { extent, status, .. } = holds else { panic!("{holds:?}") };
+    reconciler.handle(&mut chain, holds).unwrap();
+    let step = reconciler.handle(&mut chain, FromWitness::Saved { through: Some(extent.first), status });
+    assert!(matches!(step, Err(ReconcileError::OutOfStep)));
 }
