@@ -13,6 +13,8 @@ use crate::desk::{Desk, Lane};
 
 /// The longest request is a list of roots.
 pub(crate) const MAX_REQUEST_BYTES: usize = 16 + MAX_BODY_REQUESTS * size_of::<BundleRoot>();
+/// One that never reads holds a read of bodies, so this many can hold about a gigabyte.
+pub(crate) const MAX_STRANGERS: usize = 512;
 const BODIES_PER_READ: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -29,8 +29,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let server = Server::bind(config.http).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);
-    let guests =
-        Guests::anyone_besides(validators.chain(network.file().archives.iter().map(|it| it.link_key)));
+    let listed = validators.chain(network.file().archives.iter().map(|it| it.link_key)).collect();
+    let guests = Guests { listed, strangers: links::MAX_STRANGERS };
     let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
     let (stop, vitals) = (shutdown.child(), Arc::new(Vitals::new(&network)));
 

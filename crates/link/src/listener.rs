@@ -60,17 +60,11 @@ struct Door {
     links: mpsc::Sender<Link>,
 }
 
-impl Guests {
-    /// These keys, and a few thousand strangers.
-    pub fn anyone_besides(listed: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { listed: listed.into_iter().collect(), strangers: MAX_STRANGERS }
-    }
-}
-
 impl Listener {
     /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        Self::bind_for(Guests::anyone_besides([]), address, identity, max_frame).await
+        Self::bind_for(Guests { listed: Vec::new(), strangers: MAX_STRANGERS }, address, identity, max_frame)
+            .await
     }
 
     /// [`Self::bind`], for these guests.

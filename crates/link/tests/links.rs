@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallyline_link::{Backoff, Error, Guests, Link, Listener, PushError, Seats, connect, outbox};
+use tallyline_link::{Backoff, Error, Guests, Link, Listener, PushError, Seats, Toll, connect, outbox};
 use tallyline_protocol::{Retry, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -189,6 +189,17 @@ async fn strangers_cannot_keep_a_listed_key_out_and_are_told_when_there_is_no_ro
     }
     assert!(matches!(links[0].1.unseated().await, Error::NoSeat), "one key's links are bounded too");
     assert!(timeout(Duration::ZERO, links[19].1.unseated()).await.is_err());
+}
+
+#[tokio::test]
+async fn links_that_share_a_toll_share_its_rate() {
+    let (toll, began) = (Toll::new(1000), std::time::Instant::now());
+    let mut links = tokio::task::JoinSet::new();
+    for mut toll in std::iter::repeat_n(toll, 20) {
+        links.spawn(async move { toll.pay(20).await });
+    }
+    links.join_all().await;
+    assert!(began.elapsed() >= Duration::from_millis(400));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_link::{Receiver, Sender, connect};
@@ -58,6 +58,11 @@ impl Attacker {
         match kind {
             Kind::ForgedLinks => {
                 self.pour(self.connect(None).await?, FORGERIES_A_FRAME, || submit(FORGERIES_A_FRAME)).await
+            }
+            Kind::Replays => {
+                ensure!(!self.forgeries.replays(1).is_empty(), "nothing has been paid yet");
+                let replay = || wire::encode(&ToGateway::Submit(self.forgeries.replays(FORGERIES_A_FRAME)));
+                self.pour(self.connect(None).await?, FORGERIES_A_FRAME, replay).await
             }
             Kind::ForgedChurn => {
                 let (mut receiver, mut sender) = self.connect(None).await?;

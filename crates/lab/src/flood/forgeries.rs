@@ -2,30 +2,44 @@
 //!
 //! Their signatures are well formed, so only the mathematics refuses them. The first time round, each has the very id
 //! of a payment that the fleet sends, which would poison any verdict cached by id. After that each id is new.
+//! The genuine payments are here too, since anyone can copy them out of the log and send them again.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tallyline_protocol::{Payment, Timestamp};
 
-use crate::workload::{Signer, Workload};
+use crate::clock;
+use crate::workload::{Order, Signer, Workload};
 
 const STOCK: usize = 16_384;
+/// A payment is copied only once it has had this long to be confirmed.
+const REPLAY_AFTER: Duration = Duration::from_millis(500);
 
 /// An endless supply.
 pub struct Forgeries {
+    orders: Vec<Order>,
+    signer: Signer,
     stock: Vec<Payment>,
+    genuine: OnceLock<Vec<Payment>>,
     start: Timestamp,
     taken: AtomicUsize,
 }
 
 impl Forgeries {
     /// Signs the first payments of `workload` for the wrong time.
-    pub fn new(workload: Workload, mut signer: Signer) -> Self {
-        let mut signed = Vec::new();
-        workload.orders.take(STOCK).for_each(|order| signer.sign(&order, Timestamp::ZERO, &mut signed));
-        let stock = signed.into_iter().map(|signed| signed.payment).collect();
-        Self { stock, start: Timestamp::ZERO, taken: AtomicUsize::new(0) }
+    pub fn new(workload: Workload, signer: Signer) -> Self {
+        let orders: Vec<_> = workload.orders.take(STOCK).collect();
+        let stock = sign(&orders, signer.clone(), Timestamp::ZERO);
+        Self {
+            orders,
+            signer,
+            stock,
+            genuine: OnceLock::new(),
+            start: Timestamp::ZERO,
+            taken: AtomicUsize::new(0),
+        }
     }
 
     /// Dates them for a load that begins at `start`, which breaks their signatures.
@@ -44,4 +58,19 @@ impl Forgeries {
         };
         (first..first + count).filter_map(forge).collect()
     }
+
+    /// Up to `count` genuine payments that the fleet has sent already.
+    pub fn replays(&self, count: usize) -> Vec<Payment> {
+        let genuine = self.genuine.get_or_init(|| sign(&self.orders, self.signer.clone(), self.start));
+        let sent_before = clock::now() - REPLAY_AFTER;
+        let sent = &genuine[..genuine.partition_point(|payment| payment.terms.issued_at < sent_before)];
+        let first = self.taken.fetch_add(count, Relaxed);
+        (first..first + count).filter_map(|number| Some(sent[number.checked_rem(sent.len())?])).collect()
+    }
+}
+
+fn sign(orders: &[Order], mut signer: Signer, start: Timestamp) -> Vec<Payment> {
+    let mut signed = Vec::new();
+    orders.iter().for_each(|order| signer.sign(order, start, &mut signed));
+    signed.into_iter().map(|signed| signed.payment).collect()
 }

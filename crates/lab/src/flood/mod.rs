@@ -36,6 +36,8 @@ pub enum Kind {
     ForgedBundles,
     /// The same with the first gateway's key, as if it had turned bad
     ForgedListed,
+    /// Genuine payments that are confirmed already, on links to the gateways
+    Replays,
     /// Empty bundles, which are the most frames for the fewest bytes
     Scraps,
     /// Status queries at the archives
@@ -73,7 +75,8 @@ impl Kind {
     fn attackers(self, role: Role) -> usize {
         match (self, role) {
             (_, Role::Bank) => 0,
-            (Self::ForgedLinks, Role::Gateway) | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
+            (Self::ForgedLinks | Self::Replays, Role::Gateway)
+            | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
             (Self::ForgedChurn | Self::ForgedHttp, Role::Gateway) | (Self::Status, Role::Archive) => 128,
             (Self::ForgedListed, Role::Validator) => 4,
             (Self::Deaf, Role::Validator | Role::Gateway | Role::Archive) => 128,

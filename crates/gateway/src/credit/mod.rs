@@ -4,6 +4,9 @@
 //! So while invalid payments are pouring in, a link must have earned its speed with receipts, and all others share a
 //! small toll. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_secs(1);
