@@ -92,11 +92,16 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Receipts(batch) => self.credit.lock().handle_receipts(batch.entries.len()),
+            FromGateway::Receipts(batch) => {
+                let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
+                self.credit.lock().handle_receipts(new);
+            }
             FromGateway::Failed(failed) => {
                 let invalid = failed.iter().filter(|(_, why)| matches!(why, Failure::Invalid(_))).count();
                 self.credit.lock().handle_invalid(invalid);
-                self.alarm.lock().handle_invalid(Instant::now(), invalid);
+                // A replay that the validators no longer remember ends so.
+                let overlapping = failed.iter().filter(|(_, why)| *why == Failure::Overlaps).count();
+                self.alarm.lock().handle_waste(Instant::now(), invalid + overlapping);
             }
         }
     }

@@ -1,7 +1,8 @@
-//! Decides which links are read at full speed while forgers are about.
+//! Decides which links are read at full speed during a flood of forgeries or replays.
 //!
 //! The relay blames a forgery on its link, but only after paying to find it, and a new link starts with no blame.
-//! So while invalid payments are pouring in, a link must have earned its speed with receipts, and all others share a
+//! A replay is dearer still, since its votes are on a bundle of its own, and anyone can copy one out of the log.
+//! So while such waste is pouring in, a link must have earned its speed with new receipts, and all others share a
 //! small toll. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
 
 #[cfg(test)]
@@ -9,20 +10,27 @@ mod tests;
 
 use std::time::{Duration, Instant};
 
+use tallyline_protocol::{BatchEntry, ReceiptBatch, Timestamp};
+
 const WINDOW: Duration = Duration::from_secs(1);
-/// More invalid payments than this in one window are a flood.
+/// More forgeries and replays than this in one window are a flood.
 const FLOOD: usize = 200;
+
+/// A receipt is for a replay if even its last vote is this much older than the newest receipt seen.
+const STALE: Duration = Duration::from_millis(500);
 
 /// Above one, so that an honest link's speed multiplies with each round trip.
 const EARNED_BY_RECEIPT: usize = 8;
 const LOST_BY_INVALID: usize = 256;
 const MAX_CREDIT: usize = 1 << 16;
 
-/// Whether the gateway is being flooded with invalid payments.
+/// Whether the gateway is being flooded.
 pub(crate) struct Alarm {
     window_start: Instant,
-    invalid: usize,
+    waste: usize,
     raised_until: Instant,
+    /// By the validators' clocks, so that a wrong clock here cannot make every receipt look old.
+    newest_receipt: Timestamp,
 }
 
 /// How many payments one link may submit without paying the toll.
@@ -31,15 +39,31 @@ pub(crate) struct Credit(usize);
 
 impl Alarm {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { window_start: now, invalid: 0, raised_until: now }
+        Self { window_start: now, waste: 0, raised_until: now, newest_receipt: Timestamp::ZERO }
     }
 
-    pub(crate) fn handle_invalid(&mut self, now: Instant, count: usize) {
+    /// Returns how many of the receipts are for new payments.
+    pub(crate) fn handle_receipts(&mut self, now: Instant, batch: &ReceiptBatch) -> usize {
+        let Some(first) = batch.entries.first() else { return 0 };
+        let times = |entry| vote_times(batch, entry);
+        // The median of a quorum is beyond the reach of liars.
+        let mut sample: Vec<_> = times(first).collect();
+        sample.sort_unstable();
+        self.newest_receipt = sample
+            .get(sample.len() / 2)
+            .map_or(self.newest_receipt, |&median| median.max(self.newest_receipt));
+        let stale = self.newest_receipt - STALE;
+        let new = batch.entries.iter().filter(|entry| times(entry).any(|time| time >= stale)).count();
+        self.handle_waste(now, batch.entries.len() - new);
+        new
+    }
+
+    pub(crate) fn handle_waste(&mut self, now: Instant, count: usize) {
         if now.duration_since(self.window_start) >= WINDOW {
-            (self.window_start, self.invalid) = (now, 0);
+            (self.window_start, self.waste) = (now, 0);
         }
-        self.invalid += count;
-        if self.invalid > FLOOD {
+        self.waste += count;
+        if count > 0 && self.waste > FLOOD {
             self.raised_until = now + 2 * WINDOW;
         }
     }
@@ -47,6 +71,12 @@ impl Alarm {
     pub(crate) fn is_raised(&self, now: Instant) -> bool {
         now < self.raised_until
     }
+}
+
+fn vote_times<'a>(batch: &'a ReceiptBatch, entry: &'a BatchEntry) -> impl Iterator<Item = Timestamp> {
+    let votes =
+        entry.places.iter().flat_map(|place| &batch.certificates[usize::from(place.certificate)].votes);
+    votes.map(|vote| vote.timestamp)
 }
 
 impl Credit {

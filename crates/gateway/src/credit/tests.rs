@@ -1,3 +1,6 @@
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{BatchPlace, Bundle, Certificate, Exclusions, Stamp};
+
 use super::*;
 
 #[test]
@@ -5,10 +8,10 @@ fn the_alarm_is_raised_by_a_flood_and_not_by_a_trickle() {
     let start = Instant::now();
     let mut alarm = Alarm::new(start);
     for second in 0..10 {
-        alarm.handle_invalid(start + second * WINDOW, FLOOD);
+        alarm.handle_waste(start + second * WINDOW, FLOOD);
         assert!(!alarm.is_raised(start + second * WINDOW));
     }
-    alarm.handle_invalid(start + 9 * WINDOW, 1);
+    alarm.handle_waste(start + 9 * WINDOW, 1);
     assert!(alarm.is_raised(start + 10 * WINDOW) && !alarm.is_raised(start + 11 * WINDOW));
 }
 
@@ -21,4 +24,23 @@ fn credit_is_earned_by_receipts_and_a_forgery_undoes_many() {
     credit.handle_receipts(30);
     credit.handle_invalid(1);
     assert_eq!(credit.spend(1), 0);
+}
+
+#[test]
+fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
+    let sample = Sample::new(1, 6);
+    let bundle = Bundle::new(&sample.network, vec![sample.payment(1, 2, 0, 1)]);
+    let stamp = Stamp { bundle: bundle.root(), exclusions: Exclusions::default() };
+    let mut alarm = Alarm::new(Instant::now());
+    let mut is_new = |seconds: [u64; 5]| {
+        let vote = |(validator, second)| sample.vote(validator, 1, Timestamp(second * 1_000_000), &stamp);
+        let certificate =
+            Certificate { bundle: bundle.root(), votes: (0..).zip(seconds).map(vote).collect() };
+        let places = vec![BatchPlace { certificate: 0, place: bundle.place(0) }];
+        let entries = vec![BatchEntry { id: bundle.ids()[0], places }];
+        alarm.handle_receipts(Instant::now(), &ReceiptBatch { certificates: vec![certificate], entries }) == 1
+    };
+    assert!(is_new([10, 10, 10, 10, 9999]) && is_new([10; 5]));
+    assert!(!is_new([9; 5]));
+    assert!(is_new([1, 1, 1, 1, 10]), "its last vote came after an outage");
 }

@@ -12,7 +12,9 @@ use tallyline_protocol::wire::{
     self, FromArchive, FromValidator, Greeting, MAX_BODY_REQUESTS, MAX_FRAME_BYTES, Start, ToArchive,
     ToGateway, ToValidator,
 };
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, PublicKey, SecretKey, Sequence, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Network, Payment, PublicKey, SecretKey, Sequence, ValidatorIndex,
+};
 use tallyline_service::api::gateway::Submission;
 
 use super::{Forgeries, Kind};
@@ -71,11 +73,8 @@ impl Attacker {
                 self.did(FORGERIES_A_LINK);
                 Ok(receiver.frame().await.map(drop)?)
             }
-            Kind::ForgedHttp => {
-                let Some(forged) = self.forgeries.take(1).pop() else { bail!("there is no load to forge") };
-                let request = self.http.post(format!("{}/v1/payments", self.node.http));
-                self.request(request.json(&Submission::from(&forged))).await
-            }
+            Kind::ForgedHttp => self.post(self.forgeries.take(1).pop()).await,
+            Kind::ReplaysHttp => self.post(self.forgeries.replays(1).pop()).await,
             Kind::ForgedBundles | Kind::ForgedListed => {
                 let link = self.greet((kind == Kind::ForgedListed).then_some(&self.stolen_key)).await?;
                 let bundle = Bundle::new(&self.network, self.forgeries.take(FORGERIES_A_FRAME));
@@ -173,6 +172,12 @@ impl Attacker {
         };
         tokio::join!(write, async { while receiver.frame().await.is_ok() {} });
         bail!("the node hung up")
+    }
+
+    async fn post(&self, payment: Option<Payment>) -> Result<()> {
+        let Some(payment) = payment else { bail!("there is nothing to send yet") };
+        let request = self.http.post(format!("{}/v1/payments", self.node.http));
+        self.request(request.json(&Submission::from(&payment))).await
     }
 
     async fn request(&self, request: reqwest::RequestBuilder) -> Result<()> {

@@ -38,6 +38,8 @@ pub enum Kind {
     ForgedListed,
     /// Genuine payments that are confirmed already, on links to the gateways
     Replays,
+    /// The same, over HTTP
+    ReplaysHttp,
     /// Empty bundles, which are the most frames for the fewest bytes
     Scraps,
     /// Status queries at the archives
@@ -77,7 +79,8 @@ impl Kind {
             (_, Role::Bank) => 0,
             (Self::ForgedLinks | Self::Replays, Role::Gateway)
             | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
-            (Self::ForgedChurn | Self::ForgedHttp, Role::Gateway) | (Self::Status, Role::Archive) => 128,
+            (Self::ForgedChurn | Self::ForgedHttp | Self::ReplaysHttp, Role::Gateway)
+            | (Self::Status, Role::Archive) => 128,
             (Self::ForgedListed, Role::Validator) => 4,
             (Self::Deaf, Role::Validator | Role::Gateway | Role::Archive) => 128,
             (Self::OldBodies, Role::Validator | Role::Archive) | (Self::Rewinds, Role::Validator) => 32,
