@@ -51,7 +51,7 @@ pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
 pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, refundable};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
-pub use signature::{Claim, PublicKey, SecretKey, Signature};
+pub use signature::{BatchLibrary, Claim, PublicKey, SecretKey, Signature};
 pub use stamp::{Exclusions, Stamp};
 pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
 pub use vote::{Vote, VoteProof};

@@ -98,6 +98,26 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
+/// What checks a batch. Both follow ZIP-215, so the choice changes the cost and never the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchLibrary {
+    /// Uses AVX-512 IFMA or NEON, and otherwise no vector instructions.
+    Commonware,
+    /// Uses AVX2.
+    Zebra,
+}
+
+impl BatchLibrary {
+    /// The faster one on this CPU.
+    pub fn fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
+}
+
 /// "This key signed this hash", not yet checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
@@ -123,24 +143,22 @@ impl Claim {
     /// repeat. The batch's random weights never show in the verdict.
     #[must_use]
     pub fn all_hold(claims: &[Self]) -> bool {
+        Self::all_hold_with(BatchLibrary::fastest(), claims)
+    }
+
+    /// [`Self::all_hold`] with the library named, so that the two can be compared on any CPU.
+    #[must_use]
+    pub fn all_hold_with(library: BatchLibrary, claims: &[Self]) -> bool {
         if claims.len() < 3 {
             return claims.iter().all(Self::holds);
         }
         if claims.iter().any(|claim| claim.key.has_small_order()) {
             return false;
         }
-        let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode())).collect();
-        signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &decoded,
-            |_, (claim, (public_key, signature))| BatchEntry {
-                namespace: claim.domain.label(),
-                message: &claim.digest.0,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
+        match library {
+            BatchLibrary::Commonware => Self::batch_with_commonware(claims),
+            BatchLibrary::Zebra => Self::batch_with_zebra(claims),
+        }
     }
 
     /// The positions of the claims that do not hold, ascending.
@@ -157,6 +175,37 @@ impl Claim {
             .flat_map(|(number, group)| (number * GROUP..).zip(group))
             .filter_map(|(position, claim)| (!claim.holds()).then_some(position))
             .collect()
+    }
+
+    fn batch_with_commonware(claims: &[Self]) -> bool {
+        let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode())).collect();
+        signing::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &decoded,
+            |_, (claim, (public_key, signature))| BatchEntry {
+                namespace: claim.domain.label(),
+                message: &claim.digest.0,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+    }
+
+    fn batch_with_zebra(claims: &[Self]) -> bool {
+        let mut batch = ed25519_zebra::batch::Verifier::new();
+        let mut message = Vec::new();
+        for claim in claims {
+            // The other library frames the namespace itself. A label is short, so its length takes one byte.
+            let label = claim.domain.label();
+            message.clear();
+            message.push(label.len() as u8);
+            message.extend_from_slice(label);
+            message.extend_from_slice(&claim.digest.0);
+            let key = ed25519_zebra::VerificationKeyBytes::from(claim.key.0);
+            batch.queue((key, ed25519_zebra::Signature::from_bytes(&claim.signature.0), &message));
+        }
+        batch.verify(rand::rng()).is_ok()
     }
 
     fn decode(&self) -> (signing::VerifyingKey, signing::Signature) {

@@ -4,7 +4,7 @@ mod crafted;
 
 use crafted::{honest, message};
 use proptest::prelude::*;
-use tallyline_protocol::{Claim, Digest, Domain};
+use tallyline_protocol::{BatchLibrary, Claim, Digest, Domain};
 
 fn zebra_accepts(claim: &Claim) -> bool {
     ed25519_zebra::VerificationKey::try_from(claim.key.0)
@@ -14,10 +14,13 @@ fn zebra_accepts(claim: &Claim) -> bool {
         .is_ok()
 }
 
-/// The verdict, which must not depend on the claim's company.
+/// The verdict, which must not depend on the claim's company, nor on the library that a CPU prefers.
 fn verdict(claim: Claim, company: &[Claim]) -> bool {
     for size in [3, company.len()] {
-        assert_eq!(Claim::all_hold(&[&company[..size], &[claim]].concat()), claim.holds(), "{claim:?}");
+        let batch = [&company[..size], &[claim]].concat();
+        for library in [BatchLibrary::Commonware, BatchLibrary::Zebra] {
+            assert_eq!(Claim::all_hold_with(library, &batch), claim.holds(), "{library:?}: {claim:?}");
+        }
     }
     claim.holds()
 }
