@@ -121,6 +121,39 @@ fn an_unanswered_payment_is_hedged_once_and_delivered_once() {
 }
 
 #[test]
+fn a_hedge_comes_early_only_where_receipts_are_quick_and_regular() {
+    for (latencies_ms, is_early) in [([100, 104], true), ([60, 144], false)] {
+        let mut bench = Bench::new(2);
+        for took_ms in latencies_ms.into_iter().cycle().take(100) {
+            let payment = bench.pay(0);
+            bench.pass(took_ms);
+            bench.confirm(0, payment);
+        }
+        bench.pay(0);
+        assert_eq!((bench.routes_used(), bench.dispatcher.counts().hedges), (vec![0], 0));
+        bench.pass(150);
+        assert_eq!(bench.routes_used() == [1], is_early);
+    }
+}
+
+#[test]
+fn traffic_leaves_a_silent_gateway_together_and_only_for_one_that_answers() {
+    let mut bench = Bench::new(16);
+    for _ in 0..400 {
+        bench.flood(0, 10);
+        bench.pass(1);
+    }
+    let moved: usize = bench.sent().range(1..).map(|(_, sent)| sent.len()).sum();
+    assert!(moved < 320, "{moved} went elsewhere, though the whole network may have stalled");
+
+    let proof = bench.pay(12);
+    bench.confirm(12, proof);
+    bench.flood(0, 100);
+    let sent = bench.sent();
+    assert!(sent[&12].len() > 1200 && sent.values().filter(|sent| sent.len() > 2).count() == 1);
+}
+
+#[test]
 fn a_dead_link_moves_its_payments_at_once_and_with_no_link_they_wait() {
     let mut bench = Bench::new(2);
     let payment = bench.pay(0);

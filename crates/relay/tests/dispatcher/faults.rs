@@ -86,6 +86,17 @@ fn answers_lost_on_a_live_link_are_asked_for_again() {
 }
 
 #[test]
+fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
+    let mut world = World::new(6);
+    world.validators[0].conduct = Conduct::Silent;
+    world.validators[1].free_at = world.now + std::time::Duration::from_millis(1500);
+    world.validators[1].cost_us = 100;
+    world.stream(1, 400);
+    world.expect_confirmed(400, 1600);
+    assert!(world.validators[1].payments_received < 450, "{}", world.validators[1].payments_received);
+}
+
+#[test]
 fn busy_validators_are_asked_again_but_not_hammered() {
     let mut world = World::new(6);
     world.corrupt_nearest(2, &Conduct::Busy);

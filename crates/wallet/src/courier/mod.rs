@@ -9,6 +9,7 @@ mod dispatcher;
 mod flight;
 mod route;
 mod routes;
+mod usual;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -16,6 +16,7 @@ use std::time::Duration;
 use tallyline_protocol::{PaymentId, Timestamp};
 
 use super::CourierOptions;
+use super::usual::Usual;
 
 /// How long a route is left alone after it says that it is busy.
 const REST: Duration = Duration::from_millis(20);
@@ -29,8 +30,8 @@ const WIDENING_PRICE: usize = 4;
 const SCOUT_INTERVAL: Duration = Duration::from_millis(25);
 /// The first payments to be late cannot wait for a scout's return, so this much of the traffic goes with it.
 const VANGUARD: Duration = Duration::from_millis(30);
-/// However quick receipts usually are, a busy machine can lose this much time.
-const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
+/// A route that has brought no receipt for this long has stopped.
+const STOPPED: Duration = Duration::from_millis(100);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,9 +107,7 @@ pub(super) struct Routes {
     health: Vec<Health>,
     prefer: Vec<usize>,
     hedge_after: Duration,
-    /// A running mean of how long receipts take, with each counted as `hedge_after` at most.
-    usual: Duration,
-    sampled_at: Timestamp,
+    usual: Usual,
     /// When the newest payment that any route has answered promptly was sent.
     prompt_up_to: Timestamp,
     next_scout: Timestamp,
@@ -126,8 +125,7 @@ impl Routes {
             health: vec![Health::new(Standing::Down); routes],
             prefer,
             hedge_after: options.hedge_after,
-            usual: options.hedge_after,
-            sampled_at: Timestamp::ZERO,
+            usual: Usual::new(options.hedge_after),
             prompt_up_to: Timestamp::ZERO,
             next_scout: Timestamp::ZERO,
             unnamed: options.seed.wrapping_mul(RUN),
@@ -145,7 +143,7 @@ impl Routes {
 
     /// How long a payment may go unanswered before it is overdue.
     pub fn overdue_after(&self) -> Duration {
-        (self.usual * 6 / 5).max(EARLIEST_OVERDUE).min(self.hedge_after)
+        self.usual.overdue_after()
     }
 
     pub fn note_connected(&mut self, route: usize) {
@@ -182,10 +180,7 @@ impl Routes {
                 health.narrow(now);
             }
         }
-        // One sample for each batch, or the mean would forget within one.
-        if std::mem::replace(&mut self.sampled_at, now) < now {
-            self.usual = (self.usual * 15 + now.since(sent).min(self.hedge_after)) / 16;
-        }
+        self.usual.note_receipt(now, sent);
         prompt
     }
 
@@ -250,7 +245,7 @@ impl Routes {
         let is_prompt = |route, health: &Health| route != first && health.standing(now) == Standing::Prompt;
         let troubled_since = Some(self.health[first].troubled_since).filter(|&since| since > Timestamp::ZERO);
         let since = troubled_since.unwrap_or(sent).min(sent);
-        if self.is_alone_in_trouble(now, first)
+        if self.is_alone_in_trouble(now, first, sent)
             && let Some(proven) =
                 self.next(|route, health| is_prompt(route, health) && health.answered_up_to >= since)
         {
@@ -311,13 +306,13 @@ impl Routes {
         Some(route)
     }
 
-    /// Whether a route has stopped, or is late while nearly all others are prompt. If it is only working through
+    /// Whether a route has stopped, or is very late while nearly all others are prompt. If it is only working through
     /// the same backlog as they are, copies would lengthen that.
-    fn is_alone_in_trouble(&self, now: Timestamp, route: usize) -> bool {
+    fn is_alone_in_trouble(&self, now: Timestamp, route: usize, sent: Timestamp) -> bool {
         let others = || self.health.iter().enumerate().filter(|&(other, _)| other != route);
         let count = |standing| others().filter(|(_, health)| health.standing(now) == standing).count();
-        now.since(self.health[route].last_receipt_at) >= EARLIEST_OVERDUE
-            || count(Standing::Prompt) > 3 * count(Standing::Slow)
+        now.since(self.health[route].last_receipt_at) >= STOPPED
+            || now.since(sent) >= self.hedge_after && count(Standing::Prompt) > 3 * count(Standing::Slow)
     }
 
     /// The worst standing that still gets traffic.

@@ -1,0 +1,43 @@
+//! How long receipts usually take, and so when one is overdue. It is TCP's estimate: a running mean, and a margin
+//! that grows with the scatter, so that a jittery network is not hedged all the time.
+
+use std::time::Duration;
+
+use tallyline_protocol::Timestamp;
+
+/// However quick receipts usually are, a busy machine can lose this much time.
+const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
+/// About how many samples are remembered.
+const MEMORY: u32 = 16;
+
+#[derive(Debug)]
+pub(super) struct Usual {
+    longest: Duration,
+    /// `None` until the first receipt.
+    mean: Option<Duration>,
+    scatter: Duration,
+    sampled_at: Timestamp,
+}
+
+impl Usual {
+    /// Until many receipts have shown otherwise, a payment is overdue after `longest`.
+    pub fn new(longest: Duration) -> Self {
+        Self { longest, mean: None, scatter: longest / 2, sampled_at: Timestamp::ZERO }
+    }
+
+    pub fn note_receipt(&mut self, now: Timestamp, sent: Timestamp) {
+        // One sample for each batch, or a single batch would be all that is remembered.
+        if std::mem::replace(&mut self.sampled_at, now) == now {
+            return;
+        }
+        let took = now.since(sent).min(self.longest);
+        let mean = self.mean.unwrap_or(took);
+        self.scatter = (self.scatter * (MEMORY - 1) + mean.abs_diff(took)) / MEMORY;
+        self.mean = Some((mean * (MEMORY - 1) + took) / MEMORY);
+    }
+
+    pub fn overdue_after(&self) -> Duration {
+        let mean = self.mean.unwrap_or(self.longest);
+        (mean + (mean / 5).max(self.scatter * 5)).max(EARLIEST_OVERDUE).min(self.longest)
+    }
+}
