@@ -9,6 +9,8 @@ use tallyline_protocol::Timestamp;
 const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
 /// About how many samples are remembered.
 const MEMORY: u32 = 16;
+/// How many mean deviations above the mean a receipt may be.
+const MARGIN: u32 = 4;
 
 #[derive(Debug)]
 pub(super) struct Usual {
@@ -20,9 +22,9 @@ pub(super) struct Usual {
 }
 
 impl Usual {
-    /// Until many receipts have shown otherwise, a payment is overdue after `longest`.
+    /// Until receipts have shown otherwise, a payment is overdue after `longest`.
     pub fn new(longest: Duration) -> Self {
-        Self { longest, mean: None, scatter: longest / 2, sampled_at: Timestamp::ZERO }
+        Self { longest, mean: None, scatter: Duration::ZERO, sampled_at: Timestamp::ZERO }
     }
 
     pub fn note_receipt(&mut self, now: Timestamp, sent: Timestamp) {
@@ -31,6 +33,9 @@ impl Usual {
             return;
         }
         let took = now.since(sent).min(self.longest);
+        if self.mean.is_none() {
+            self.scatter = (self.longest - took) / MARGIN;
+        }
         let mean = self.mean.unwrap_or(took);
         self.scatter = (self.scatter * (MEMORY - 1) + mean.abs_diff(took)) / MEMORY;
         self.mean = Some((mean * (MEMORY - 1) + took) / MEMORY);
@@ -38,6 +43,6 @@ impl Usual {
 
     pub fn overdue_after(&self) -> Duration {
         let mean = self.mean.unwrap_or(self.longest);
-        (mean + (mean / 5).max(self.scatter * 5)).max(EARLIEST_OVERDUE).min(self.longest)
+        (mean + (mean / 5).max(self.scatter * MARGIN)).max(EARLIEST_OVERDUE).min(self.longest)
     }
 }
