@@ -43,5 +43,5 @@ pub use log::{Log, Options};
 pub use memory_disk::{MemoryDisk, Snapshot};
 pub use pruner::Pruner;
 pub use reader::LogReader;
-pub use real_disk::RealDisk;
+pub use real_disk::{RealDisk, create_folder_durably, sync_folders};
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};

@@ -42,12 +42,24 @@ impl RealDisk {
     }
 }
 
-/// A synced file is still lost if the name of a folder above it is.
-fn create_folder_durably(path: &Path) -> io::Result<()> {
+/// Makes a folder and those above it. A synced file is still lost if the name of a folder above it is.
+pub fn create_folder_durably(path: &Path) -> io::Result<()> {
+    let path = &std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_folder_durably(parent)?;
     fs::create_dir_all(path)?;
     fs::File::open(parent)?.sync_all()
+}
+
+/// Makes the names in a folder durable, and those in every folder below it, for a library that leaves some out.
+pub fn sync_folders(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            sync_folders(&entry.path())?;
+        }
+    }
+    fs::File::open(path)?.sync_all()
 }
 
 impl Disk for RealDisk {
