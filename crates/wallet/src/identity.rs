@@ -5,6 +5,7 @@ use std::path::Path;
 use serde::Deserialize;
 use tallyline_protocol::{Account, BankIndex, SecretKey};
 use tallyline_service::{ConfigError, create_private, read_private};
+use tallyline_store::create_folder_durably;
 
 const FILE_NAME: &str = "key.toml";
 
@@ -44,7 +45,7 @@ impl Identity {
         let (path, bank, secret) = (folder.join(FILE_NAME), self.bank, hex::encode(self.key.seed()));
         let text =
             format!("# Secret. Whoever has this file can spend.\nbank = {bank}\nsecret = \"{secret}\"\n");
-        std::fs::create_dir_all(folder)
+        create_folder_durably(folder)
             .and_then(|()| create_private(&path, text))
             .map_err(|error| ConfigError::new(&path, error))
     }

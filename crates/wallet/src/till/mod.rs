@@ -13,6 +13,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use stream::{Arrival, Stream};
 use tallyline_protocol::{Account, Network, PaymentId, ProofFile, wire};
 use tallyline_service::api::client;
+use tallyline_store::{create_folder_durably, sync_folders};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
@@ -108,17 +109,20 @@ impl Till {
 
 impl Drawer {
     fn open(folder: &Path, network: Arc<Network>) -> fjall::Result<Self> {
+        create_folder_durably(folder)?;
         let database = Database::builder(folder).worker_threads(1).open()?;
         // What a killed predecessor wrote may not have reached the disk.
         database.persist(PersistMode::SyncAll)?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        Ok(Self {
+        let drawer = Self {
             network,
             takings: keyspace("takings")?,
             ids: keyspace("ids")?,
             cursors: keyspace("cursors")?,
             database,
-        })
+        };
+        // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
+        Ok(sync_folders(folder).map(|()| drawer)?)
     }
 
     fn taking(&self, number: u64) -> fjall::Result<Option<Paid>> {
