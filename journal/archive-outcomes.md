@@ -42,11 +42,13 @@ of copies did not, and now has a test of its own.
 
 ## Known limits
 
-- With over 65,536 open bundles, those examined several times wait for their next stamp. Their status stays right, but
-  they are not re-sent, and a later death is not announced.
+- With over 65,536 open bundles, those examined several times are parked in a table, and examined in rounds of a thousand
+  a second, at most every 50 s. At first they were dropped, and so never re-sent or announced dead. The table only grows.
 - A liar that stamps old bundles again makes the writer read their tallies from disk, bounded only by the follower's budget
   for its records. Examining has a budget too, but one examination does not: a liar can put a payment in many
   bundles. Neither attack was measured.
-- A part of a log that no validator and no archive has is never skipped. That log waits for ever.
-- Contested means that rivals took too many votes. Refusals for a floor are not in the logs, so those payments show as pending.
+- A part of a log that no validator and no archive has is skipped only on the operator's word, `skip_lost_history`.
+  Skipping after a timeout was the other way, but an archive cannot tell a peer that is down from one that is lost, and a
+  hole is never filled. Past a hole, that validator's head counts only for payments issued 30 s later.
+- Floors are read from the 16 highest payments that carry one, so a payment can show as pending when it is contested.
 - Two votes for one payment in the same bundle count once, and are left to readers and audits to report.

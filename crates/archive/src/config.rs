@@ -21,6 +21,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Its public API.
     pub http: HttpConfig,
+    /// Whether to go on past a part of a log that its validator no longer has, without waiting for another archive.
+    /// Set it only when no archive has that part: the hole is never filled.
+    #[serde(default)]
+    pub skip_lost_history: bool,
     /// How it trades memory for disk traffic.
     #[serde(default)]
     pub tuning: Tuning,
@@ -35,11 +39,13 @@ pub struct Tuning {
     pub checkpoint_kib: u64,
     /// The indexes' block cache.
     pub cache_mib: u64,
+    /// About how many bundles with an undecided payment are watched from memory. The rest are looked at less often.
+    pub open_bundles: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { checkpoint_kib: 256 << 10, cache_mib: 64 }
+        Self { checkpoint_kib: 256 << 10, cache_mib: 64, open_bundles: 1 << 16 }
     }
 }
 

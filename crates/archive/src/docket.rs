@@ -3,6 +3,9 @@
 //! Nearly every bundle gets its quorum and leaves before it is due. One that stays has votes in other bundles, or
 //! rivals, or is stuck. A new stamp always brings its bundle back and makes it due soon, so no vote goes
 //! uncounted. Between stamps a bundle is examined with backoff, because its rivals' votes can kill it meanwhile.
+//!
+//! Contested payments stay open for ever, so the docket is bounded. What does not fit is *parked* on disk, and
+//! examined in rounds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,13 +16,18 @@ use crate::address::Address;
 const PATIENCE: Duration = Duration::from_millis(200);
 /// The pause doubles until it is about 50 s.
 const MAX_DOUBLINGS: u32 = 8;
-/// Above this many bundles, those that have been examined a few times wait off the docket for their next stamp.
-const CROWDED: usize = 1 << 16;
+/// On a crowded docket, a bundle is parked once it has been examined this many times.
 const CROWDED_EXAMINATIONS: u32 = 4;
+const ROUND_PAUSE: Duration = Duration::from_secs(50);
+/// The time allowed for each parked bundle of a round, and how many may be made up for at once.
+const ROUND_STEP: Duration = Duration::from_millis(1);
+const ROUND_BURST: u32 = 50;
 
 /// Times are on any steady clock.
-#[derive(Default)]
 pub(crate) struct Docket {
+    room: usize,
+    /// When the round of the parked bundles goes on, and from where.
+    round: (Duration, Address),
     cases: BTreeMap<Address, Case>,
     queue: BTreeSet<(Duration, Address)>,
 }
@@ -31,13 +39,22 @@ struct Case {
 }
 
 impl Docket {
+    /// A docket that is crowded with `room` bundles.
+    pub fn new(room: usize) -> Self {
+        Self { room, round: Default::default(), cases: BTreeMap::new(), queue: BTreeSet::new() }
+    }
+
+    pub fn holds(&self, bundle: Address) -> bool {
+        self.cases.contains_key(&bundle)
+    }
+
     pub fn len(&self) -> usize {
         self.cases.len()
     }
 
     /// Whether examining must now come before taking more records.
     pub fn is_full(&self) -> bool {
-        self.len() > 2 * CROWDED
+        self.len() > self.room.saturating_mul(2)
     }
 
     pub fn bundles(&self) -> Vec<Address> {
@@ -60,16 +77,28 @@ impl Docket {
         }
     }
 
-    /// The next bundle to examine. It comes up again unless it is closed.
+    /// The next bundle to examine. It comes up again unless it is closed; if it is no longer held, park it.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
         let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
         let examinations = self.cases[&bundle].examinations;
         self.close(bundle);
-        if self.len() < CROWDED || examinations < CROWDED_EXAMINATIONS {
+        if self.len() < self.room || examinations < CROWDED_EXAMINATIONS {
             let pause = PATIENCE * (1 << examinations.min(MAX_DOUBLINGS));
             self.schedule(bundle, now + pause, examinations.saturating_add(1));
         }
         Some(bundle)
+    }
+
+    /// Where to look for the next parked bundle, if that is due.
+    pub fn poll_round(&self, now: Duration) -> Option<Address> {
+        let (due, from) = self.round;
+        (due <= now).then_some(from)
+    }
+
+    /// The parked bundle that was found there. Without one, the round is over.
+    pub fn handle_parked(&mut self, bundle: Option<Address>, now: Duration) {
+        let due = self.round.0.max(now.saturating_sub(ROUND_STEP * ROUND_BURST)) + ROUND_STEP;
+        self.round = bundle.map_or((now + ROUND_PAUSE, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
     }
 
     fn schedule(&mut self, bundle: Address, due: Duration, examinations: u32) {

@@ -1,5 +1,6 @@
 //! A payment's dossier: every bundle that it sits in, and what the votes in all of them come to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{Payment, PaymentId, Quorum, Timestamp, ValidatorIndex};
@@ -36,6 +37,15 @@ pub(crate) struct Dossier {
     pub sightings: Vec<Sighting>,
 }
 
+/// All that stands in a payment's way.
+#[derive(Default)]
+pub(crate) struct Opposition {
+    /// The payments that overlap it.
+    pub rivals: Vec<Dossier>,
+    /// The validators that have stamped a floor above its start. That rules it out, but proves no death.
+    pub floored: BTreeSet<ValidatorIndex>,
+}
+
 impl Dossier {
     /// Every vote. A liar may have several, and an imported receipt repeats the logs'.
     pub fn casts(&self) -> impl Iterator<Item = Cast<'_>> {
@@ -68,25 +78,29 @@ impl Dossier {
         self.sightings.iter().any(|sighting| sighting.tally.announced.contains(sighting.spot.index()))
     }
 
-    /// Where the payment stands, given the payments that overlap it.
-    pub fn state(&self, rivals: &[Self], quorum: Quorum) -> State {
-        let (voters, opponents) = (voters([self], quorum), voters(rivals, quorum));
-        let lost = voters.iter().zip(&opponents).filter(|&(&voted, &opposed)| opposed && !voted).count();
+    /// Where the payment stands, given what is against it.
+    pub fn state(&self, opposition: &Opposition, quorum: Quorum) -> State {
+        let opponents = voters(&opposition.rivals, quorum);
+        let within_reach =
+            self.first_votes(quorum).iter().flatten().count() + self.undecided(opposition, quorum).len();
         if self.is_confirmed(quorum) {
             State::Confirmed
         } else if opponents.iter().filter(|&&opposed| opposed).count() >= quorum.fatal() {
             State::Dead
-        } else if lost > quorum.validators() - quorum.size() {
+        } else if within_reach < quorum.size() {
             State::Contested
         } else {
             State::Pending
         }
     }
 
-    /// The validators that have voted neither for the payment nor for a rival.
-    pub fn undecided(&self, rivals: &[Self], quorum: Quorum) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        let decided = voters(rivals.iter().chain([self]), quorum);
-        (0..).zip(decided).filter_map(|(validator, decided)| (!decided).then_some(ValidatorIndex(validator)))
+    /// The validators that have neither voted for the payment nor ruled it out.
+    pub fn undecided(&self, opposition: &Opposition, quorum: Quorum) -> Vec<ValidatorIndex> {
+        let voted = (0..).map(ValidatorIndex).zip(voters(opposition.rivals.iter().chain([self]), quorum));
+        voted
+            .filter(|(validator, voted)| !voted && !opposition.floored.contains(validator))
+            .map(|(it, _)| it)
+            .collect()
     }
 }
 

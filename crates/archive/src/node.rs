@@ -43,8 +43,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 
     let following = on_thread("follow", {
         let (holdings, vitals, stop) = (writer.holdings.clone(), vitals.clone(), stop.clone());
-        let follow =
-            async move { Following::start(holdings, vitals, &identity, (inputs, resent)).run().await };
+        let follow = async move {
+            Following::start(holdings, vitals, &identity, config.skip_lost_history, (inputs, resent))
+                .run()
+                .await
+        };
         move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(stop.until(follow)).unwrap_or(Ok(()))

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Evidence, Gap, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp, ValidatorIndex,
+    Evidence, Gap, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp, ValidatorIndex, Vote,
 };
 
 use crate::address::Address;
@@ -28,6 +28,8 @@ pub(crate) struct Summary {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub head: Option<Seal>,
+    /// If part of its log was skipped, the time of the first record after the last such hole.
+    pub whole_since: Option<Timestamp>,
     pub gap_count: u64,
     pub gaps: VecDeque<Gap>,
     /// The first evidence of each kind.
@@ -81,6 +83,11 @@ impl Summary {
         *self.head_times().select_nth_unstable(quorum.validators() - quorum.size()).1
     }
 
+    /// Whether the log of a verified vote has gone on past a hole that may hold it.
+    pub fn has_skipped(&self, vote: &Vote) -> bool {
+        self.validators[vote.validator.as_usize()].whole_since.is_some_and(|since| vote.timestamp < since)
+    }
+
     pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {
         let standing = self.validators.get(validator.as_usize());
         standing.is_some_and(|standing| standing.evidence.iter().any(|(held, _)| held == kind))
@@ -88,6 +95,9 @@ impl Summary {
 
     pub fn add_seal(&mut self, seal: &Seal) {
         let standing = &mut self.validators[seal.header.validator.as_usize()];
+        if seal.header.sequence != standing.next() {
+            standing.whole_since = Some(seal.header.timestamp);
+        }
         let previous = standing.head.replace(*seal).map(|previous| previous.header);
         let was_idle =
             || previous.is_some_and(|it| it.gap.is_some() && it.stamps == SealHeader::stamps_root(&[]));

@@ -88,6 +88,7 @@ impl Vitals {
             connected: contact.connected,
             next: standing.next(),
             head: standing.time(),
+            whole_since: standing.whole_since,
             lag_ms: contact.last.map(|(at, _)| at.elapsed().as_millis() as u64),
             skew_ms: contact.last.map(|(_, offset)| offset.saturating_sub(median) / 1000),
             gap_count: standing.gap_count,

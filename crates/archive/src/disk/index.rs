@@ -8,8 +8,10 @@ use std::path::Path;
 
 use fjall::Database;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Payment, PaymentId, Record, Sequence, ValidatorIndex,
+    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, Sequence,
+    ValidatorIndex,
 };
+use tallyline_store::sync_folders;
 
 use super::table::{Layered, Table};
 use super::{Direction, Outcome};
@@ -26,12 +28,14 @@ pub(crate) struct Index {
     logs: Table<2, Address>,
     /// Id, spot in a bundle.
     ids: Table<2, ()>,
-    /// Payer, end of the range, spot in a bundle → the range's length.
-    pub outgoing: Table<3, Amount>,
+    /// Payer, end of the range, spot in a bundle → the range's length, and the payment's floor.
+    pub outgoing: Table<3, (Amount, Offset)>,
     /// Payee, spot in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
+    /// The bundles that have ever been open when the docket had no room for them.
+    pub parked: Table<1, ()>,
     _database: Database,
 }
 
@@ -47,7 +51,7 @@ impl Index {
     pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self> {
         // With two workers, fjall's first spins on compactions that are queued while the second is busy.
         let database = Database::builder(folder).cache_size(cache_bytes).worker_threads(1).open()?;
-        Ok(Self {
+        let index = Self {
             roots: Table::open(&database, "roots", true)?,
             tallies: Table::open(&database, "tallies", false)?,
             logs: Table::open(&database, "logs", false)?,
@@ -55,8 +59,11 @@ impl Index {
             outgoing: Table::open(&database, "outgoing", false)?,
             incoming: Table::open(&database, "incoming", false)?,
             outcomes: Table::open(&database, "outcomes", false)?,
+            parked: Table::open(&database, "parked", false)?,
             _database: database,
-        })
+        };
+        // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
+        Ok(sync_folders(folder).map(|()| index)?)
     }
 
     pub fn bundle(&self, root: &BundleRoot) -> Result<Option<Address>> {
@@ -79,7 +86,9 @@ impl Index {
         let validator = u64::from(validator.0);
         let rows =
             self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, limit)?;
-        Ok(rows.into_iter().map(|(_, address)| address).collect())
+        let consecutive =
+            rows.into_iter().zip(from.0..=u64::MAX).take_while(|(([_, held], _), next)| held == next);
+        Ok(consecutive.map(|((_, address), _)| address).collect())
     }
 
     /// How many tallies are held in memory for the next checkpoint. A late stamp brings a whole one back.
@@ -97,7 +106,7 @@ impl Index {
         let spots = || (0..).map(|index| bundle.spot(index).0);
         self.ids.insert(ids.iter().zip(spots()).map(|(id, spot)| ([words(&id.0)[0], spot], ())));
         self.outgoing.insert(payments.iter().zip(spots()).map(|(Payment { terms, .. }, spot)| {
-            ([account_tag(&terms.payer), terms.range().end.0, spot], terms.amount)
+            ([account_tag(&terms.payer), terms.range().end.0, spot], (terms.amount, terms.floor))
         }));
     }
 
@@ -145,7 +154,16 @@ impl Index {
         self.tables().into_iter().try_for_each(Layered::ingest)
     }
 
-    fn tables(&self) -> [&dyn Layered; 7] {
-        [&self.tallies, &self.roots, &self.logs, &self.ids, &self.outgoing, &self.incoming, &self.outcomes]
+    fn tables(&self) -> [&dyn Layered; 8] {
+        [
+            &self.tallies,
+            &self.roots,
+            &self.logs,
+            &self.ids,
+            &self.outgoing,
+            &self.incoming,
+            &self.outcomes,
+            &self.parked,
+        ]
     }
 }

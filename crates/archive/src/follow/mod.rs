@@ -49,12 +49,13 @@ impl Following {
         holdings: Arc<Holdings>,
         vitals: Arc<Vitals>,
         identity: &SecretKey,
+        skip_holes: bool,
         (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
     ) -> Self {
         let network = holdings.network.clone();
         let links = Links::start(&network, Some(identity));
         let begin = Begin::After(holdings.summary.read().heads());
-        let options = Options { begin, skip_holes: false, ..Options::default() };
+        let options = Options { begin, skip_holes, ..Options::default() };
         vitals.sample(&holdings, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
@@ -177,7 +178,7 @@ impl Following {
                 (self.holdings.network.quorum().size(), self.refill.pruned(&self.follower));
             self.vitals.monitor.set_not_ready(format!(
                 "catching up: {connected} validators are connected and {needed} are needed; \
-                 {pruned} logs are pruned and must come from another archive"
+                 {pruned} logs are pruned and must come from another archive (if none has them, see `skip_lost_history`)"
             ));
         }
     }

@@ -1,7 +1,7 @@
 //! Refilling from other archives what a validator has pruned, or cannot be asked for because it is away.
 //!
-//! Their records and bodies go into the follower just as a validator's do, and so meet the same checks. An
-//! archive never skips part of a log: if nobody has it, that one log waits, and the others go on.
+//! Their records and bodies go into the follower just as a validator's do, and so meet the same checks. If
+//! nobody has part of a log, that log waits and the others go on, until the operator says to skip it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

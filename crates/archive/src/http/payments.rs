@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::{Answer, parse};
 use crate::desk::{Desk, Lane};
-use crate::dossier::Dossier;
+use crate::dossier::{Dossier, Opposition};
 use crate::error::Result;
 use crate::query::Inquiry;
 use crate::writer::Input;
@@ -120,7 +120,7 @@ async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
         }
         let mut inquiry = Inquiry::new(holdings);
         let dossier = inquiry.dossier_of(payment)?;
-        let (state, rivals) = inquiry.judge(&dossier)?;
+        let (state, Opposition { rivals, .. }) = inquiry.judge(&dossier)?;
         Ok(Ok(PaymentStatus {
             proof: inquiry.proof(&dossier, state, &rivals)?,
             ..inquiry.status(&dossier, state)
@@ -164,7 +164,7 @@ async fn find<T: Send + 'static>(
     let found = desk.read(lane, move |holdings| {
         let mut inquiry = Inquiry::new(holdings);
         let Some(dossier) = inquiry.dossier(id)? else { return Ok(Err(inquiry.caught_up_to)) };
-        let (state, rivals) = inquiry.judge(&dossier)?;
+        let (state, Opposition { rivals, .. }) = inquiry.judge(&dossier)?;
         Ok(Ok((state, answer(&mut inquiry, &dossier, state, &rivals)?)))
     });
     match found.await? {

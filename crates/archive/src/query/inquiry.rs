@@ -1,15 +1,17 @@
 //! Finding a payment of any age, with all its votes and all its rivals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, Payment, PaymentId, Quorum, Receipt, Terms, Timestamp, wire};
+use tallyline_protocol::{
+    Bundle, MAX_ISSUED_AHEAD, Payment, PaymentId, Quorum, Receipt, Terms, Timestamp, ValidatorIndex, wire,
+};
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
 use crate::address::{Address, Spot};
 use crate::disk::{Direction, Entry, Outcome, account_tag};
-use crate::dossier::{Dossier, Sighting};
+use crate::dossier::{Dossier, Opposition, Sighting};
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
 use crate::tally::Tally;
@@ -18,6 +20,8 @@ const MAX_CACHED: usize = 64;
 const SCAN_ROWS: usize = 4096;
 /// A payer can make more rivals than this only by splitting its own vote, and harms only itself.
 const MAX_RIVALS: usize = 2048;
+/// A validator that is up has stamped one of a payer's latest few payments, and so their floor.
+const MAX_FLOORS: usize = 16;
 
 /// One question, and what has been read for it.
 pub(crate) struct Inquiry<'a> {
@@ -25,6 +29,8 @@ pub(crate) struct Inquiry<'a> {
     pub quorum: Quorum,
     /// Read before any tally, so that a vote found missing cannot lie below its validator's head.
     pub heads: Vec<Timestamp>,
+    /// For each log that has a hole, the time of the first record after the last.
+    whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,
     parcels: Cache<Parcel>,
     tallies: Cache<Tally>,
@@ -35,6 +41,14 @@ pub(crate) struct Inquiry<'a> {
 pub(crate) struct Parcel {
     pub payments: Vec<Payment>,
     pub receipt: Option<Receipt>,
+}
+
+/// Copies of the payer's payments that bear on one of them.
+#[derive(Default)]
+struct Neighbours {
+    overlapping: Vec<Spot>,
+    /// The highest few whose floor lies above its start.
+    above_floor: VecDeque<Spot>,
 }
 
 pub(super) struct Cache<T>(BTreeMap<Address, Arc<T>>);
@@ -76,6 +90,7 @@ impl<'a> Inquiry<'a> {
             holdings,
             quorum,
             heads: summary.head_times(),
+            whole_since: summary.validators.iter().map(|standing| standing.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
             parcels: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
@@ -112,15 +127,24 @@ impl<'a> Inquiry<'a> {
         Ok(Dossier { id, payment, sightings: self.sightings(id)?.0 })
     }
 
-    /// Where a payment stands, and its rivals if they matter.
-    pub fn judge(&mut self, dossier: &Dossier) -> Result<(State, Vec<Dossier>)> {
-        let rivals = if dossier.is_confirmed(self.quorum) { Vec::new() } else { self.rivals(dossier)? };
-        Ok((dossier.state(&rivals, self.quorum), rivals))
+    /// Where a payment stands, and what is against it if that matters.
+    pub fn judge(&mut self, dossier: &Dossier) -> Result<(State, Opposition)> {
+        if dossier.is_confirmed(self.quorum) {
+            return Ok((State::Confirmed, Opposition::default()));
+        }
+        let Neighbours { overlapping, above_floor } = self.neighbours(&dossier.payment.terms)?;
+        let opposition = Opposition {
+            rivals: self.rivals_among(dossier, overlapping)?,
+            floored: self.floored(&dossier.payment.terms, above_floor)?,
+        };
+        Ok((dossier.state(&opposition, self.quorum), opposition))
     }
 
     pub fn status(&self, dossier: &Dossier, state: State) -> PaymentStatus {
         let (terms, votes) = (&dossier.payment.terms, dossier.timestamps(self.quorum));
-        let sway = self.quorum.sway(&votes, &self.heads);
+        let head = |(validator, &head)| if self.saw_all(validator, terms) { head } else { Timestamp::ZERO };
+        let heads: Vec<_> = (0..).map(ValidatorIndex).zip(&self.heads).map(head).collect();
+        let sway = self.quorum.sway(&votes, &heads);
         PaymentStatus {
             id: dossier.id,
             state,
@@ -140,8 +164,31 @@ impl<'a> Inquiry<'a> {
 
     /// Every other valid payment that overlaps this one and has a vote.
     pub fn rivals(&mut self, dossier: &Dossier) -> Result<Vec<Dossier>> {
+        self.rivals_among(dossier, self.neighbours(&dossier.payment.terms)?.overlapping)
+    }
+
+    /// Whether a vote of this validator for these terms cannot lie in a hole of its log.
+    fn saw_all(&self, validator: ValidatorIndex, terms: &Terms) -> bool {
+        self.whole_since[validator.as_usize()].is_none_or(|since| since + MAX_ISSUED_AHEAD < terms.issued_at)
+    }
+
+    /// The validators whose logs show a vote for any of the payments at `spots`.
+    fn floored(&mut self, terms: &Terms, spots: VecDeque<Spot>) -> Result<BTreeSet<ValidatorIndex>> {
+        let mut floored = BTreeSet::new();
+        for spot in spots {
+            let later = self.payment(spot)?.terms;
+            let dossier =
+                self.dossier(later.id(&self.holdings.network))?.filter(|_| later.payer == terms.payer);
+            // An imported vote may be ahead of its log, in which a vote for `terms` can still come first.
+            let logged = dossier.iter().flat_map(Dossier::casts).filter(|cast| !cast.is_imported());
+            floored.extend(logged.map(|cast| cast.ballot.validator).filter(|&it| self.saw_all(it, terms)));
+        }
+        Ok(floored)
+    }
+
+    fn rivals_among(&mut self, dossier: &Dossier, spots: Vec<Spot>) -> Result<Vec<Dossier>> {
         let (mut seen, mut rivals) = (BTreeSet::from([dossier.id]), Vec::new());
-        for spot in self.overlapping(&dossier.payment.terms)? {
+        for spot in spots {
             let terms = self.payment(spot)?.terms;
             let id = terms.id(&self.holdings.network);
             if terms.overlaps(&dossier.payment.terms) && seen.insert(id) {
@@ -156,17 +203,20 @@ impl<'a> Inquiry<'a> {
 
     /// A range that starts low may end anywhere, so this reads the keys of all the payer's payments that end
     /// above the start of this one. That is a handful, unless the payment is old and its payer busy.
-    fn overlapping(&self, terms: &Terms) -> Result<Vec<Spot>> {
-        let (payer, range, mut spots) = (account_tag(&terms.payer), terms.range(), Vec::new());
+    fn neighbours(&self, terms: &Terms) -> Result<Neighbours> {
+        let (payer, range, mut found) = (account_tag(&terms.payer), terms.range(), Neighbours::default());
         let mut from = [payer, range.start.0 + 1, 0];
         loop {
             let rest = from..=[payer, u64::MAX, u64::MAX];
             let rows = self.holdings.index.outgoing.scan(rest, Direction::Ascending, SCAN_ROWS)?;
-            let overlapping = rows.iter().filter(|([_, end, _], amount)| end - amount.0 < range.end.0);
-            spots.extend(overlapping.map(|&([_, _, spot], _)| Spot(spot)));
+            for &([_, end, spot], (amount, floor)) in &rows {
+                found.overlapping.extend((end - amount.0 < range.end.0).then_some(Spot(spot)));
+                found.above_floor.extend((floor > range.start).then_some(Spot(spot)));
+            }
+            found.above_floor.drain(..found.above_floor.len().saturating_sub(MAX_FLOORS));
             match rows.get(SCAN_ROWS - 1) {
                 Some(&([_, end, spot], _)) => from = [payer, end, spot + 1],
-                None => return Ok(spots),
+                None => return Ok(found),
             }
         }
     }

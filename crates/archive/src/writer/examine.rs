@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Evidence, Payment, PaymentVote, Receipt, ValidatorIndex};
+use tallyline_protocol::{Bundle, Evidence, Part, Payment, PaymentVote, Receipt, ValidatorIndex, Vote};
 use tallyline_service::api::archive::State;
 
 use super::Writer;
 use crate::address::{Address, Bitmap};
-use crate::disk::{Entry, Outcome};
-use crate::dossier::{Cast, Dossier};
+use crate::disk::{Direction, Entry, Outcome};
+use crate::dossier::{Cast, Dossier, Opposition};
 use crate::error::Result;
 use crate::query::Inquiry;
 
@@ -37,9 +37,26 @@ struct Examination<'a> {
 }
 
 impl Writer {
-    /// The next bundle that is due, if any.
-    pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
-        self.indexer.docket.poll_due(now)
+    /// The next bundle that is due, if any: from the docket, or else in its turn among the parked.
+    pub fn poll_due(&mut self, now: Duration) -> Result<Option<Address>> {
+        let (docket, index) = (&mut self.indexer.docket, &self.holdings.index);
+        if let Some(bundle) = docket.poll_due(now) {
+            if !docket.holds(bundle) {
+                index.parked.insert([([bundle.0], ())]);
+            }
+            return Ok(Some(bundle));
+        }
+        while let Some(from) = docket.poll_round(now) {
+            let next = index.parked.scan([from.0]..=[u64::MAX], Direction::Ascending, 1)?;
+            let next = next.first().map(|&([bundle], ())| Address(bundle));
+            docket.handle_parked(next, now);
+            if let Some(bundle) = next.filter(|&bundle| !docket.holds(bundle))
+                && index.tally(bundle, |tally| tally.open().next().is_some())?
+            {
+                return Ok(Some(bundle));
+            }
+        }
+        Ok(None)
     }
 
     /// Announces whatever fates can now be told among a bundle's open payments.
@@ -69,8 +86,9 @@ impl Writer {
 
     /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
     ///
-    /// It waits for any bundle on which the receipt has more than β votes. Only such a bundle could later reach a
-    /// quorum alone and announce the payment again, and an honest validator's log is about to bring it.
+    /// It waits for any bundle on which the receipt has more than β votes that were not skipped. Only such
+    /// a bundle could later reach a quorum alone and announce the payment again, and an honest validator's log is about
+    /// to bring it.
     pub fn import(&mut self, receipt: &Receipt) -> Result<bool> {
         let holdings = self.holdings.clone();
         let (quorum, dossier) =
@@ -78,7 +96,9 @@ impl Writer {
         if dossier.is_confirmed(quorum) {
             return Ok(true);
         }
-        for part in receipt.0.parts.iter().filter(|part| part.votes.len() > quorum.byzantine()) {
+        let is_to_come = |vote: &&Vote| !holdings.summary.read().has_skipped(vote);
+        let is_awaited = |part: &&Part| part.votes.iter().filter(is_to_come).count() > quorum.byzantine();
+        for part in receipt.0.parts.iter().filter(is_awaited) {
             let root = part.place.bundle(&dossier.id).expect("the receipt was verified");
             if holdings.index.bundle(&root)?.is_none() {
                 return Ok(false);
@@ -123,15 +143,15 @@ impl Examination<'_> {
     fn decide(&mut self, index: usize, dossier: &Dossier) -> Result<()> {
         self.accuse_pairs(dossier, dossier, "double_vote", Evidence::DoubleVote)?;
         if !dossier.is_announced() {
-            let (state, rivals) = self.inquiry.judge(dossier)?;
-            for rival in &rivals {
+            let (state, opposition) = self.inquiry.judge(dossier)?;
+            for rival in &opposition.rivals {
                 self.accuse_pairs(dossier, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
             }
             match state {
                 State::Confirmed => self.outcome.confirmed.insert(index),
                 State::Dead => self.outcome.dead.insert(index),
                 State::Pending | State::Contested => {
-                    self.note_stuck(dossier, &rivals);
+                    self.note_stuck(dossier, &opposition);
                     return Ok(());
                 }
             }
@@ -143,10 +163,10 @@ impl Examination<'_> {
     }
 
     /// A payment may be confirmed for its payer by votes that liars hide from us. Honest votes make up for them.
-    fn note_stuck(&mut self, dossier: &Dossier, rivals: &[Dossier]) {
+    fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
         let Some(first_vote) = dossier.casts().map(|cast| cast.ballot.timestamp).min() else { return };
         let heads = &self.inquiry.heads;
-        let mut silent = (dossier.undecided(rivals, self.inquiry.quorum))
+        let mut silent = (dossier.undecided(opposition, self.inquiry.quorum).into_iter())
             .filter(|validator| heads[validator.as_usize()] > first_vote + MISSED_AFTER)
             .peekable();
         if silent.peek().is_some() {

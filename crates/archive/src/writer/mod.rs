@@ -167,7 +167,7 @@ impl Indexer {
     fn apply_record(&mut self, address: Address, record: &Record) -> Result<()> {
         let (index, header) = (&self.holdings.index, &record.seal.header);
         let next = self.holdings.summary.read().validators[header.validator.as_usize()].next();
-        assert_eq!(header.sequence, next, "the follower yields each log in sequence");
+        assert!(header.sequence >= next, "the follower never goes back in a log");
         let bundles =
             record.stamps.iter().map(|stamp| index.bundle(&stamp.bundle)?.ok_or(Error::DamagedIndex));
         let bundles: Vec<_> = bundles.collect::<Result<_>>()?;

@@ -29,7 +29,7 @@ impl Writer {
         let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
             holdings: holdings.clone(),
-            docket: Docket::default(),
+            docket: Docket::new(tuning.open_bundles),
             touched: BTreeSet::new(),
             folder: folder.to_owned(),
             checkpoint_bytes: tuning.checkpoint_kib.max(1) << 10,

@@ -72,7 +72,16 @@ fn script(sample: &Sample, rng: &mut StdRng) -> Script {
 }
 
 fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
-    let tuning = Tuning { checkpoint_kib: 24, cache_mib: 1 };
+    open_with_room(sample, disk, folder, Tuning::default().open_bundles)
+}
+
+fn open_with_room(
+    sample: &Sample,
+    disk: &MemoryDisk,
+    folder: &Path,
+    open_bundles: usize,
+) -> Result<Writer, Error> {
+    let tuning = Tuning { checkpoint_kib: 24, cache_mib: 1, open_bundles };
     Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
 }
 
@@ -94,7 +103,7 @@ fn feed(writer: &mut Writer, script: &Script, most: usize) {
 
 fn examine(writer: &mut Writer, now: Duration, most: usize) {
     for _ in 0..most {
-        let Some(bundle) = writer.poll_due(now) else { break };
+        let Some(bundle) = writer.poll_due(now).unwrap() else { break };
         writer.examine(bundle).unwrap();
     }
 }
@@ -175,4 +184,36 @@ fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
     stamp(&mut writer, &major, 4);
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
+}
+
+#[test]
+fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announced() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let [loser, winner] =
+        [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
+    let mut last: Vec<Option<Record>> = vec![None; 6];
+    let mut seal = |writer: &mut Writer, validator: u16, second, bundle: Option<&Arc<Bundle>>| {
+        let stamps = bundle.map(|it| Stamp { bundle: it.root(), exclusions: Default::default() });
+        let (last, now) = (&mut last[usize::from(validator)], Duration::from_secs(second));
+        let record =
+            sample.record(validator, last.as_ref(), Sample::EPOCH + now, stamps.into_iter().collect());
+        let record = Followed::Record(Arc::new(last.insert(record).clone().verify(&sample.network).unwrap()));
+        let batch: Vec<_> = bundle.cloned().map(Followed::Bundle).into_iter().chain([record]).collect();
+        writer.take(&batch, now).unwrap();
+    };
+    let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
+    seal(&mut writer, 5, 0, Some(&loser));
+    (1..10).for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX));
+    assert_eq!(writer.indexer.docket.len(), 0);
+    writer.close().unwrap();
+
+    let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
+    seal(&mut writer, 0, 10, None);
+    let parked = writer.poll_due(Duration::from_secs(10)).unwrap().unwrap();
+    assert_eq!(writer.examine(parked).unwrap().unwrap().bundle.root(), loser.root());
+    (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
+    [12, 70].into_iter().for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX));
+    let mut bank = Bank::default();
+    bank.read(&writer);
+    assert_eq!(bank.dead, loser.ids());
 }

@@ -44,7 +44,7 @@ impl Writer {
             let began = Instant::now();
             if began >= rest_until || self.indexer.docket.is_full() {
                 while (began.elapsed() < SLICE || self.indexer.docket.is_full())
-                    && let Some(bundle) = self.poll_due(started.elapsed())
+                    && let Some(bundle) = self.poll_due(started.elapsed())?
                 {
                     vitals.examinations.inc();
                     // If the queue is full, the next examination tries again.

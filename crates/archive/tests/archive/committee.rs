@@ -184,6 +184,7 @@ fn configure(folder: &Path, index: usize, tuning: Tuning) -> (PathBuf, ServiceIn
         data: folder.join(&name),
         listen: free_port(),
         http: HttpConfig { requests_per_second: 0, ..HttpConfig::new(free_port()) },
+        skip_lost_history: false,
         tuning,
     };
     keys.save(&config.keys).unwrap();

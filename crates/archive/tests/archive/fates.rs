@@ -1,7 +1,7 @@
 //! Each way in which a payment's fate is decided.
 
 use tallyline_protocol::wire::encode;
-use tallyline_protocol::{Endorsement, Payment, ProofFile, Receipt, Signature, Verdict};
+use tallyline_protocol::{Endorsement, Offset, Payment, ProofFile, Receipt, Signature, Terms, Verdict};
 use tallyline_service::api::archive::{
     Accusation, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
@@ -175,4 +175,18 @@ async fn a_fork_whose_sides_went_to_different_archives_is_found() {
     rig.committee.seal(5, Vec::new());
     let _archive = rig.start(0).await;
     assert_eq!(accusations(&rig, 1).await, [(5, "fork".to_owned())]);
+}
+
+#[tokio::test]
+async fn a_payment_below_too_many_floors_is_contested_and_never_dead() {
+    let rig = Rig::new().await;
+    let (sample, _archive) = (&rig.committee.sample, rig.start(0).await);
+    let [below, at_the_floor] = [rig.payment(0, 1, 0, 10), rig.payment(0, 1, 10, 10)];
+    let later =
+        Terms { floor: Offset(10), ..sample.terms(0, 1, 20, 1) }.sign(rig.network(), &sample.wallet(0));
+    rig.stamp(&[below, at_the_floor], 0..2, &[]);
+    rig.stamp(&[later], 0..3, &[]);
+    assert_eq!(rig.state(&below).await, State::Pending, "two of the three voted for it first");
+    rig.stamp(&[later], 3..6, &[]);
+    assert_eq!((rig.state(&below).await, rig.state(&at_the_floor).await), (State::Contested, State::Pending));
 }

@@ -5,8 +5,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId};
-use tallyline_service::api::archive::{History, PaymentStatus, State};
+use tallyline_protocol::{Payment, PaymentId, Terms, Timestamp};
+use tallyline_service::api::archive::{History, LogPage, PaymentStatus, State};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -140,4 +141,34 @@ async fn the_votes_of_a_validator_that_is_away_come_from_another_archive() {
     let _archive = rig.start(0).await;
     assert!(!rig.catch_up(0).await.validators[4].connected);
     assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn told_to_skip_what_nobody_holds_an_archive_goes_on_and_claims_nothing_about_it() {
+    let rig = Rig::new().await;
+    let (archive, sample) = (rig.start(0).await, &rig.committee.sample);
+    let straddling = Terms { issued_at: SystemClock.now(), ..sample.terms(0, 1, 0, 1) };
+    let straddling = straddling.sign(rig.network(), &sample.wallet(0));
+    rig.stamp(&[straddling], 0..3, &[]);
+    acknowledged_and_pruned(&rig).await;
+    drop(archive);
+    std::fs::remove_dir_all(rig.data(0)).unwrap();
+    let config = &rig.committee.configs[0];
+    let skipping = std::fs::read_to_string(config).unwrap().replace("history = false", "history = true");
+    std::fs::write(config, skipping).unwrap();
+    rig.stamp(&[straddling], 3..5, &[]);
+    let payments = pay(&rig, 0);
+
+    // The second life knows of the holes only from its journal.
+    for _ in 0..2 {
+        let _archive = rig.start(0).await;
+        rig.follow_feed(&mut Bank { index: 1, ..Bank::default() }, |bank| {
+            bank.confirmed.len() == payments.len()
+        })
+        .await;
+        assert!(rig.catch_up(0).await.validators.iter().all(|log| log.whole_since.is_some()));
+        assert!(rig.get::<LogPage>("/v1/validators/0/log").await.unwrap().records.is_empty());
+        let status: PaymentStatus = rig.get(&format!("/v1/payments/{}", rig.id(&straddling))).await.unwrap();
+        assert_eq!((status.state, status.min), (State::Pending, Timestamp::ZERO));
+    }
 }

@@ -73,6 +73,10 @@ pub struct ValidatorStatus {
     /// The timestamp of the last record held, or 0.
     #[schema(value_type = u64)]
     pub head: Timestamp,
+    /// Null if the archive holds the log from its beginning. Otherwise part is lost, and the archive claims nothing
+    /// about what the validator stamped before this time.
+    #[schema(value_type = Option<u64>)]
+    pub whole_since: Option<Timestamp>,
     /// How long ago a record last arrived, or null if none has since the archive started.
     pub lag_ms: Option<u64>,
     /// How far its clock seems ahead of the median validator's. Network delay is part of it.
