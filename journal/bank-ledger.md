@@ -18,12 +18,13 @@ A point is refunded only when an archive shows a proof: a confirmed cancel, or p
 contested earns nothing, even where the rule would allow it.
 
 **Deposits cannot be recomputed.** All else can be had again from the feeds. So the operator's orders go to a log of
-their own, with an optional mirror on another disk, and the books are derived. Either copy may be lost. Without a
-mirror, a lost disk gives limits that are too low, never too high, until the operator repeats the deposits. Orders are
+their own, with a mirror on another disk, and the books are derived. Either copy may be lost. The mirror was optional at
+first, which let an operator lose deposits by leaving out one line. Losing both gives limits that are too low. Orders are
 written one at a time, with three fsyncs each; their rate was not measured.
 
-**Catching up.** A bank answers only after it has reached the end of one archive's feed. An old limit would be safe to
-sign, but would tell a customer that money is missing. The price is that a bank which restarts while every archive is
+**Catching up.** A bank answers only after it has reached the end of the feed of every archive that is up, or of one
+and waited 10 s for the rest. At first one was enough, and a check from outside showed a lying archive ending its feed
+early. An old limit is safe to sign, but tells a customer that money is missing. The price is that a bank which restarts while every archive is
 down gives no allowances, and wallets go on with those they hold.
 
 **Measured** on a devnet with two archives, on a machine with a load average of 120 on 32 cores; 20 probes each.

@@ -1,6 +1,6 @@
 //! The ledger joined to its disk. Every call blocks, and writes take turns.
 
-use std::iter::once;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -38,7 +38,8 @@ impl Bank {
             ConfigError::new(&config.keys, "no bank of the network file has this signing key")
         })?;
         let local = config.data.join("orders");
-        let orders = Orders::open(once(&*local).chain(config.mirror.as_deref()), (network.id(), index))?;
+        let orders = Orders::open([&*local, &config.mirror].into_iter(), (network.id(), index))?;
+        check_apart(config)?;
         let database = Database::open(&config.data.join("books"))?;
         let bank = Self { network, index, key, database, orders: Mutex::new(Some(orders)) };
         bank.in_turn(|orders| bank.replay(orders))?;
@@ -126,4 +127,18 @@ impl Bank {
     fn ledger(&self) -> Ledger<'_, Database> {
         Ledger::new(&self.network, self.index, &self.database)
     }
+}
+
+/// A mirror is worth only as much as it can fail apart from the data.
+fn check_apart(config: &Config) -> Result<(), Error> {
+    let (data, mirror) = (config.data.canonicalize()?, config.mirror.canonicalize()?);
+    if mirror.starts_with(&data) {
+        return Err(
+            ConfigError::new(&config.mirror, "`mirror` is inside `data`, and would be lost with it").into()
+        );
+    }
+    if data.metadata()?.dev() == mirror.metadata()?.dev() {
+        tracing::warn!("`mirror` is on the same disk as `data`: if that disk is lost, so are the deposits");
+    }
+    Ok(())
 }

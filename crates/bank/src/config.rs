@@ -17,10 +17,9 @@ pub struct Config {
     pub keys: PathBuf,
     /// The folder of the ledger.
     pub data: PathBuf,
-    /// A folder on another disk for a second copy of the operator's orders. With it, `data` can be lost or
-    /// rolled back and the ledger comes back whole. Without it, the operator must then repeat the deposits.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub mirror: Option<PathBuf>,
+    /// A folder on another disk for a second copy of the operator's orders. Deposits are recorded nowhere
+    /// else, so it is required. Either folder can then be lost or rolled back, and the ledger comes back whole.
+    pub mirror: PathBuf,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
     pub operator_token: PathBuf,
     /// Where the API is served.
@@ -46,6 +45,7 @@ impl Config {
         network: impl Into<PathBuf>,
         keys: impl Into<PathBuf>,
         data: impl Into<PathBuf>,
+        mirror: impl Into<PathBuf>,
         operator_token: impl Into<PathBuf>,
         http: HttpConfig,
     ) -> Self {
@@ -54,7 +54,7 @@ impl Config {
             network,
             keys,
             data,
-            mirror: None,
+            mirror: mirror.into(),
             operator_token: operator_token.into(),
             http,
             opening_deposits: Vec::new(),
@@ -63,8 +63,9 @@ impl Config {
 
     /// Makes relative paths start from the folder of `config_file`.
     pub fn resolve_paths(&mut self, config_file: &Path) {
-        let paths = [&mut self.network, &mut self.keys, &mut self.data, &mut self.operator_token];
-        for path in paths.into_iter().chain(&mut self.mirror) {
+        let paths =
+            [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token];
+        for path in paths {
             *path = resolve(config_file, &path);
         }
         self.http.resolve_paths(config_file);

@@ -5,6 +5,7 @@ use std::path::Path;
 use fjall::{Keyspace, KeyspaceCreateOptions, PersistMode};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{Amount, Offset, PublicKey, Range, wire};
+use tallyline_store::{create_folder_durably, sync_folders};
 
 use crate::Error;
 use crate::ledger::{Books, Changes, Credit, Dispute, Totals};
@@ -32,19 +33,22 @@ pub struct Database {
 
 impl Database {
     pub fn open(folder: &Path) -> Result<Self, Error> {
+        create_folder_durably(folder)?;
         // A second worker would spin whenever a compaction is queued behind another.
         let database = fjall::Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES).open()?;
         // What a killed predecessor wrote may not have reached the disk, and is about to be signed for.
         database.persist(PersistMode::SyncAll)?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        Ok(Self {
+        let books = Self {
             totals: keyspace("totals")?,
             deposits: keyspace("deposits")?,
             credits: keyspace("credits")?,
             disputes: keyspace("disputes")?,
             positions: keyspace("positions")?,
             database,
-        })
+        };
+        // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
+        Ok(sync_folders(folder).map(|()| books)?)
     }
 
     /// How many of the log's orders have been carried out.

@@ -5,8 +5,9 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_link::Backoff;
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::bank::Bank;
+use crate::catch_up::CatchUp;
 
 /// How long the archive may hold a request while it has nothing new.
 const WAIT: Duration = Duration::from_secs(2);
@@ -32,6 +34,7 @@ pub struct Follower {
     bank: Arc<Bank>,
     http: reqwest::Client,
     monitor: Monitor,
+    catch_up: Arc<Mutex<CatchUp>>,
     credited: Counter,
     bad_pages: Counter,
     caught_up_to: Gauge,
@@ -39,7 +42,9 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
+        let archives = bank.network.file().archives.iter().map(|archive| archive.link_key);
         Self {
+            catch_up: Arc::new(Mutex::new(CatchUp::new(archives))),
             credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of an archive's feed that did not verify"),
             caught_up_to: monitor
@@ -60,6 +65,10 @@ impl Follower {
                 Ok(page) => self.take(&archive, page).await?,
                 Err(error) => {
                     tracing::debug!(archive = archive.name, %error, "cannot follow an archive");
+                    // One that refuses is catching up or busy, and may yet have more than the others.
+                    if !matches!(error, CallError::Refused(_)) {
+                        self.note(|catch_up| catch_up.handle_failure(&archive.link_key));
+                    }
                     // A cursor that the archive cannot read would stop its feed for ever.
                     cursor.take_if(|_| matches!(error, CallError::Refused(problem) if problem.status == 400));
                     None
@@ -74,12 +83,20 @@ impl Follower {
             if !page.more {
                 let seconds = (page.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
                 self.caught_up_to.set(self.caught_up_to.get().max(seconds));
-                self.monitor.set_ready();
+                self.note(|catch_up| catch_up.handle_end(&archive.link_key, Instant::now()));
                 wait = WAIT;
             }
             if !page.more || !moved {
                 sleep(PAUSE).await;
             }
+        }
+    }
+
+    fn note(&self, news: impl FnOnce(&mut CatchUp)) {
+        let mut catch_up = self.catch_up.lock();
+        news(&mut catch_up);
+        if catch_up.is_done(Instant::now()) {
+            self.monitor.set_ready();
         }
     }
 
@@ -107,6 +124,7 @@ impl Follower {
             Err(error) => {
                 tracing::warn!(archive = archive.name, %error, "an archive's feed does not verify");
                 this.bad_pages.inc();
+                this.note(|catch_up| catch_up.handle_failure(&archive.link_key));
                 Ok(None)
             }
         };

@@ -6,6 +6,7 @@
 
 mod api;
 mod bank;
+mod catch_up;
 mod config;
 mod database;
 mod error;
@@ -47,7 +48,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
         monitor.set_ready();
     } else {
-        monitor.set_not_ready("it has not reached the end of any archive's feed yet");
+        monitor.set_not_ready("it has not reached the end of the archives' feeds yet");
     }
     let follower = Follower::new(bank.clone(), client::new()?, monitor.clone());
     let mut feeds: JoinSet<_> =

@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 const TOKEN: &str = "a token that is long enough";
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// An archive that ignores cursors, and repeats all that it has in every page.
+/// An archive that ignores cursors, and repeats all that it has in every page. The second is the slower.
 type Archive = Arc<Mutex<Vec<Base64>>>;
 
 /// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
@@ -40,6 +40,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
     let feed = async move || {
+        tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
         let (extract, proofs) = (Base64(wire::encode(&Extract::default())), archive.lock().clone());
         Json(FeedPage {
             cursor: "end".to_owned(),
@@ -66,8 +67,7 @@ impl Rig {
         // A loopback address of its own keeps the port free across restarts.
         let [a, b, c, ..] = NodeKeys::generate().link.public().0;
         let http = HttpConfig::new(([127, a | 1, b, c | 1], 7600).into());
-        let mut config = Config::new("network.toml", "bank.key", "data", "token", http);
-        config.mirror = Some("mirror".into());
+        let mut config = Config::new("network.toml", "bank.key", "data", "mirror", "token", http);
         config.opening_deposits.push(OpeningDeposit { account: sample.account(0), amount: Amount(1000) });
         config.resolve_paths(&folder.path().join("bank.toml"));
         std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
@@ -181,7 +181,7 @@ async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk
     let before = rig.until(0, |standing| standing.refunded >= 4).await;
     assert_eq!(before.limit, 1234);
 
-    let (data, mirror) = (rig.config.data.clone(), rig.config.mirror.clone().unwrap());
+    let (data, mirror) = (rig.config.data.clone(), rig.config.mirror.clone());
     for lost in [&[][..], &[&*data], &[&*mirror], &[&*data]] {
         rig.restart_without(lost).await;
         assert_eq!(rig.standing(0).await.unwrap(), before, "without {lost:?}");
@@ -195,4 +195,21 @@ async fn a_bank_refuses_another_banks_disk() {
     let config = Config { keys: rig.config.keys.with_extension("other"), ..rig.config.clone() };
     NodeKeys { signing: rig.sample.banks[1].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
     assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Inconsistent(_))));
+}
+
+#[tokio::test]
+async fn an_archive_that_ends_its_feed_early_does_not_make_a_bank_answer_from_an_empty_disk() {
+    let mut rig = Rig::start().await;
+    rig.publish(1, (1, 0, 0, 30), 5);
+    let before = rig.until(0, |standing| standing.received > 0).await;
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.standing(0).await.unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_bank_refuses_a_mirror_that_would_be_lost_with_its_data() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let config = Config { mirror: rig.config.data.join("mirror"), ..rig.config.clone() };
+    assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Config(_))));
 }
