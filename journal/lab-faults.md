@@ -25,3 +25,5 @@ agree on the order. So it is linear. Three files of 960,000 payments (1 GB) took
 spend whose receipt holds a vote that the liar put in no log, which no reader can get by asking validators. The design's
 answer is that readers accept receipts, and the lab had given them none. It now shows them the receipts of double spends
 that they have not confirmed, and reports how many. Honest payments are never shown: readers must find those alone.
+A review found that too lenient: it would also have covered for a reader that missed an honest vote. Now a receipt is shown
+only if it has a vote of a liar or of a validator that is down, and the reader already holds all its other votes.

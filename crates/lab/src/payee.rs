@@ -3,6 +3,7 @@
 //!
 //! On another machine than the fleet's, the figures are off by the difference between the two clocks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use anyhow::Result;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp};
-use tallyline_reader::{Event, Options, Reader, Seen};
+use tallyline_reader::{Core, Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
 use crate::clock::{self, second_of};
@@ -32,6 +33,8 @@ pub struct Goal {
     pub honest: u64,
     /// The receipts of double spends, for which a reader may need to be shown a liar's vote.
     pub rivals: Vec<Receipt>,
+    /// The validators that lied. A reader must get every other vote by itself, unless its validator is down.
+    pub liars: BTreeSet<u16>,
 }
 
 /// A running reader and what it has measured.
@@ -102,11 +105,30 @@ impl Payee {
             }
         }
         for receipt in goal.rivals {
-            if !self.rivals.contains(&receipt.payment().id(&self.network)) {
+            if !self.rivals.contains(&receipt.payment().id(&self.network))
+                && self.lacks_only_hidden_votes(&receipt, &goal.liars).await
+            {
                 self.watched.receipts_shown += 1;
                 let _the_checker_counts_it = self.reader.import(receipt).await;
             }
         }
+    }
+
+    /// Whether the reader has done all that it can for this payment. If not, showing the receipt would hide a bug.
+    async fn lacks_only_hidden_votes(&self, receipt: &Receipt, liars: &BTreeSet<u16>) -> bool {
+        let id = receipt.payment().id(&self.network);
+        let honest: Vec<_> =
+            receipt.0.votes().map(|vote| vote.validator).filter(|it| !liars.contains(&it.0)).collect();
+        let has_liar = honest.len() < receipt.0.votes().count();
+        let lacks_only_hidden = move |core: &mut Core| {
+            let held = core.view.votes(&id);
+            let (up, down): (Vec<_>, Vec<_>) =
+                honest.into_iter().partition(|&it| core.follower.progress(it).connected);
+            // A payment that it has forgotten can no longer show which votes it had.
+            (has_liar || !down.is_empty())
+                && held.is_none_or(|held| up.iter().all(|it| held[it.as_usize()].is_some()))
+        };
+        self.reader.ask(lacks_only_hidden).await
     }
 
     /// What it has measured so far.

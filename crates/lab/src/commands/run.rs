@@ -17,6 +17,7 @@ use crate::flood::{self, Flood, Flooded, Forgeries};
 use crate::history::{Manifest, Outage, Writer};
 use crate::nodes::readers::Readers;
 use crate::nodes::{Site, archives};
+use crate::payee::Goal;
 use crate::report::{Part, Report};
 use crate::usage::Usage;
 use crate::workload::{Shard, Workload};
@@ -142,7 +143,7 @@ async fn experiment(
         if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
             eprintln!("after the faults, {error}");
         }
-        readers.finish(&goal).await
+        readers.finish(&Goal { liars: faults.liars(), ..goal }).await
     };
     let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid))?;
     parts.extend(archives.into_iter().map(Part::Archived));

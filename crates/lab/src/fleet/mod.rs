@@ -102,7 +102,11 @@ impl Fleet {
         let pacer = std::thread::Builder::new().name("pacer".into());
         pacer.spawn(move || _ = done.send(self.pace(load, give_up_at, history)))?;
         let paid = paid.await??;
-        let goal = Goal { honest: paid.tally.honest_confirmed, rivals: std::mem::take(&mut rivals.lock()) };
+        let goal = Goal {
+            honest: paid.tally.honest_confirmed,
+            rivals: std::mem::take(&mut rivals.lock()),
+            liars: Default::default(),
+        };
         Ok((Paid { shard, process: meter.samples(), ..paid }, goal))
     }
 

@@ -7,12 +7,13 @@ use crate::world::World;
 
 #[test]
 fn a_receipt_spans_the_bundle_of_a_gateway_that_died_mid_broadcast() {
-    for reached in [1, 29, 31, 75, 119, 150] {
+    for reached in [1, 29, 30, 31, 75, 119, 150] {
         let mut world = World::new(150);
         let payments = world.payments(10);
         world.stamp_elsewhere(&payments, 0..reached);
         world.submit(1, &payments[3..5]);
         world.expect_confirmed(2, 110);
+        // Up to β = 29 citations may all be lies, and the other validators make a quorum without them.
         assert_eq!(world.count(Measure::Fetched), usize::from(reached > 29), "{reached}");
     }
 }
