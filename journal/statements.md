@@ -16,6 +16,11 @@ extended to, so "extends or stays put" holds by construction, and the folder can
 The second was chosen. Drawing up and rechecking are the same function, so every settlement also rechecks all
 those before it.
 
+**Final, but in no cut.** A check from outside had two validators fork while two honest ones were down. Payments of
+that time were confirmed on forked votes, so no reader re-sent them, and they stayed pending at every cut: 80 credited
+payments were in no statement. Now the settlement asks the archives for receipts. Asking about every pending payment would
+put all those in flight at the cut into the statement, at up to 16 kB each, so it asks only about those a second old.
+
 **The cost, not solved.** Each settlement audits the whole history, in time and in memory. Payments never expire,
 so "no earlier statement holds it" needs either the history or a durable set of settled ids and of the votes still
 pending. That checkpoint is the next thing to build; without it a chain at 120,000 payments a second outgrows a

@@ -27,4 +27,4 @@ pub use log::{Entry, Log, State};
 pub use progress::Progress;
 pub use remote::{Archive, Validators};
 pub use source::{Records, Source, Wanted};
-pub use statement::{Position, Settlement, Statement, recheck, settle};
+pub use statement::{Position, Settlement, Statement, recheck, settle, settle_asking};

@@ -5,15 +5,19 @@
 //! it. There is one such statement, and a later cut cannot change which, because cuts only grow.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount, BankIndex, Digest, Domain, Network, PaymentId, Receipt};
 
 use crate::cut::Cut;
 use crate::error::Error;
-use crate::log::Log;
+use crate::log::{Entry, Log, State};
 use crate::progress::Progress;
 use crate::source::Source;
+
+/// A payment that has waited this long at a cut is not merely on its way into the next.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 /// One link in a chain of statements. It promises nothing until it is rechecked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,12 +81,30 @@ struct Draft {
 pub fn settle(
     network: &Network,
     earlier: &[Statement],
-    (cut, receipts): (&Cut, &[Receipt]),
+    inputs: (&Cut, &[Receipt]),
     source: &dyn Source,
     progress: &Progress,
 ) -> Result<Settlement, Error> {
-    let inputs: Vec<_> = earlier.iter().map(Statement::inputs).chain([Inputs { cut, receipts }]).collect();
-    let mut settlements = draw_up(network, &inputs, source, progress)?;
+    settle_asking(network, earlier, inputs, source, progress, |_| Vec::new())
+}
+
+/// Like [`settle`], but `ask` is given the overdue payments, and returns whatever receipts it can find for them.
+///
+/// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked. Then it is
+/// pending or contested in the log for ever, and only a receipt can settle it.
+pub fn settle_asking(
+    network: &Network,
+    earlier: &[Statement],
+    (cut, receipts): (&Cut, &[Receipt]),
+    source: &dyn Source,
+    progress: &Progress,
+    ask: impl FnOnce(&[PaymentId]) -> Vec<Receipt>,
+) -> Result<Settlement, Error> {
+    let inputs = |receipts| earlier.iter().map(Statement::inputs).chain([Inputs { cut, receipts }]);
+    let given: Vec<_> = inputs(receipts).collect();
+    let log = rebuild(network, &given, source, progress)?;
+    let receipts = [receipts, &ask(&overdue(network, &given, &log)?)].concat();
+    let mut settlements = draw_up(network, &inputs(&receipts).collect::<Vec<_>>(), &log)?;
     compare(earlier, &settlements)?;
     Ok(settlements.pop().expect("there is one for each input"))
 }
@@ -98,19 +120,32 @@ pub fn recheck(
         return Ok(Vec::new());
     }
     let inputs: Vec<_> = statements.iter().map(Statement::inputs).collect();
-    let settlements = draw_up(network, &inputs, source, progress)?;
+    let settlements = draw_up(network, &inputs, &rebuild(network, &inputs, source, progress)?)?;
     compare(statements, &settlements).map(|()| settlements)
 }
 
-fn draw_up(
+fn rebuild(
     network: &Network,
     inputs: &[Inputs],
     source: &dyn Source,
     progress: &Progress,
-) -> Result<Vec<Settlement>, Error> {
-    let cuts: Vec<_> = inputs.iter().map(|inputs| inputs.cut).collect();
-    let log = Log::through(network, &cuts, source, progress)?;
-    let imported = imported(network, inputs, &log)?;
+) -> Result<Log, Error> {
+    Log::through(network, &inputs.iter().map(|inputs| inputs.cut).collect::<Vec<_>>(), source, progress)
+}
+
+/// The payments that no statement holds, that are not dead, and whose votes are not recent.
+fn overdue(network: &Network, inputs: &[Inputs], log: &Log) -> Result<Vec<PaymentId>, Error> {
+    let imported = imported(network, inputs, log)?;
+    let is_overdue = |entry: &&Entry| {
+        matches!(entry.state, State::Pending | State::Contested)
+            && log.past_perfect().since(entry.sway.min) >= OVERDUE_AFTER
+            && !imported.contains_key(&entry.id)
+    };
+    Ok(log.entries().iter().filter(is_overdue).map(|entry| entry.id).collect())
+}
+
+fn draw_up(network: &Network, inputs: &[Inputs], log: &Log) -> Result<Vec<Settlement>, Error> {
+    let imported = imported(network, inputs, log)?;
 
     let mut drafts: Vec<_> = inputs.iter().map(|_| Draft::new(network)).collect();
     for entry in log.entries().iter().filter(|entry| !imported.contains_key(&entry.id)) {
@@ -125,7 +160,7 @@ fn draw_up(
     }
 
     let mut settlements: Vec<Settlement> = Vec::new();
-    for (draft, cut) in drafts.into_iter().zip(cuts) {
+    for (draft, Inputs { cut, .. }) in drafts.into_iter().zip(inputs) {
         settlements.push(draft.close(settlements.last().map(Settlement::statement), cut));
     }
     Ok(settlements)

@@ -6,6 +6,7 @@
 mod commands;
 mod exit;
 mod origin;
+mod overdue;
 mod runtime;
 mod wallets;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use tallyline_audit::{Archive, Cut, Export, Flaw, Goal, Progress, Source, Validators};
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, ServiceInfo};
 use tempfile::TempDir;
 
 use crate::exit::Usage;
@@ -78,6 +78,16 @@ impl Origin {
             tracing::warn!("the cut stops short at {flaw}");
         }
         Ok(Fetched { export, flaws, _scratch: scratch })
+    }
+
+    /// The archives that it reads from.
+    pub fn archives<'a>(&self, network: &'a Network) -> &'a [ServiceInfo] {
+        let all = &network.file().archives;
+        match *self {
+            Self::Network => all,
+            Self::Archive(index) => all.get(index..=index).unwrap_or_default(),
+            Self::Validators | Self::Folder(_) => &[],
+        }
     }
 
     fn sources<'a>(

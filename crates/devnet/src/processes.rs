@@ -104,8 +104,8 @@ impl Processes {
             let http = self.started.get(&node).ok_or(Error::NotRunning(node))?.node.http.clone();
             loop {
                 let readiness = probe.ready(&http).await;
-                if let Some((id, status)) = self.reap().pop() {
-                    return Err(exited(&self.started[&id].node, status));
+                if let Some((node, status)) = self.started.values_mut().find_map(Process::reap) {
+                    return Err(exited(node, status));
                 }
                 match readiness {
                     Ok(()) => break,
@@ -148,12 +148,7 @@ impl Processes {
 
     /// The nodes that have ended by themselves since the last call.
     pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
-        let ended = |(id, process): (&NodeId, &mut Process)| {
-            let status = process.child.as_mut()?.try_wait().ok()??;
-            process.child = None;
-            Some((*id, status))
-        };
-        self.started.iter_mut().filter_map(ended).collect()
+        self.started.values_mut().filter_map(Process::reap).map(|(node, status)| (node.id, status)).collect()
     }
 
     /// Stops every node with SIGTERM, clients before their servers. Returns the nodes that did not end cleanly:
@@ -202,6 +197,14 @@ impl Processes {
         command.args(arguments).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         command.process_group(self.watchdog.id() as i32);
         command.spawn().map_err(|error| Error::Spawn(program.clone(), error))
+    }
+}
+
+impl Process {
+    fn reap(&mut self) -> Option<(&Node, ExitStatus)> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        Some((&self.node, status))
     }
 }
 

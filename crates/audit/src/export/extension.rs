@@ -100,17 +100,23 @@ impl<'a> Extension<'a> {
             return Ok(());
         }
         strand.flaw = Some(Fault::Missing.at(validator, after(base.as_ref())));
-        let mut failed = 0;
+        let (mut failed, mut pruned) = (0, None);
         for source in strand.sources.clone() {
             // What led somewhere other than the cut may be the wrong side of a fork.
             if matches!(self.goal, Goal::Cut(_)) {
                 strand.head = base;
             }
-            let Some(flaw) = self.copy_from(&Hurried(source, stragglers), strand)? else {
+            let mut flaw = self.copy_from(&Hurried(source, stragglers), strand)?;
+            // A stand-in may be behind, or empty. It has done its job only if the validator can take over.
+            if let (None, Some(validator), Goal::Newest) = (&flaw, pruned, self.goal) {
+                flaw = self.copy_from(&Hurried(validator, stragglers), strand)?;
+            }
+            let Some(flaw) = flaw else {
                 strand.flaw.take_if(|flaw| flaw.evidence().is_none() || matches!(self.goal, Goal::Cut(_)));
                 break;
             };
             failed += 1;
+            pruned = pruned.or((flaw.fault == Fault::Pruned).then_some(source));
             if strand.flaw.as_ref().is_none_or(|earlier| earlier.evidence().is_none()) {
                 strand.flaw = Some(flaw);
             }

@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tallyline_devnet::{Devnet, Manifest, Plan, Processes, Role};
+use tallyline_devnet::{Devnet, Error, Manifest, Plan, Processes, Role};
 use tallyline_service::Shutdown;
 
 use crate::exit::Usage;
 
 /// Long, because a resumed network may have much to catch up on, and a node that fails is noticed at once.
 const READY_WITHIN: Duration = Duration::from_secs(600);
+/// Once a node has failed, others may be waiting for it, and would never be ready.
+const READY_AFTER_FAILURE_WITHIN: Duration = Duration::from_secs(20);
 const REAP_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -50,12 +52,13 @@ pub async fn run(args: Args) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     let _lock = lock(&args.dir)?;
     let mut processes = Processes::new(std::env::current_exe()?)?;
-    let devnet = if Devnet::exists(&args.dir) {
+    let is_resumed = Devnet::exists(&args.dir);
+    let devnet = if is_resumed {
         resume(&args)?
     } else {
         create(&args.dir, &args.applied_to(Plan::default()), &processes)?
     };
-    let outcome = shutdown.until(supervise(&devnet, &mut processes)).await;
+    let outcome = shutdown.until(supervise(&devnet, &mut processes, is_resumed)).await;
     forget_manifest(devnet.dir());
     eprintln!("Stopping.");
     for node in processes.stop().await {
@@ -89,11 +92,34 @@ fn resume(args: &Args) -> Result<Devnet> {
     Ok(devnet)
 }
 
+/// Starts every node, and goes on without those that fail: the network is built to. It lists them all.
+async fn start_survivors(devnet: &Devnet, processes: &mut Processes) -> Result<Manifest> {
+    devnet.nodes().iter().try_for_each(|node| processes.start(node))?;
+    let (manifest, mut patience) = (processes.manifest(), READY_WITHIN);
+    loop {
+        match processes.wait_ready(patience).await {
+            Err(error @ Error::Exited { .. }) if processes.pids().next().is_some() => {
+                eprintln!("{error}\nGoing on without it. Its argv in devnet.json starts it again.");
+                patience = READY_AFTER_FAILURE_WITHIN;
+            }
+            Err(error @ Error::NotReady { .. }) if patience == READY_AFTER_FAILURE_WITHIN => {
+                eprintln!("{error}\nGoing on all the same.");
+                return Ok(manifest);
+            }
+            outcome => return Ok(outcome.map(|()| manifest)?),
+        }
+    }
+}
+
 /// Ends only if the network fails to start.
-async fn supervise(devnet: &Devnet, processes: &mut Processes) -> Result<()> {
+async fn supervise(devnet: &Devnet, processes: &mut Processes, is_resumed: bool) -> Result<()> {
     eprintln!("Starting {} processes.", devnet.nodes().len());
-    start(devnet, processes).await?;
-    processes.manifest().save(devnet.dir())?;
+    let manifest = if is_resumed {
+        start_survivors(devnet, processes).await?
+    } else {
+        start(devnet, processes).await.map(|()| processes.manifest())?
+    };
+    manifest.save(devnet.dir())?;
     introduce(devnet);
     loop {
         tokio::time::sleep(REAP_EVERY).await;

@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tallyline_audit::{Cut, Progress, Statement, json, recheck, settle};
-use tallyline_protocol::{Network, ProofFile, Receipt};
+use tallyline_audit::{Cut, Progress, Statement, json, recheck, settle_asking};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
 use tallyline_service::load_network;
+use tallyline_store::create_folder_durably;
 
 use crate::exit::Usage;
 use crate::origin::{Origin, with_progress};
+use crate::overdue;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -82,7 +84,7 @@ struct Summary<'a> {
 
 fn add(args: &Args, network: &Network, progress: &Progress) -> Result<Statement> {
     let folder = &args.statements;
-    let lock = std::fs::create_dir_all(folder).and_then(|()| File::open(folder));
+    let lock = create_folder_durably(folder).and_then(|()| File::open(folder));
     let lock = lock.context(folder.display().to_string())?;
     lock.try_lock().context("another settlement is being written to this folder")?;
 
@@ -97,7 +99,12 @@ fn add(args: &Args, network: &Network, progress: &Progress) -> Result<Statement>
     let export = origin.fetch(network, given.as_ref(), Some(&log), progress)?.export;
 
     let cut = given.as_ref().unwrap_or(export.cut());
-    let statement = settle(network, &earlier, (cut, &receipts), &export, progress)?.statement().clone();
+    // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
+    let archives = if given.is_some() { &[] } else { origin.archives(network) };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let ask = |ids: &[PaymentId]| runtime.block_on(overdue::find_receipts(network, archives, ids));
+    let statement =
+        settle_asking(network, &earlier, (cut, &receipts), &export, progress, ask)?.statement().clone();
     json::write(&file(folder, statement.number), &statement)?;
     Ok(statement)
 }
