@@ -26,8 +26,8 @@ pub struct Config {
     /// The log is kept at least this long.
     #[serde(default = "default_retention_s")]
     pub retention_s: u64,
-    /// The link keys of archives that must all hold an entry before it is pruned.
-    #[serde(default)]
+    /// The link keys of archives that must all hold an entry before it is pruned. It has no default, because
+    /// with none, history is gone for good once it is past the retention time.
     pub prune_after_archives: Vec<PublicKey>,
     /// The validator's witness.
     pub witness: WitnessAddress,

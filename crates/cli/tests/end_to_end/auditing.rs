@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
-use tallyline_devnet::Role;
+use tallyline_devnet::{Plan, Role};
 
 use crate::program::{Ran, eventually};
 use crate::rig::Rig;
@@ -78,4 +78,45 @@ fn statements_chain_while_a_validator_is_away_and_anyone_rechecks_them() {
     let path = rig.devnet.dir().join("books/statement-000000.json");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"net\": -10", "\"net\": -9")).unwrap();
     assert!(settle(&rig, "--check").expect(1).stderr.contains("statement 0 is wrong: `positions`"));
+}
+
+#[test]
+fn what_validators_have_pruned_comes_from_whichever_archive_still_has_it() {
+    let eager = toml::toml! { retention_s = 0 [tuning] segment_kib = 1 checkpoint_cycle_kib = 1 };
+    let mut rig = Rig::start(&Plan {
+        tuning: [(Role::Validator, eager)].into(),
+        banks: 0,
+        key_only_banks: 2,
+        ..Plan::default()
+    });
+    let payments = [rig.payment(0, 10), rig.payment(10, 10)];
+    rig.stamp_at(0..6, payments[0]);
+    let cut = eventually("the payment is under a cut", || {
+        Some(audit(&rig, "--from archive-1 --save-cut cut.json").json()).filter(|it| it["confirmed"] == 1)
+    });
+    let heads: Value = serde_json::from_slice(&fs::read(rig.devnet.dir().join("cut.json")).unwrap()).unwrap();
+    for validator in 0..6 {
+        let head = heads["heads"][validator]["header"]["sequence"].as_u64().unwrap();
+        eventually("the cut is pruned", || (rig.oldest_record(validator).0 > head).then_some(()));
+    }
+    assert!(audit(&rig, "--from validators").expect(1).stderr.contains("pruned"));
+    assert_eq!(audit(&rig, "--cut cut.json").json(), cut);
+
+    // An archive that answers, but from an empty disk, must not pass for the end of the logs.
+    rig.kill(Role::Archive, 0..2);
+    rig.wipe(Role::Archive, 0..1);
+    rig.restart(Role::Archive, 0..1);
+    eventually("the empty archive answers", || {
+        (audit(&rig, "--from archive-0").code == Some(0)).then_some(())
+    });
+    assert!(audit(&rig, "").expect(1).stderr.contains("quorum"));
+
+    rig.restart(Role::Archive, 1..2);
+    rig.stamp_at(0..6, payments[1]);
+    rig.wait_ready();
+    assert_eq!(audit(&rig, "--jsonl log.jsonl").json()["confirmed"], 2);
+    let listed = fs::read_to_string(rig.devnet.dir().join("log.jsonl")).unwrap();
+    let listed = listed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["id"].take());
+    assert!(listed.eq(payments.map(|payment| Value::from(payment.id(rig.devnet.network()).to_string()))));
+    assert_eq!(audit(&rig, "--cut cut.json --from archive-0").json(), cut, "it has refilled");
 }

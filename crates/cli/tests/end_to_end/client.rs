@@ -7,7 +7,7 @@ use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Bundle, Confirmation, Offset, Payment, ProofFile, Reference,
-    SecretKey, Terms, Verdict, sample,
+    SecretKey, Sequence, Terms, Verdict, sample,
 };
 use tallyline_service::{Clock, Problem, SystemClock};
 use tokio::time::timeout;
@@ -70,6 +70,15 @@ impl Rig {
 
     /// A link to a validator that has been welcomed.
     pub async fn greet(&self, validator: usize) -> (Receiver, Sender) {
+        self.welcome(validator).await.0
+    }
+
+    /// The first record that a validator has not pruned.
+    pub fn oldest_record(&self, validator: usize) -> Sequence {
+        self.runtime.block_on(self.welcome(validator)).1
+    }
+
+    async fn welcome(&self, validator: usize) -> ((Receiver, Sender), Sequence) {
         let (network, info) =
             (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
         let link = connect(&info.address, &info.link_key, None, wire::MAX_FRAME_BYTES).await.unwrap();
@@ -77,8 +86,8 @@ impl Rig {
         let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await.unwrap();
         let welcome = timeout(PATIENCE, receiver.next()).await.unwrap().unwrap();
-        assert!(matches!(welcome, FromValidator::Welcome { .. }), "{welcome:?}");
-        (receiver, sender)
+        let FromValidator::Welcome { first, .. } = welcome else { panic!("{welcome:?}") };
+        ((receiver, sender), first)
     }
 
     /// What one validator says to a bundle.

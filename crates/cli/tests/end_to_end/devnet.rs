@@ -54,3 +54,18 @@ fn the_demo_succeeds() {
     let demo = run(Path::new("."), "demo --json").json();
     assert_eq!(demo["audit"]["confirmed"], demo["payments"], "{demo}");
 }
+
+#[test]
+fn a_devnet_resumes_without_a_node_that_cannot_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut devnet, before) = start(folder.path());
+    assert_eq!(devnet.terminate(), Some(0));
+    let broken = before.iter().find(|node| node.id == Role::Validator.node(2)).unwrap();
+    std::fs::remove_dir_all(&broken.data)
+        .and_then(|()| std::fs::write(&broken.data, "not a folder"))
+        .unwrap();
+
+    let (_devnet, after) = start(folder.path());
+    assert!(after.len() == before.len() && !listens(broken));
+    run(folder.path(), "pay --dir net --from alice --to bob --amount 1").expect(0);
+}

@@ -56,6 +56,7 @@ impl Member<'_> {
         let local = [
             ("data", Value::from(role.name())),
             ("mirror", "mirror".into()),
+            ("prune_after_archives", Value::Array(Vec::new())),
             ("listen", node.listen.to_string().into()),
             ("validator", (self.index as i64).into()),
         ];

@@ -22,14 +22,14 @@ impl Rig {
         self.run(&format!("pay --dir . --from alice --to bob --json {more}"))
     }
 
-    fn wallet(&self, name: &str, command: &str) -> Vec<Value> {
+    pub fn wallet(&self, name: &str, command: &str) -> Vec<Value> {
         let ran = self.run(&format!("wallet {command} --dir . --name {name} --json")).expect(0);
         ran.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     /// Waits for a wallet to have this much, and fails at once if it has more.
     #[track_caller]
-    fn assert_spendable(&self, name: &str, amount: u64) {
+    pub fn assert_spendable(&self, name: &str, amount: u64) {
         let balance = eventually("the bank has caught up", || {
             let ran = self.run(&format!("wallet balance --dir . --name {name} --json"));
             (ran.code == Some(0)).then(|| ran.json()).filter(|it| it["spendable"].as_u64().unwrap() >= amount)

@@ -1,0 +1,98 @@
+//! A validator lies over real links, and what it did ends in a file that anyone can check.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tallyline_devnet::Role;
+use tallyline_protocol::{Bundle, Endorsement, Part, Payment, ProofFile, Receipt, Signature};
+
+use crate::liar::{LIAR, Liar};
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+fn alone(rig: &Rig, payment: Payment) -> Bundle {
+    Bundle::new(rig.devnet.network(), vec![payment])
+}
+
+/// Stops the network, and returns the offences that the files in `folder` prove.
+fn offences(mut rig: Rig, folder: &str) -> Vec<Value> {
+    rig.runtime.block_on(rig.processes.stop());
+    let mut files: Vec<_> =
+        fs::read_dir(rig.devnet.dir().join(folder)).unwrap().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    let verify = |file: &std::path::PathBuf| {
+        let mut verdict = rig.run(&format!("verify --network network.toml --json {}", file.display())).json();
+        assert_eq!(verdict["validator"], LIAR.0);
+        verdict["offence"].take()
+    };
+    files.iter().map(verify).collect()
+}
+
+#[test]
+fn a_fork_whose_sides_went_to_different_readers_is_saved_as_evidence() {
+    let mut rig = Rig::whole();
+    let sides = [0, 10].map(|offset| [alone(&rig, rig.payment(offset, 10))]);
+    let _liar = Liar::start(&mut rig, &sides[0], &sides[1]);
+    let mut reader =
+        Background::start(rig.devnet.dir(), "follow --network network.toml --json --evidence found");
+    reader.events().find(|event| event["event"] == "evidence").unwrap();
+    drop(reader);
+    assert_eq!(offences(rig, "found"), ["fork"]);
+}
+
+#[test]
+fn an_audit_saves_evidence_of_each_offence_in_a_log() {
+    let mut rig = Rig::whole();
+    let (payment, rival) = (rig.payment(0, 10), rig.payment(5, 10));
+    let forged = Payment { signature: Signature([9; 64]), ..rig.payment(100, 1) };
+    let again = Bundle::new(rig.devnet.network(), vec![rig.payment(200, 1), payment]);
+    let log = [alone(&rig, payment), alone(&rig, rival), alone(&rig, forged), again];
+    let _liar = Liar::start(&mut rig, &[], &log);
+    assert_eq!(rig.run("audit --network network.toml --evidence found --json").json()["evidence"], 3);
+    assert_eq!(offences(rig, "found"), ["double_vote", "invalid_vote", "overlapping_votes"]);
+}
+
+/// Has four honest validators vote for a new payment, and the fifth for a rival, so that only the liar can confirm it.
+fn one_vote_short(rig: &Rig, payment: Payment) -> Endorsement {
+    rig.stamp_at(4..5, rig.payment(payment.terms.offset.0, 1));
+    let votes = (0..4).map(|validator| rig.offer(validator, &[payment]).unwrap().vote.unwrap()).collect();
+    Endorsement { payment, parts: vec![Part { place: alone(rig, payment).place(0), votes }] }
+}
+
+#[test]
+fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
+    let mut rig = Rig::whole();
+    let (forked, hidden) = (rig.payment(0, 10), rig.payment(10, 7));
+    let to_archives = [alone(&rig, forked)];
+    // No archive may spread a payment while the votes are being arranged.
+    rig.kill(Role::Archive, 0..2);
+    one_vote_short(&rig, forked);
+    let mut receipt = one_vote_short(&rig, hidden);
+    rig.restart(Role::Archive, 0..2);
+    let liar = Liar::start(&mut rig, &to_archives, &[]);
+    let settle =
+        |more: &str| rig.run(&format!("settle --network network.toml --statements books --json {more}"));
+    let owed =
+        |mut statement: Value| json!([statement["payments"].take(), statement["positions"][1]["net"].take()]);
+
+    // The archives have confirmed the first, on their side of the fork.
+    let first = eventually("the first is overdue", || Some(owed(settle("").json())).filter(|it| it[0] != 0));
+    assert_eq!(first, json!([1, 10]));
+
+    // Only its payer has the receipt of the second, and the settlement says that it is missing.
+    let id = hidden.id(rig.devnet.network()).to_string();
+    eventually("the second is overdue", || {
+        let ran = settle("");
+        let is_named = ran.stderr.contains(&id);
+        assert_eq!(owed(ran.json()), json!([0, 0]));
+        is_named.then_some(())
+    });
+    receipt.parts[0].votes.push(liar.hidden_vote(&alone(&rig, hidden)));
+    let file = ProofFile::Receipt(Receipt(receipt)).encode(rig.devnet.network());
+    fs::write(rig.devnet.dir().join("late"), file).unwrap();
+    assert_eq!(owed(settle("--receipt late").json()), json!([1, 7]));
+    let again = settle("--receipt late");
+    assert!(!again.stderr.contains(&id));
+    assert_eq!(owed(again.json()), json!([0, 0]));
+    settle("--check").expect(0);
+}

@@ -1,0 +1,97 @@
+//! Power cuts for real programs, with no need for root.
+//!
+//! A killed process loses nothing, since the kernel has its writes. So `power.c` records what each sync made durable,
+//! and a cut rebuilds the folder from that alone: every byte and every name that was not synced is gone.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::program::{TALLYLINE, finish};
+
+const IS_FOLDER: u32 = 0o40000;
+
+/// The power to some folders, which one process at a time may write to.
+pub struct Power {
+    folders: Vec<PathBuf>,
+    scratch: TempDir,
+}
+
+impl Power {
+    /// All that is in `folders` now is durable.
+    pub fn on(folders: &[&Path]) -> Self {
+        let power =
+            Self { folders: folders.iter().map(PathBuf::from).collect(), scratch: TempDir::new().unwrap() };
+        let mut compile = Command::new("cc");
+        compile.args([
+            "-shared",
+            "-fPIC",
+            concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/power.c"),
+            "-o",
+        ]);
+        compile.arg(power.scratch.path().join("power.so"));
+        finish(compile).expect(0);
+        power.sync_all();
+        power
+    }
+
+    /// The command line that runs `argv` on this power.
+    pub fn argv(&self, argv: impl IntoIterator<Item = impl Into<String>>) -> Vec<String> {
+        let scratch = self.scratch.path().display();
+        let env =
+            ["env".to_owned(), format!("LD_PRELOAD={scratch}/power.so"), format!("SYNCED={scratch}/synced")];
+        env.into_iter().chain(argv.into_iter().map(Into::into)).collect()
+    }
+
+    /// `tallyline LINE` in `folder`, on this power.
+    pub fn tallyline(&self, folder: &Path, line: &str) -> Command {
+        let mut command = self.command([TALLYLINE].into_iter().chain(line.split_whitespace()));
+        command.current_dir(folder);
+        command
+    }
+
+    /// Loses all that was not synced. The process must have ended.
+    pub fn cut(&self) {
+        for folder in &self.folders {
+            let inode = folder.metadata().unwrap().ino();
+            fs::remove_dir_all(folder).unwrap();
+            self.rebuild(folder, inode);
+        }
+        fs::remove_dir_all(self.synced()).unwrap();
+        self.sync_all();
+    }
+
+    fn rebuild(&self, folder: &Path, inode: u64) {
+        fs::create_dir(folder).unwrap();
+        for line in fs::read_to_string(self.synced().join(inode.to_string())).unwrap_or_default().lines() {
+            let [inode, mode, name] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else { panic!("{line}") };
+            let (path, mode) = (folder.join(name), u32::from_str_radix(mode, 8).unwrap());
+            if mode & IS_FOLDER != 0 {
+                self.rebuild(&path, inode.parse().unwrap());
+            } else {
+                fs::rename(self.synced().join(inode), &path).or_else(|_| fs::write(&path, [])).unwrap();
+            }
+            fs::set_permissions(path, Permissions::from_mode(mode & 0o777)).unwrap();
+        }
+    }
+
+    fn sync_all(&self) {
+        fs::create_dir(self.synced()).unwrap();
+        let mut sync = self.command(["find"]);
+        sync.args(&self.folders).args(["-exec", "sync", "{}", "+"]);
+        finish(sync).expect(0);
+    }
+
+    fn command<'a>(&self, argv: impl IntoIterator<Item = &'a str>) -> Command {
+        let mut command = Command::new("env");
+        command.args(&self.argv(argv)[1..]);
+        command
+    }
+
+    fn synced(&self) -> PathBuf {
+        self.scratch.path().join("synced")
+    }
+}

@@ -1,0 +1,110 @@
+//! What a wallet, a till or a bank has acted on or reported is still there after its machine loses power.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_protocol::sample::Sample;
+use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::api::client::{self, call};
+
+use crate::power::Power;
+use crate::program::{Background, PATIENCE, TALLYLINE, finish};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+
+#[test]
+fn a_cut_loses_what_was_not_synced_but_not_a_new_wallets_key() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("network.toml"), Sample::new(1, 6).network.to_toml()).unwrap();
+    let (dir, power) = (folder.path(), Power::on(&[folder.path()]));
+    let made = finish(power.tallyline(dir, "wallet create --dir . --name carol --bank 0 --json")).json();
+    std::fs::write(dir.join("unsynced"), "gone").unwrap();
+    power.cut();
+    assert!(!dir.join("unsynced").exists());
+    assert_eq!(
+        made["account"],
+        tallyline_wallet::Wallet::account_in(dir.join("wallets/carol")).unwrap().to_string()
+    );
+}
+
+#[test]
+fn a_purse_remembers_every_payment_that_left_it() {
+    const BILLS: u64 = 20;
+    let mut rig = Rig::whole();
+    // With no archive to restore from, a forgotten payment would be signed again, and its twin would never confirm.
+    rig.kill(Role::Archive, 0..2);
+    let (dir, power) = (rig.devnet.dir(), Power::on(&[&rig.devnet.wallet("alice")]));
+    for bill in 0..BILLS {
+        let line = format!("pay --dir . --from alice --to bob --amount 7 --json --reference bill-{bill}");
+        let paying = Background(power.tallyline(dir, &line).stdout(Stdio::null()).spawn().unwrap());
+        std::thread::sleep(Duration::from_micros(bill * bill * 200));
+        drop(paying);
+        power.cut();
+        let paid = finish(power.tallyline(dir, &line)).json();
+        power.cut();
+        let held = rig.wallet("alice", "list").pop().unwrap();
+        assert_eq!((&held["id"], &held["state"]), (&paid["id"], &"confirmed".into()));
+        power.cut();
+    }
+    rig.assert_audit(BILLS);
+    rig.assert_spendable("alice", START - 7 * BILLS);
+}
+
+#[test]
+fn a_till_keeps_every_taking_that_it_reported() {
+    let mut rig = Rig::whole();
+    let power = Power::on(&[&rig.devnet.wallet("bob")]);
+    let mut reported = Vec::new();
+    for number in 0..4 {
+        let line = format!("wallet watch --dir . --name bob --json --start {number}");
+        let mut till =
+            Background(power.tallyline(rig.devnet.dir(), &line).stdout(Stdio::piped()).spawn().unwrap());
+        let paid = rig.run("pay --dir . --from alice --to bob --amount 7 --json").json();
+        reported.extend(till.events().next());
+        assert_eq!(reported[number]["id"], paid["id"]);
+        drop(till);
+        power.cut();
+    }
+    rig.kill(Role::Archive, 0..2);
+    assert_eq!(rig.wallet("bob", "watch --count 4"), reported);
+}
+
+#[test]
+fn a_bank_keeps_every_deposit_that_it_answered_and_credits_each_payment_once() {
+    let mut rig = Rig::whole();
+    let (bank, mirror) = (
+        rig.node(Role::Bank.node(1)).clone(),
+        rig.devnet.dir().join("mirrors").join(Role::Bank.node(1).to_string()),
+    );
+    // It begins on empty disks, so that making its folders is tested too.
+    rig.kill(Role::Bank, 1..2);
+    rig.wipe(Role::Bank, 1..2);
+    std::fs::remove_dir_all(&mirror).and_then(|()| std::fs::create_dir(&mirror)).unwrap();
+    let power = Power::on(&[&bank.data, &mirror]);
+    rig.processes.start_with(&bank, power.argv(bank.argv(TALLYLINE.as_ref()))).unwrap();
+    let url = format!("{}/v1/accounts/{}", bank.http, rig.devnet.customers().unwrap()[1].account);
+    let token = rig.devnet.operator_token(1).unwrap();
+
+    for round in 1..=8 {
+        rig.wait_ready();
+        rig.run("pay --dir . --from alice --to bob --amount 7").expect(0);
+        let deposit =
+            client::new().unwrap().put(format!("{url}/deposits/cash-{round}")).json(&Deposit { amount: 100 });
+        let standing: Standing =
+            rig.runtime.block_on(async { call(deposit.bearer_auth(&token), PATIENCE).await }).unwrap();
+        assert_eq!(standing.deposited, u128::from(START + 100 * round));
+        std::thread::sleep(Duration::from_millis(20 * (round - 1)));
+        rig.kill(Role::Bank, 1..2);
+        power.cut();
+        // Now and then the mirror has to do alone.
+        if round % 4 == 2 {
+            std::fs::read_dir(&bank.data)
+                .unwrap()
+                .for_each(|it| std::fs::remove_dir_all(it.unwrap().path()).unwrap());
+        }
+        rig.restart(Role::Bank, 1..2);
+    }
+    rig.assert_spendable("bob", START + 8 * 107);
+}
