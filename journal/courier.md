@@ -37,4 +37,5 @@ Pooling helps because the same 120 keys repeat. It showed no gain for large bund
 courier that keeps up pays the first row's price, near four cores at 120,000 a second in bundles of 48, and gets
 cheaper as it falls behind.
 
-**Limit.** A gateway that freezes is found only after 250 ms, so the payments it took meanwhile miss 300 ms.
+**Since then.** A frozen gateway was found only after 250 ms, and a stalled quorum set off hedges that outlasted it.
+[Recovering from a stall](recovering-from-a-stall.md) has the rules that replaced those.

@@ -27,6 +27,8 @@ The limit holds payments back in the gateway's lanes, one for each client, and w
 told `Busy`. So there is one rule for shedding, whether the bottleneck is the validators or the gateway's own cores,
 and a client that asks for less than its share is not shed at all.
 
+A stall of up to 2 s no longer counts as lateness: see [recovering from a stall](recovering-from-a-stall.md).
+
 ## Stragglers
 
 Bytes in a socket cannot be recalled. So a validator that is 400 ms behind the quorum is sent nothing but one bundle a
