@@ -39,15 +39,15 @@ It does not model TCP or a gateway's cores. Steady p99 is 104 ms. Each cell is b
 
 | Fault | Slowest, ms | Worst second's p99 | `Busy` | Hedges |
 |---|---|---|---|---|
-| Validator, 1 s | 1,847 → 1,040 | 1,799 → 1,035 | 145,768 → 0 | 30,224 → @V1@ |
-| Validator, 2 s | 6,316 → 2,040 | 4,535 → 2,035 | 619,813 → 0 | 289,677 → @V2@ |
-| Witness, 1 s | 1,556 → 1,040 | 1,514 → 1,029 | 111,000 → 0 | 30,224 → @W@ |
+| Validator, 1 s | 1,847 → 1,040 | 1,799 → 1,035 | 145,768 → 0 | 30,224 → 4,011 |
+| Validator, 2 s | 6,316 → 2,040 | 4,535 → 2,035 | 619,813 → 0 | 289,677 → 3,890 |
+| Witness, 1 s | 1,556 → 1,040 | 1,514 → 1,029 | 111,000 → 0 | 30,224 → 4,248 |
 | One gateway's link, 1 s | 889, and not recovering → 293 | 882 → 216 | 0 | 1,907 → 1,627 |
 | Gateway frozen, 2 s | 392 → 279 | 239 → 104 | 0 | 2,495 → 1,613 |
 
 After the 2 s stall, latency is normal 2 s after its end; it took 4 s. After a 6 s outage, p99 of new payments is under
-@LONG@ ms from the second second on; it stayed over 1 s for seven. Offered 360,000 a second, seconds 2 to 4 confirmed
-@OVER@ thousand; they had confirmed 103, 199 and 232.
+500 ms from the second second on; it stayed over 1 s for seven. Offered 360,000 a second, seconds 2 to 4 confirmed
+232, 230 and 236 thousand; they had confirmed 103, 199 and 232.
 
 ## On real processes
 
@@ -67,7 +67,7 @@ The first row's "after" is from before the hedge delay counted deviations.
 
 - **Hedging at a fixed multiple of the mean** was ideal in virtual time. On a jittery machine it sent 15,811 hedges where
   the old rule had sent 4,137. Counting deviations, and leaving a gateway that still answers until 250 ms, gave 3,043.
-- **No hedge at all without proof** sent a tenth as many in a stall, but a frozen gateway's slowest took 329 ms, not 279.
+- **Scouts alone, with a margin of a third,** sent a tenth as many in a stall, but a frozen gateway's slowest took 329 ms, not 279.
 - **A higher target delay** (not measured) would hold a real overload at that delay too.
 - **A stream of probes on a spare gateway** (not measured) would have the proof ready, but costs a quorum of signatures
   for each probe, all day.
