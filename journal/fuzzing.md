@@ -15,7 +15,7 @@ Each target ran for ten minutes on one core of a busy machine.
 | `bundle` | 9 | `feed_page` | 26 |
 | `record` | 10 | `log_recovery` | 5 |
 | `proof_file` | 25 | `replay` | 16 |
-| `receipt_batch` | 26 | `witness_link` | 34 |
+| `receipt_batch` | 26 | `witness_link` | 54 |
 | `extract` | 22 | | |
 
 Two findings, both needing a faulty witness, and both now tests in `crates/validator/tests/rules/restarts.rs`:
