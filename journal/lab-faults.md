@@ -27,3 +27,6 @@ answer is that readers accept receipts, and the lab had given them none. It now 
 that they have not confirmed, and reports how many. Honest payments are never shown: readers must find those alone.
 A review found that too lenient: it would also have covered for a reader that missed an honest vote. Now a receipt is shown
 only if it has a vote of a liar or of a validator that is down, and the reader already holds all its other votes.
+
+**A race in the lab itself.** One power loss ended with a validator exiting by itself. The lab sends SIGUSR2 and then SIGCONT, in
+case the validator is paused. If it had stopped itself between the two, it woke on a dead disk, and rightly gave up. It now stops again.

@@ -77,7 +77,8 @@ pub async fn run(args: Args) -> Result<()> {
             power_loss.recv().await;
             // Nothing else on this thread runs again, so the validator sends nothing more.
             tracing::warn!(unsynced_changes = ?disk.lose_power(), "the power has failed");
-            kill_process(getpid(), Signal::STOP)
+            // The SIGCONT that lets a paused validator get this far may come only after it has stopped itself.
+            while kill_process(getpid(), Signal::STOP).is_ok() {}
         });
         environment
     } else {
