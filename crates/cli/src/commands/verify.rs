@@ -19,7 +19,8 @@ const MAX_PROOF_BYTES: u64 = 64 << 20;
   tallyline verify --network net/network.toml paid.receipt
   tallyline verify --network net/network.toml --json fork.evidence
 
-Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a proof of death holds too.")]
+Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a proof of death holds too.
+A statement rests on the whole log, so it is rechecked by `tallyline settle --check`.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
