@@ -59,6 +59,7 @@ One run each, on a shared machine with load averages of 50 to 130, which could n
 | 6 at 80 ms, a gateway frozen 2 s | worst second's p99 561 ms | 329 ms |
 | The same, two witnesses paused 1 s | slowest 1,162 ms, 7,330 `Busy` | 1,137 ms, none |
 | 11 validators, 20,000/s, four paused 3 s: p99 in the seconds after | 1,019, 1,196, 864, 296 | 1,163, 147, 42, 47 |
+| 6 validators, 12,000/s, two paused 8 s | not run | p99 479 ms in the first second after, 540 at worst |
 | 6 at 80 ms, from silence to 30,000/s | starved of cores, so no figure | first second's p99 224 ms |
 
 The first row's "after" is from before the hedge delay counted deviations.
@@ -66,7 +67,9 @@ The first row's "after" is from before the hedge delay counted deviations.
 ## What lost
 
 - **Hedging at a fixed multiple of the mean** was ideal in virtual time. On a jittery machine it sent 15,811 hedges where
-  the old rule had sent 4,137. Counting deviations, and leaving a gateway that still answers until 250 ms, gave 3,043.
+  the old rule had sent 4,137. Counting deviations, and leaving a gateway that still answers until 250 ms, gave 3,043
+  at a load average of 53, but 12,663 at 144 (and 391 ms for the frozen gateway). So how much that helped is not known, and a
+  starved machine still hedges about 7% of its payments.
 - **Scouts alone, with a margin of a third,** sent a tenth as many in a stall, but a frozen gateway's slowest took 329 ms, not 279.
 - **A higher target delay** (not measured) would hold a real overload at that delay too.
 - **A stream of probes on a spare gateway** (not measured) would have the proof ready, but costs a quorum of signatures
