@@ -57,7 +57,7 @@ impl Wallet {
         sender.hang_up(&error).await;
     }
 
-    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, mut toll: Toll) -> Result<(), Error> {
+    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, toll: Toll) -> Result<(), Error> {
         loop {
             let payments = arrived(receiver).await?;
             let mut rest = &payments[..];

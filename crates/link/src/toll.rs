@@ -1,50 +1,64 @@
 //! Slows the reading of links that send too much.
 //!
 //! A server can shed what it is sent, but receiving it and saying so still cost something, and a link that is not
-//! read costs nothing. So what a link sends earns it a pause, longer for each other link of the same toll that is
-//! pausing. Together they keep to the toll's rate, and a link that sends little waits little.
+//! read costs nothing. So while the links of one toll are over its rate together, what each sends earns it a pause,
+//! longer for each other link that is pausing. That shares the rate evenly, and a link that sends little waits little.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
-/// How far ahead of its share a link may be before it is made to pause.
-const BURST: Duration = Duration::from_millis(10);
+/// How far ahead of the rate the links may be before any is made to pause.
+const BURST: Duration = Duration::from_millis(20);
+/// A flood is forgiven this long after its end, at the latest.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 
-/// One link's account. Its clones share the rate.
+/// A rate that its clones share.
 #[derive(Clone, Debug)]
 pub struct Toll {
     per_second: u32,
-    pausing: Arc<AtomicU32>,
-    paid_until: Instant,
+    account: Arc<Mutex<Account>>,
+}
+
+#[derive(Debug)]
+struct Account {
+    spent_until: Instant,
+    pausing: u32,
 }
 
 /// Counts one link as pausing, until it is dropped.
-struct Pause<'a>(&'a AtomicU32);
+struct Pause<'a>(&'a Mutex<Account>);
 
 impl Toll {
     /// Lets through this many a second of whatever the caller counts.
     pub fn new(per_second: u32) -> Self {
-        Self { per_second, pausing: Arc::default(), paid_until: Instant::now() }
+        Self {
+            per_second,
+            account: Arc::new(Mutex::new(Account { spent_until: Instant::now(), pausing: 0 })),
+        }
     }
 
-    /// Pays for `count` of them, and pauses if the link is over its share.
-    pub async fn pay(&mut self, count: usize) {
-        let (now, sharers) = (Instant::now(), 1 + self.pausing.load(Relaxed));
-        self.paid_until =
-            self.paid_until.max(now) + Duration::from_secs(count as u64) * sharers / self.per_second;
-        if self.paid_until > now + BURST {
-            self.pausing.fetch_add(1, Relaxed);
-            let _pause = Pause(&self.pausing);
-            sleep_until(self.paid_until).await;
-        }
+    /// Pays for `count` of them, and pauses if the toll's links are over its rate.
+    pub async fn pay(&self, count: usize) {
+        let (now, worth) = (Instant::now(), Duration::from_secs(count as u64) / self.per_second);
+        let sharers = {
+            let mut account = self.account.lock();
+            account.spent_until = account.spent_until.clamp(now, now + MAX_DEBT) + worth;
+            if account.spent_until <= now + BURST {
+                return;
+            }
+            account.pausing += 1;
+            account.pausing
+        };
+        let _pause = Pause(&self.account);
+        sleep(worth * sharers).await;
     }
 }
 
 impl Drop for Pause<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.0.lock().pausing -= 1;
     }
 }

@@ -195,8 +195,9 @@ async fn strangers_cannot_keep_a_listed_key_out_and_are_told_when_there_is_no_ro
 async fn links_that_share_a_toll_share_its_rate() {
     let (toll, began) = (Toll::new(1000), std::time::Instant::now());
     let mut links = tokio::task::JoinSet::new();
-    for mut toll in std::iter::repeat_n(toll, 20) {
-        links.spawn(async move { toll.pay(20).await });
+    // Each sends so little that it would never pause on its own account.
+    for toll in std::iter::repeat_n(toll, 100) {
+        links.spawn(async move { toll.pay(5).await });
     }
     links.join_all().await;
     assert!(began.elapsed() >= Duration::from_millis(400));

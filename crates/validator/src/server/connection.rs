@@ -85,7 +85,7 @@ enum Hangup {
 }
 
 impl Connection {
-    async fn run(&self, receiver: &mut Receiver, mut toll: Toll) -> Result<(), Hangup> {
+    async fn run(&self, receiver: &mut Receiver, toll: Toll) -> Result<(), Hangup> {
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
