@@ -42,6 +42,12 @@ the backstop would only ever find a fork already made. It costs every restart th
 after 30 s the validator refuses every payment as dated too far ahead. So until the witness's clock agrees, time runs
 on from the last believed reading.
 
+**A damaged entry is mended in place.** It used to stop a start, or end every reader's link that needed it, for ever.
+Dropping the log from there and refilling it would lose data if the witness's copy were damaged further on. So the
+witness's entry is written over it, and only if the local record's checksums agree. A damaged record *header* cannot be
+mended so: in the last file it passes for a torn tail and is refilled, and in an older one the operator is told to empty
+the folder. A witness's own damage is found only when it is read.
+
 ## What remains
 
 If both disks are rolled back and nobody shows a seal in time, the validator counts as one of the β. So does one whose

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::link::{HANDSHAKE_TIMEOUT, prepare};
-use crate::{Error, Link, Result, Seat, Seats, tcp, tls};
+use crate::{Error, Link, Result, Seats, tcp, tls};
 
 const MAX_STRANGERS: usize = 4096;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
@@ -154,19 +154,22 @@ impl Door {
             prepare(TcpStream::from_std(socket.into_std()?)?)?
         };
         let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-        let link = Link::new(handshake.await.map_err(|_| Error::TimedOut)??.into(), address, self.max_frame);
-        let Some(seat) = self.seat(&link) else {
+        let stream = handshake.await.map_err(|_| Error::TimedOut)??;
+        let (socket, session) = stream.get_ref();
+        let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
+        let seat = match key.and_then(|key| self.listed.get(&key)) {
+            // The seats are the key's, wherever it calls from.
+            Some(seats) => seats.take(Ipv4Addr::LOCALHOST.into()),
+            None => {
+                tcp::hold_little(socket.get_ref())?;
+                self.strangers.take(address.ip())
+            }
+        };
+        let link = Link::new(stream.into(), address, self.max_frame);
+        let Some(seat) = seat else {
             link.split().1.hang_up(&Error::NoSeat).await;
             return Err(Error::NoSeat);
         };
         self.links.send(link.seated(seat)).await.map_err(|_| Error::Closed)
-    }
-
-    fn seat(&self, link: &Link) -> Option<Seat> {
-        match link.peer().and_then(|key| self.listed.get(&key)) {
-            // The seats are the key's, wherever it calls from.
-            Some(seats) => seats.take(Ipv4Addr::LOCALHOST.into()),
-            None => self.strangers.take(link.peer_address().ip()),
-        }
     }
 }

@@ -22,6 +22,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
+/// Keeps the kernel from holding megabytes for a peer that does not read. Bytes on their way are not limited.
+pub(crate) fn hold_little(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
+    Ok(())
+}
+
 /// Sends without delay, and fails the connection once the peer's machine has been silent for `patience`.
 ///
 /// Keepalive probes cover an idle connection; the user timeout covers one with unacknowledged bytes, which the

@@ -101,8 +101,8 @@ fn payments_that_never_get_a_quorum_fail_the_run_without_a_violation() {
 }
 
 #[test]
-fn honest_payments_are_confirmed_through_floods_of_forgeries_and_deaf_clients() {
-    for kind in ["forged-links", "forged-bundles", "deaf"] {
+fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
+    for kind in ["forged-links", "forged-bundles", "status"] {
         let report = survive(2, &format!("--flood {kind}"), json!([]));
         assert!(report["flood"]["per_second"].as_u64() > Some(0), "{kind}");
     }
