@@ -30,6 +30,8 @@ the payee's p99, in ms; ∞ means unconfirmed 8 s after the load. Three runs wit
 
 (*) With forgeries already dealt with: 5,078 of 30,000 were confirmed.
 
+The table was measured before the cap on unsent bytes, below.
+
 With 11 validators and 20,000 a second, the payer's p99 was 146 ms with no flood, 53 under `forged-links`, 98 under
 `replays`, 42 under `forged-bundles` and 684 under `status`. **Under `deaf` it missed in two of five runs**: 1,360, 469
 and 528 ms, and with unsent bytes capped 1,122 and 467. In those two, and under `status`, the fleet itself sent 120 to
