@@ -1,7 +1,7 @@
 //! Schemathesis against the OpenAPI documents that a real gateway, archive and bank serve.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -9,14 +9,15 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::shell::{command, require_package, root, run};
+use crate::shell::{root, run, target};
 
 const SCHEMATHESIS: &str = "schemathesis==4.32.5";
 const READY_WITHIN: Duration = Duration::from_secs(120);
 
 pub fn test() -> Result<()> {
     crate::rust::build()?;
-    let (schemathesis, folder) = (install()?, tempfile::tempdir()?);
+    let schemathesis = crate::python::install(&[SCHEMATHESIS])?.join("schemathesis");
+    let folder = tempfile::tempdir()?;
     let dir = folder.path();
     let mut devnet = Devnet(tallyline("devnet", dir).spawn()?);
     let manifest = devnet.manifest(dir)?;
@@ -38,25 +39,10 @@ pub fn test() -> Result<()> {
     Ok(())
 }
 
-fn target() -> PathBuf {
-    root().join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
-}
-
 fn tallyline(arguments: &str, dir: &Path) -> Command {
     let mut tallyline = Command::new(target().join("debug/tallyline"));
     tallyline.args(arguments.split(' ')).arg("--dir").arg(dir);
     tallyline
-}
-
-fn install() -> Result<PathBuf> {
-    let environment = target().join("python");
-    if !environment.join("bin/pip").exists() {
-        require_package("python3 -m ensurepip --version", "python3-venv")?;
-        run(command("python3 -m venv").arg(&environment))?;
-    }
-    let arguments = ["install", "--quiet", "--disable-pip-version-check", SCHEMATHESIS];
-    run(Command::new(environment.join("bin/pip")).args(arguments))?;
-    Ok(environment.join("bin/schemathesis"))
 }
 
 /// A running devnet. Its nodes end with it.

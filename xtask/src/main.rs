@@ -6,6 +6,7 @@
 mod api;
 mod bugs;
 mod node;
+mod python;
 mod rust;
 mod shell;
 
@@ -24,6 +25,7 @@ const STEPS: &[Step] = &[
     ("sdk", node::sdk),
     ("explorer", node::explorer),
     ("api", api::test),
+    ("blackbox", python::blackbox),
 ];
 
 fn main() -> ExitCode {
