@@ -1,5 +1,6 @@
 """P5 and P6: what honest validators sign, whatever was done to them."""
 
+import math
 from collections import Counter
 
 from ..journal import SECOND
@@ -10,6 +11,7 @@ from .registry import STUCK, check
 
 MOST_AHEAD = 30 * SECOND
 MOST_LEAP = 5 * SECOND
+CRASHES = ("kill", "power_loss")
 
 
 @check("P5")
@@ -99,8 +101,12 @@ def absences(h: History) -> list[tuple[int, int, int]]:
 @check("P6", STUCK)
 def every_scheduled_crash_was_seen(h: History):
     """Otherwise the check below would have nothing to look at."""
-    seen = {validator for validator, _, _ in absences(h)}
-    yield from (f"validator {v} was never seen down" for v in h.validators_in("kill", "power_loss") - seen - h.liars)
+    crashes = [(v, f.start) for f in h.faults if f.kind in CRASHES for v in indexes(f.nodes, "validator")]
+    for validator, start in crashes:
+        following = min((later for v, later in crashes if v == validator and later > start), default=math.inf)
+        seen = any(v == validator and start < end and begin < following for v, begin, end in absences(h))
+        if not seen and validator not in h.liars:
+            yield f"validator {validator} was not seen down after its crash at {start}"
 
 
 @check("P6")

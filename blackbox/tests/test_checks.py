@@ -227,6 +227,12 @@ def a_crash_goes_unseen(h):
     h.events["away"].clear()
 
 
+@caught_by("every_scheduled_crash_was_seen")
+def a_second_crash_goes_unseen(h):
+    crash = next(fault for fault in h.faults if fault.kind == "kill")
+    h.faults.append(replace(crash, start=crash.end))
+
+
 @caught_by("nothing_is_stamped_into_a_gap")
 def a_gap_covers_stamps(h):
     change_seal(h, 1, -1, gap=(0, 2**62))
