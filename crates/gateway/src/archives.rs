@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
 use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
 use tallyline_service::api::archive::{Lookup, PaymentStatus};
+use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
 use tokio::sync::Semaphore;
 
@@ -29,9 +30,8 @@ pub(crate) struct Archives {
 pub(crate) struct Busy;
 
 impl Archives {
-    pub fn new(network: Arc<Network>) -> reqwest::Result<Self> {
-        let client = reqwest::Client::builder().timeout(PATIENCE).redirect(reqwest::redirect::Policy::none());
-        Ok(Self { network, client: client.build()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    pub fn new(network: Arc<Network>) -> Result<Self, CallError> {
+        Ok(Self { network, client: client::new()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
     }
 
     /// The first receipt or proof of death that any archive gives for `payment`.
@@ -49,15 +49,8 @@ impl Archives {
 
     async fn ask(&self, archive: &str, payment: &Payment) -> Option<ProofFile> {
         let request = self.client.post(format!("{archive}/v1/payments/lookup"));
-        let mut response =
-            request.json(&Lookup { payment: Base64(wire::encode(payment)) }).send().await.ok()?;
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.ok()? {
-            body.extend_from_slice(&chunk);
-            if body.len() > MAX_ANSWER_BYTES {
-                return None;
-            }
-        }
+        let request = request.json(&Lookup { payment: Base64(wire::encode(payment)) }).timeout(PATIENCE);
+        let body = client::body(request.send().await.ok()?, MAX_ANSWER_BYTES).await.ok()?;
         let (network, id) = (self.network.clone(), payment.id(&self.network));
         let check = move || {
             let status: PaymentStatus = serde_json::from_slice(&body).ok()?;

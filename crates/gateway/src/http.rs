@@ -100,13 +100,9 @@ async fn describe_network(State(api): State<Arc<Api>>) -> Json<NetworkDescriptio
 }
 
 impl Api {
-    /// Requests come and go, so forgeries are blamed on the address: for IPv6, on the half that is not free to change.
+    /// Requests come and go, so forgeries are blamed on the address.
     fn origin(&self, address: IpAddr) -> Origin {
-        let address = match address.to_canonical() {
-            IpAddr::V4(address) => u64::from(address.to_bits()),
-            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-        };
-        Origin(self.origins.hash_one(address) | 1 << 63)
+        Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
     }
 
     async fn receipt_from_archives(&self, payment: &Payment) -> Result<ProofFile, Problem> {

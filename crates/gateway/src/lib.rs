@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub use config::Config;
 use tallyline_link::Listener;
 use tallyline_relay::Relay;
+use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, load_network};
 
@@ -35,7 +36,7 @@ pub enum Error {
     #[error(transparent)]
     Http(#[from] std::io::Error),
     #[error("cannot make an HTTP client for asking archives: {0}")]
-    Client(#[from] reqwest::Error),
+    Client(#[from] CallError),
 }
 
 /// Runs a gateway until `shutdown`.

@@ -49,13 +49,6 @@ pub enum Error {
     Poisoned,
 }
 
-impl Error {
-    /// Whether the same call on the same open log may succeed later.
-    pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotYet { .. })
-    }
-}
-
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 
@@ -25,9 +26,10 @@ pub enum CallError {
     Malformed(String),
 }
 
-/// A client that connects directly, whatever proxy the environment names.
+/// A client that connects only where it is told to: past any proxy that the environment names, and never on to
+/// where a lying node redirects it.
 pub fn new() -> Result<Client, CallError> {
-    Ok(Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build()?)
+    Ok(Client::builder().no_proxy().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT).build()?)
 }
 
 /// Sends a request and reads its JSON answer, all within `patience`.
@@ -44,7 +46,8 @@ pub async fn open(request: RequestBuilder) -> Result<Response, CallError> {
     Err(CallError::Refused(read(response, MAX_PROBLEM_BYTES).await?))
 }
 
-async fn read<T: DeserializeOwned>(mut response: Response, max_bytes: usize) -> Result<T, CallError> {
+/// Reads an answer's body, unless it is longer than `max_bytes`.
+pub async fn body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, CallError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > max_bytes {
@@ -52,5 +55,10 @@ async fn read<T: DeserializeOwned>(mut response: Response, max_bytes: usize) -> 
         }
         body.extend_from_slice(&chunk);
     }
+    Ok(body)
+}
+
+async fn read<T: DeserializeOwned>(response: Response, max_bytes: usize) -> Result<T, CallError> {
+    let body = body(response, max_bytes).await?;
     serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))
 }
