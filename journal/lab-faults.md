@@ -22,7 +22,7 @@ the clock. So faults survive its restarts, and work the same on many machines wi
 agree on the order. So it is linear. Three files of 960,000 payments (1 GB) took 3.9 s, and 9 s of CPU, on a busy machine.
 
 **A wrong guess.** The first run with an equivocator ended with both readers lacking one confirmation. That fits a double
-spend whose receipt holds a vote that the liar put in no log, which no reader can get by asking validators. The design's
+spend whose receipt holds a vote that the liar put in no log, which no reader can get by asking validators. The protocol's
 answer is that readers accept receipts, and the lab had given them none. It now shows them the receipts of double spends
 that they have not confirmed, and reports how many. Honest payments are never shown: readers must find those alone.
 A review found that too lenient: it would also have covered for a reader that missed an honest vote. Now a receipt is shown

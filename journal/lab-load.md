@@ -14,7 +14,7 @@ they stay at most four million ahead and carry on during a long run.
 would spread a hot payer evenly, but a shard that died would leave holes in every account of the others. Not measured.
 
 **Cost.** One validator, two gateways and two readers, 720,000 payments at 120,000 a second, one run, on a 32-core machine
-that others had at a load average of 60 to 75:
+with a load average of 60 to 75:
 
 | | CPU, µs a payment |
 |---|---|

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// What a node does. Nodes start in this order and stop in the reverse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-#[allow(missing_docs, reason = "the design's own words")]
+#[allow(missing_docs, reason = "docs/architecture.md describes each")]
 pub enum Role {
     Witness,
     Validator,

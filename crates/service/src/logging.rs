@@ -4,18 +4,14 @@ use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::EnvFilter;
 
-/// Starts logging at `info`: text on a terminal, otherwise one JSON object a line.
+/// Starts logging what passes `filter`: text on a terminal, otherwise one JSON object a line.
 ///
-/// `TALLYLINE_LOG` replaces the level with a filter such as `debug` or `info,tallyline_link=debug`.
+/// `TALLYLINE_LOG` replaces the filter with another, such as `debug` or `info,tallyline_link=debug`.
 /// Calls after the first do nothing.
-pub fn init() {
-    init_at("info");
-}
-
-/// Like [`init`], with another default filter.
 pub fn init_at(filter: &str) {
-    let filter = EnvFilter::try_from_env("TALLYLINE_LOG")
-        .unwrap_or_else(|_| EnvFilter::new(format!("fjall=warn,lsm_tree=warn,{filter}")));
+    let filter = EnvFilter::try_from_env("TALLYLINE_LOG").unwrap_or_else(|_| {
+        EnvFilter::new(format!("fjall=warn,lsm_tree=warn,rustls_platform_verifier=off,{filter}"))
+    });
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     let _already_started =
         if stderr().is_terminal() { logs.try_init() } else { logs.json().flatten_event(true).try_init() };

@@ -1,6 +1,6 @@
 //! What goes wrong, and when.
 //!
-//! The design assumes one thing: that a validator and its witness do not both lose their logs. So a copy is
+//! The promises assume one thing: that a validator and its witness do not both lose their logs. So a copy is
 //! lost only if the two have been reconciled since the other was last lost. That is judged from the order of
 //! events and never from the disks' contents, which would excuse a seal that was signed too soon.
 

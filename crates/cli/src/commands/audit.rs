@@ -165,7 +165,10 @@ impl Report {
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
         println!("  past_perfect  {past_perfect}");
-        println!("  gaps          {}", self.gaps.len());
+        println!(
+            "  gaps          {} (times in which a validator was starting, down or had no clients)",
+            self.gaps.len()
+        );
         println!("  evidence      {evidence}");
         for Conviction { validator, offence } in &self.convictions {
             println!("    validator {validator}: {offence}");

@@ -132,11 +132,12 @@ async fn supervise(devnet: &Devnet, processes: &mut Processes, is_resumed: bool)
 fn introduce(devnet: &Devnet) {
     let (quorum, dir) = (devnet.network().quorum(), devnet.dir().display());
     eprintln!("Ready: {} validators, of which {} confirm a payment.", quorum.validators(), quorum.size());
-    for (label, role) in [("API", Role::Gateway), ("Explorer", Role::Archive)] {
+    for (label, role) in [("Gateway", Role::Gateway), ("Archive", Role::Archive), ("Bank", Role::Bank)] {
         if let Some(node) = devnet.node(role.node(0)) {
             eprintln!("  {label:<10}{}", node.http);
         }
     }
+    eprintln!("            Each describes its API at /openapi.json. The archive's page is the explorer.");
     eprintln!("  Logs      {dir}/logs");
     eprintln!("  Try       tallyline pay --dir {dir} --from alice --to bob --amount 100");
     eprintln!("Ctrl-C stops it.");

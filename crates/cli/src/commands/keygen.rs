@@ -29,10 +29,10 @@ enum Role {
         #[command(flatten)]
         member: Member,
         /// The host:port that clients connect to
-        #[arg(long)]
+        #[arg(long, value_parser = address)]
         address: String,
         /// The base URL of its /ready and /metrics, to publish them
-        #[arg(long)]
+        #[arg(long, value_parser = base_url)]
         http: Option<String>,
     },
     /// Keys for a validator's witness
@@ -40,7 +40,7 @@ enum Role {
         #[command(flatten)]
         output: Output,
         /// The host:port that the validator connects to
-        #[arg(long)]
+        #[arg(long, value_parser = address)]
         address: String,
     },
     /// Keys for a bank
@@ -48,7 +48,7 @@ enum Role {
         #[command(flatten)]
         member: Member,
         /// The base URL of its API, to publish it
-        #[arg(long)]
+        #[arg(long, value_parser = base_url)]
         http: Option<String>,
     },
     /// Keys for a gateway
@@ -81,10 +81,10 @@ struct Service {
     #[command(flatten)]
     member: Member,
     /// The host:port that clients connect to
-    #[arg(long)]
+    #[arg(long, value_parser = address)]
     address: String,
     /// The base URL of its API
-    #[arg(long)]
+    #[arg(long, value_parser = base_url)]
     http: String,
 }
 
@@ -127,5 +127,24 @@ impl Output {
         let part = public_part(&NodeKeys::load(&self.keys)?);
         println!("{}", if self.json { serde_json::to_string(&part)? } else { toml::to_string(&part)? });
         Ok(())
+    }
+}
+
+// A mistake in one of these would otherwise show only once every member had the network file.
+
+fn address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.to_owned())
+        }
+        _ => Err("expected host:port"),
+    }
+}
+
+/// Clients append paths such as `/v1/status` to it.
+fn base_url(text: &str) -> Result<String, &'static str> {
+    match text.trim_end_matches('/') {
+        url if url.starts_with("http://") || url.starts_with("https://") => Ok(url.to_owned()),
+        _ => Err("expected a URL that starts with http:// or https://"),
     }
 }

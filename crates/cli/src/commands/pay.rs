@@ -42,7 +42,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (network, payee) = (args.place.network()?, args.place.account(&args.to)?);
     let wallet = args.place.open(&network, args.sending.options(&network)).await?;
-    let started = Instant::now();
+    let (earlier, started) = (wallet.payments(), Instant::now());
     let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
     let paid = match wait(&wallet, id, args.sending.patience()).await? {
         Fate::Paid(paid) => paid,
@@ -59,7 +59,11 @@ pub async fn run(args: Args) -> Result<()> {
         });
         println!("{result}");
     } else {
-        println!("Paid {} to {} in {elapsed_ms:.0} ms. It is final.", args.amount, args.to);
+        if earlier.iter().any(|held| held.id == id) {
+            println!("This bill already has its payment of {} to {}. It is final.", args.amount, args.to);
+        } else {
+            println!("Paid {} to {} in {elapsed_ms:.0} ms. It is final.", args.amount, args.to);
+        }
         println!("  id     {id}\n  votes  {votes} of {validators}, verified");
     }
     if let Some(path) = &args.receipt {

@@ -66,7 +66,10 @@ pub fn run(args: Args) -> Result<()> {
     if args.check {
         println!("All {} statements are right.", number + 1);
     }
-    println!("Statement {number} holds {payments} payments.\n  file  {}\n  hash  {hash}", file.display());
+    println!(
+        "Statement {number}\n  payments  {payments}\n  file      {}\n  hash      {hash}",
+        file.display()
+    );
     println!("  {:<24}{:>20}{:>20}{:>20}", "bank", "paid", "received", "net");
     for (position, (_, bank)) in positions.iter().zip(network.banks()) {
         println!("  {:<24}{:>20}{:>20}{:>+20}", bank.name, position.paid, position.received, position.net);

@@ -106,7 +106,7 @@ impl World {
     }
 }
 
-/// The design's definitions, word for word.
+/// The protocol's definitions, word for word.
 pub struct Naive {
     pub heads: Vec<Timestamp>,
     pub votes: BTreeMap<PaymentId, Vec<Option<Timestamp>>>,
