@@ -1,0 +1,67 @@
+//! One account: its history, and the stream of what it is paid.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{PaymentId, Timestamp};
+use utoipa::{IntoParams, ToSchema};
+
+use super::PaymentStatus;
+use crate::api::text::Base64;
+
+/// Which of an account's payments to list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// Every valid payment seen from it, in any state, those whose range ends highest first.
+    #[default]
+    Outgoing,
+    /// Every confirmed payment to it, cancels included, newest first.
+    Incoming,
+}
+
+/// Asks for a page of an account's history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// Outgoing unless told.
+    #[param(inline)]
+    pub direction: Option<Direction>,
+    /// The `next` of the page before.
+    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    pub cursor: Option<String>,
+    /// The most payments to give: 50 unless told, and never over 500.
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub limit: Option<u32>,
+}
+
+/// A page of an account's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// The payments. A page may be short, or even empty, without being the last.
+    pub payments: Vec<PaymentStatus>,
+    /// The cursor of the next page, or null after the last.
+    pub next: Option<String>,
+    /// See the archive's status.
+    #[schema(value_type = u64)]
+    pub caught_up_to: Timestamp,
+}
+
+/// Where to resume a stream of incoming payments. The header `Last-Event-ID` overrides it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CursorQuery {
+    /// The id of the last event handled, or `now`. Without it the stream starts at the account's first payment.
+    #[param(pattern = "^(now|[0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    pub cursor: Option<String>,
+}
+
+/// A confirmed payment to an account.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Incoming {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    /// Resumes the stream after this payment. It is the event's id too.
+    pub cursor: String,
+    /// Its receipt, as a proof file.
+    pub proof: Base64,
+}

@@ -1,0 +1,35 @@
+//! An archive's HTTP API.
+//!
+//! | Route | Answer |
+//! |---|---|
+//! | `GET /v1/status` | [`Status`] |
+//! | `GET /v1/payments/{id}` | [`PaymentStatus`]; 404 `unknown_payment` |
+//! | `GET /v1/payments/{id}/receipt`, `…/death` | [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
+//! | `GET /v1/payments/{id}/votes` | [`Votes`] |
+//! | `POST /v1/payments/lookup` | [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
+//! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes |
+//! | `GET /v1/accounts/{account}/payments` | [`HistoryQuery`] → [`History`] |
+//! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
+//! | `GET /v1/banks/{bank}/feed` | [`FeedQuery`] → [`FeedPage`] |
+//! | `GET /v1/bundles/{root}` | [`BundleBody`] |
+//! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
+//! | `GET /v1/evidence`, `/v1/positions` | [`Accusation`]s, [`Positions`] |
+//!
+//! Until it has caught up after a start, an archive answers 503 `catching_up` wherever a gap in its knowledge
+//! could mislead. Cursors are opaque, and belong to the archive that gave them. One that the archive no longer
+//! knows, because its disk was lost or rolled back, resumes from earlier: things may come twice, but never not
+//! at all.
+
+mod accounts;
+mod feed;
+mod logs;
+mod payments;
+mod positions;
+mod status;
+
+pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming};
+pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
+pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
+pub use payments::{Lookup, PaymentStatus, Proof, State, VoteEntry, Votes};
+pub use positions::{Position, Positions};
+pub use status::{Gap, Status, ValidatorStatus};

@@ -1,0 +1,110 @@
+//! One payment: where it stands, its votes, and its proof.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, BundleRoot, PaymentId, Timestamp, ValidatorIndex};
+use utoipa::ToSchema;
+
+use crate::api::text::{self, Base64};
+
+/// Where a payment stands. Only `confirmed` and `dead` are final, and both come with a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It has no quorum yet.
+    Pending,
+    /// It has a quorum.
+    Confirmed,
+    /// Too many validators voted for rivals for it to have a quorum, but too few to prove that.
+    Contested,
+    /// It can never have a quorum.
+    Dead,
+}
+
+impl State {
+    /// Whether it can never change.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Confirmed | Self::Dead)
+    }
+}
+
+/// A payment and where it stands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentStatus {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    /// Where it stands.
+    pub state: State,
+    /// The signed payment, in its wire encoding.
+    pub payment: Base64,
+    /// Who pays.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub payer: Account,
+    /// Who is paid.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub payee: Account,
+    /// Where its range starts.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub offset: u64,
+    /// How much it pays.
+    #[serde(with = "text")]
+    #[schema(value_type = String)]
+    pub amount: u64,
+    /// How many validators have voted for it.
+    pub votes: usize,
+    /// The median of its votes, once confirmed.
+    #[schema(value_type = Option<u64>)]
+    pub timestamp: Option<Timestamp>,
+    /// The start of its sway range.
+    #[schema(value_type = u64)]
+    pub min: Timestamp,
+    /// The end of its sway range, or null while that is unbounded.
+    #[schema(value_type = Option<u64>)]
+    pub max: Option<Timestamp>,
+    /// See the archive's status.
+    #[schema(value_type = u64)]
+    pub caught_up_to: Timestamp,
+    /// Its receipt or proof of death, as a proof file. Only a lookup gives it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Base64>,
+}
+
+/// A payment to look up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Lookup {
+    /// The signed payment, in its wire encoding.
+    pub payment: Base64,
+}
+
+/// A receipt, a proof of death or evidence.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Proof {
+    /// A proof file, as `tallyline verify` reads it.
+    pub proof: Base64,
+}
+
+/// The first vote of each validator that has voted for a payment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Votes {
+    /// The payment.
+    pub status: PaymentStatus,
+    /// The votes, by validator.
+    pub votes: Vec<VoteEntry>,
+}
+
+/// One vote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VoteEntry {
+    /// Who cast it.
+    #[schema(value_type = u16)]
+    pub validator: ValidatorIndex,
+    /// When, by that validator's clock.
+    #[schema(value_type = u64)]
+    pub timestamp: Timestamp,
+    /// The bundle that was stamped.
+    #[schema(value_type = String)]
+    pub bundle: BundleRoot,
+}
