@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tallyline_chain::Chain;
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{SecretKey, ServiceInfo, Utterance};
+use tallyline_protocol::{Network, SecretKey, ServiceInfo, Utterance};
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
@@ -70,6 +70,7 @@ async fn validate(
     monitor: &Monitor,
 ) -> Result<std::convert::Infallible, Error> {
     let (identity, link_key) = identify(config)?;
+    warn_of_unknown_archives(config, &identity.network);
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
     let (events, inbox) = mpsc::channel(Node::INBOX);
 
@@ -116,6 +117,15 @@ async fn validate(
         door,
     };
     Node::new(parts, witness, inbox).run().await
+}
+
+/// A mistyped key would hold up pruning until the disk was full.
+fn warn_of_unknown_archives(config: &Config, network: &Network) {
+    for key in &config.prune_after_archives {
+        if !network.file().archives.iter().any(|archive| archive.link_key == *key) {
+            tracing::warn!(%key, "`prune_after_archives` waits for a link key that no listed archive has");
+        }
+    }
 }
 
 fn identify(config: &Config) -> Result<(Identity, SecretKey), Error> {
