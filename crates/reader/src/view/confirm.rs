@@ -20,6 +20,7 @@ impl View {
             self.pass_on_to_guests(self.changed[at]);
         }
         for key in std::mem::take(&mut self.changed) {
+            self.accuse_repeat_voters(key);
             self.advance(key);
             let tally = &mut self.memory[key];
             tally.changed = false;
@@ -58,8 +59,8 @@ impl View {
     pub(super) fn reckon(&self, key: TallyKey, residents: &[EntryKey]) -> Vec<Bounds> {
         let (quorum, mut all) = (self.network.quorum(), Vec::with_capacity(residents.len()));
         let mut rankings: Vec<(Option<Timestamp>, Vec<Timestamp>, Ranking)> = Vec::new();
-        // Payments that were sent again together have the same votes, so the last answer often serves.
-        let mut last = None;
+        // Neighbours mostly have the same votes, even when they were sent again, so the last answer often serves.
+        let (mut last, mut pattern, mut last_pattern) = (None, Vec::new(), Vec::new());
         for &resident in residents {
             let entry = &self.memory[resident];
             let known =
@@ -71,17 +72,18 @@ impl View {
                     rankings.len() - 1
                 });
             let (_, heads, ranking) = &rankings[known];
-            let (timestamp, sway) = if self.memory.has_votes_elsewhere(resident) {
-                let asked = (known, self.memory.votes(resident));
-                last.take_if(|(before, _)| *before != asked);
-                last.get_or_insert_with(|| {
-                    let bounds = (quorum.confirmed(&asked.1), quorum.sway(&asked.1, heads));
-                    (asked, bounds)
-                })
-                .1
-            } else {
-                ranking.bounds(entry.index())
+            self.memory.write_pattern(resident, &mut pattern);
+            let is_plain = entry.rare().ballots.is_empty();
+            let (timestamp, sway) = match last {
+                Some((used, bounds)) if is_plain && used == known && pattern == last_pattern => bounds,
+                _ if !self.memory.has_votes_elsewhere(resident) => ranking.bounds(entry.index()),
+                _ => {
+                    let votes = self.memory.votes(resident);
+                    (quorum.confirmed(&votes), quorum.sway(&votes, heads))
+                }
             };
+            last = is_plain.then_some((known, (timestamp, sway)));
+            std::mem::swap(&mut pattern, &mut last_pattern);
             all.push((timestamp, entry.sway.narrowed_by(&sway)));
         }
         all

@@ -84,7 +84,6 @@ impl View {
             .filter(|&index| cast.covers(index) && tally.residents[index].is_none_or(has_voted))
             .collect();
         self.memory[key].insert(validator, cast.clone());
-        self.accuse_if_repeated(key, validator, &cast);
         self.file_by_payment(key, apart, &cast);
         self.weigh_stampers(key, now);
         self.mark_changed(key);
@@ -133,24 +132,20 @@ impl View {
         }
     }
 
-    /// Looks for a second vote among the payments that a first stamp covers and that other bundles carry too.
-    fn accuse_if_repeated(&mut self, key: TallyKey, validator: ValidatorIndex, cast: &Cast) {
-        let tally = &self.memory[key];
-        let is_repeated = |&&(position, entry): &&(u16, EntryKey)| {
-            let index = usize::from(position);
-            cast.covers(index) && self.memory.has_voted_elsewhere(entry, validator, (key, index))
-        };
-        let repeated: Vec<_> =
-            tally.guests.iter().chain(&tally.copied).filter(is_repeated).copied().collect();
-        // Held so that the bundle is decoded once, not once for each payment.
-        let mut bundle = None;
-        for (_, entry) in repeated {
-            if self.report.has_convicted(validator, "double_vote") {
-                return;
+    /// Looks for validators that have voted for one of a bundle's residents in another bundle too.
+    pub(super) fn accuse_repeat_voters(&mut self, key: TallyKey) {
+        let (mut room, mut decoded) = (Vec::new(), Vec::new());
+        for at in 0..self.memory[key].copied.len() {
+            let resident = self.memory[key].copied[at];
+            for voter in self.memory.repeat_voters(resident, &mut room) {
+                if self.report.has_convicted(voter, "double_vote") {
+                    continue;
+                }
+                // Held so that each bundle is decoded once, not once for each vote.
+                decoded.extend(self.memory[resident].places().map(|(tally, _)| self.memory.bundle(tally)));
+                let ballots: Vec<_> = self.memory.ballots(resident, voter).collect();
+                ballots[1..].iter().for_each(|other| self.accuse_if_double(resident, &ballots[0], other));
             }
-            bundle.get_or_insert_with(|| self.memory.bundle(key));
-            let ballots: Vec<_> = self.memory.ballots(entry, validator).collect();
-            ballots[1..].iter().for_each(|other| self.accuse_if_double(entry, &ballots[0], other));
         }
     }
 

@@ -31,6 +31,12 @@ pub(super) struct TallyKey(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EntryKey(u32);
 
+impl TallyKey {
+    pub(super) fn number(self) -> u64 {
+        self.0.into()
+    }
+}
+
 impl EntryKey {
     pub(super) fn of(self, entries: &Slab<Entry>) -> &Entry {
         &entries[self.0 as usize]
@@ -91,10 +97,9 @@ impl Memory {
             match self.entry_of(id) {
                 None => _ = self.house(key, position, *id, &payment.terms),
                 Some(guest) if self[guest].rare().copies.len() < MAX_COPIES => {
-                    let Entry { home, position: at_home, .. } = self[guest];
-                    if self[guest].rare().copies.is_empty() && !self[home].copied.contains(&(at_home, guest))
-                    {
-                        self[home].copied.push((at_home, guest));
+                    let home = self[guest].home;
+                    if self[guest].rare().copies.is_empty() && !self[home].copied.contains(&guest) {
+                        self[home].copied.push(guest);
                     }
                     self[guest].rare_mut().copies.push((key, position));
                     self[key].guests.push((position, guest));

@@ -20,7 +20,11 @@ pub(super) struct Tally {
     /// By validator.
     casts: Box<[Option<Cast>]>,
     pub(super) stampers: usize,
-    /// By position, how many of `casts` leave it out. Empty while none leaves out any.
+    /// One bit for each validator that has a cast.
+    stamped: Vec<u64>,
+    /// By position, a row like `stamped` of the casts that leave it out. Empty while none leaves out any.
+    left_out_by: Vec<u64>,
+    /// How many bits each of those rows has.
     left_out: Vec<u16>,
     /// By position, the entry of each payment that is at home here: this is where it was first seen.
     pub(super) residents: Vec<Option<EntryKey>>,
@@ -28,8 +32,8 @@ pub(super) struct Tally {
     pub(super) open: Vec<EntryKey>,
     /// Whether all of those were listed when they were last looked at.
     pub(super) all_listed: bool,
-    /// The residents that have ever had a copy in another bundle, with their positions.
-    pub(super) copied: Vec<(u16, EntryKey)>,
+    /// The residents that have ever had a copy in another bundle.
+    pub(super) copied: Vec<EntryKey>,
     /// The payments that are at home elsewhere and have a copy here, with their positions.
     pub(super) guests: Vec<(u16, EntryKey)>,
     /// The positions whose votes must be looked at one by one: residents that have ballots, and payments that
@@ -90,6 +94,8 @@ impl Tally {
             lent: Mutex::new(Arc::downgrade(&bundle)),
             casts: vec![None; validators].into(),
             stampers: 0,
+            stamped: vec![0; validators.div_ceil(64)],
+            left_out_by: Vec::new(),
             left_out: Vec::new(),
             residents: vec![None; bundle.ids().len()],
             open: Vec::with_capacity(bundle.ids().len()),
@@ -129,11 +135,15 @@ impl Tally {
 
     /// Keeps a validator's first stamp.
     pub(super) fn insert(&mut self, validator: ValidatorIndex, cast: Cast) {
+        let (words, word, bit) = (self.stamped.len(), validator.as_usize() / 64, 1 << (validator.0 % 64));
+        self.stamped[word] |= bit;
         if !cast.whole {
             let count = self.residents.len();
             self.left_out.resize(count, 0);
+            self.left_out_by.resize(count * words, 0);
             for position in cast.exclusions().iter().take_while(|&position| position < count) {
                 self.left_out[position] += 1;
+                self.left_out_by[position * words + word] |= bit;
             }
         }
         self.stampers += 1;
@@ -152,6 +162,12 @@ impl Tally {
     /// How many stamps are votes for the payment at `position`.
     pub(super) fn votes_for(&self, position: usize) -> usize {
         self.stampers - self.left_out.get(position).map_or(0, |&count| usize::from(count))
+    }
+
+    /// Whose those stamps are, one bit for each validator.
+    pub(super) fn voters(&self, position: usize) -> impl Iterator<Item = u64> {
+        let row = position * self.stamped.len();
+        (row..).zip(&self.stamped).map(|(at, stamped)| stamped & !self.left_out_by.get(at).unwrap_or(&0))
     }
 
     pub(super) fn is_known_valid(&self, position: usize) -> bool {

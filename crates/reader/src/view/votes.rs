@@ -11,6 +11,15 @@ use super::memory::{EntryKey, Memory, TallyKey};
 use super::tally::Cast;
 
 impl Memory {
+    /// Fills `pattern` so that two payments without ballots have the same votes if they have the same pattern.
+    pub(super) fn write_pattern(&self, key: EntryKey, pattern: &mut Vec<u64>) {
+        pattern.clear();
+        for (tally, index) in self[key].places() {
+            pattern.push(tally.number());
+            pattern.extend(self[tally].voters(index));
+        }
+    }
+
     /// At least the number of validators that voted for the payment, and zero only if none did.
     pub(super) fn votes_at_most(&self, key: EntryKey) -> usize {
         let stamps = self[key].places().map(|(tally, index)| self[tally].votes_for(index));
@@ -65,18 +74,26 @@ impl Memory {
         self.own_ballot(key, validator).cloned().into_iter().chain(stamps)
     }
 
-    /// Whether a vote of `validator` for the payment is held, other than a stamp on it at `place`.
-    pub(super) fn has_voted_elsewhere(
-        &self,
-        key: EntryKey,
-        validator: ValidatorIndex,
-        place: (TallyKey, usize),
-    ) -> bool {
-        let covers = |(tally, index): (TallyKey, usize)| {
-            self[tally].cast(validator).is_some_and(|cast| cast.covers(index))
-        };
-        self[key].places().filter(|&other| other != place).any(covers)
-            || self.own_ballot(key, validator).is_some()
+    /// The validators of which more than one vote for the payment is held. It may be the same vote twice.
+    /// `seen` is only room to work in.
+    pub(super) fn repeat_voters(&self, key: EntryKey, seen: &mut Vec<u64>) -> Vec<ValidatorIndex> {
+        seen.clear();
+        seen.resize(self.network.quorum().validators().div_ceil(64), 0);
+        for ballot in &self[key].rare().ballots {
+            seen[ballot.validator.as_usize() / 64] |= 1 << (ballot.validator.0 % 64);
+        }
+        let mut repeats = Vec::new();
+        for (tally, index) in self[key].places() {
+            for (word, voters) in self[tally].voters(index).enumerate() {
+                let again = seen[word] & voters;
+                seen[word] |= voters;
+                if again != 0 {
+                    let bits = (0..64).filter(|bit| again >> bit & 1 == 1);
+                    repeats.extend(bits.map(|bit| ValidatorIndex(64 * word as u16 + bit)));
+                }
+            }
+        }
+        repeats
     }
 
     fn own_ballot(&self, key: EntryKey, validator: ValidatorIndex) -> Option<&Ballot> {
