@@ -29,8 +29,13 @@ impl Core {
     }
 
     /// [`Self::handle_timeout`], showing `keep` all that the follower yields before the view gets it.
-    pub fn handle_timeout_with(&mut self, now: Timestamp, mut keep: impl FnMut(&Followed)) {
+    pub fn handle_timeout_with(&mut self, now: Timestamp, keep: impl FnMut(&Followed)) {
         self.follower.handle_timeout(now);
+        self.feed_view(now, keep);
+    }
+
+    /// The second and longer half of a turn.
+    pub(crate) fn feed_view(&mut self, now: Timestamp, mut keep: impl FnMut(&Followed)) {
         while let Some(followed) = self.follower.poll_followed() {
             keep(&followed);
             self.view.handle_followed(followed, now);

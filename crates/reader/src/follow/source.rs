@@ -8,7 +8,7 @@ use tallyline_protocol::{BundleRoot, Sequence, Timestamp};
 use crate::budget::Budget;
 
 /// The most bodies that one validator owes at a time.
-const WINDOW: usize = 256;
+const WINDOW: usize = 64;
 /// The most that it owes when the request is for a lone bundle, which bounds an overdraft of its budget.
 const LONE_WINDOW: usize = 32;
 /// After this, a request is taken to be lost.

@@ -19,7 +19,8 @@ use tokio::time::timeout;
 use super::links::Arrivals;
 
 pub(super) const QUEUED_RECORDS: usize = 64;
-pub(super) const QUEUED_REPLIES: usize = 32;
+/// All the bodies that a validator may owe, so that none is asked for again while it waits in a socket.
+pub(super) const QUEUED_REPLIES: usize = 64;
 const OUTBOX_BYTES: usize = 1 << 20;
 /// A log that is silent for this long, heartbeats and all, is tried on a new connection.
 const SILENCE: Duration = Duration::from_secs(10);

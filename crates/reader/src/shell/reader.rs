@@ -27,7 +27,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Starts following every validator. Needs a Tokio runtime, and at peak takes a third of one of its threads.
+    /// Starts following every validator. Needs a Tokio runtime, and at peak takes up to half of one of its threads.
     /// Reading and checking have threads of their own: see [`Links`].
     pub fn start(network: Arc<Network>, options: Options) -> Self {
         let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
@@ -95,8 +95,10 @@ async fn run(
         std::iter::from_fn(|| seals.poll()).for_each(|seal| core.view.handle_seal(seal));
         let questions = std::iter::from_fn(|| asked.try_recv().ok());
         questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
-        core.handle_timeout(now);
+        core.follower.handle_timeout(now);
+        // Requests leave before the view's work. After a long turn they would be overdue as soon as they were sent.
         links.flush(&mut core.follower);
+        core.feed_view(now, |_| {});
         let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
         if !batch.is_empty() {
             room.send(batch);

@@ -19,6 +19,7 @@ mod heads;
 mod intake;
 mod lookup;
 mod memory;
+mod packing;
 mod proofs;
 mod query;
 mod ranking;
@@ -37,6 +38,7 @@ use self::crosscheck::Crosscheck;
 use self::forget::Forgetting;
 use self::heads::Heads;
 use self::memory::{Memory, TallyKey};
+use self::packing::Spared;
 pub use self::query::{State, Status};
 use self::report::Report;
 use self::resend::Resending;
@@ -57,6 +59,7 @@ pub struct View {
     /// Bundles due for review, soonest first.
     reviews: VecDeque<(Timestamp, BundleRoot)>,
     unchecked: VecDeque<Unchecked>,
+    spared: Spared,
     crosscheck: Crosscheck,
     resending: Resending,
     forgetting: Forgetting,
@@ -75,6 +78,7 @@ impl View {
             changed: Vec::new(),
             reviews: VecDeque::new(),
             unchecked: VecDeque::new(),
+            spared: Spared::default(),
             crosscheck: Crosscheck::new(network.clone()),
             resending: Resending::new(options.resend_per_s),
             forgetting: Forgetting::default(),
@@ -152,8 +156,9 @@ impl View {
             self.memory.collect_disputed(key, &mut disputed);
             self.plan_resend(key, now);
             self.memory[key].in_review = false;
-            self.memory[key].pack();
+            self.pack_or_spare(key, now);
         }
+        self.pack_spared(now);
         disputed.sort_unstable();
         disputed.dedup();
         disputed.into_iter().for_each(|entry| self.judge_dispute(entry));

@@ -13,10 +13,11 @@ use super::memory::EntryKey;
 pub(super) struct Tally {
     pub(super) root: BundleRoot,
     pub(super) body: Body,
-    /// The decoded bundle is three times the size of its body, so it is held only until the first review.
-    /// After that it is decoded on demand, and shared for as long as any event holds it.
+    /// Held until it is packed (see `packing`). After that it is decoded on demand, and shared for as long as
+    /// any event holds it.
     unpacked: Option<Arc<Bundle>>,
     lent: Mutex<Weak<Bundle>>,
+    pub(super) was_spared: bool,
     /// By validator.
     casts: Box<[Option<Cast>]>,
     pub(super) stampers: usize,
@@ -93,6 +94,7 @@ impl Tally {
             body: bundle.body().clone(),
             lent: Mutex::new(Arc::downgrade(&bundle)),
             casts: vec![None; validators].into(),
+            was_spared: false,
             stampers: 0,
             stamped: vec![0; validators.div_ceil(64)],
             left_out_by: Vec::new(),
