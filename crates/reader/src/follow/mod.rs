@@ -207,6 +207,11 @@ impl Follower {
             while let Some(record) = chain.take(&mut self.bodies, now) {
                 self.followed.push_back(Followed::Record(record));
             }
+        }
+        // What has just been taken moves the pace, so the next bodies are fetched while the consumer is busy.
+        self.until = self.pace(now) + LEAD;
+        let catching_up = self.is_catching_up();
+        for chain in &mut self.chains {
             chain.look_ahead(&mut self.bodies, self.until, now);
             let again = chain.handle_timeout(catching_up, now);
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
