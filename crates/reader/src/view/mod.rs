@@ -45,6 +45,10 @@ use self::resend::Resending;
 use self::validity::Unchecked;
 use crate::{Begin, Event, Followed, Options};
 
+/// About 2 ms of work. When a stalled link comes back, thousands of bundles fall due together, and confirmations
+/// must not wait for them all.
+const REVIEWS_PER_TURN: usize = 24;
+
 /// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
 /// [`Self::handle_timeout`], which does the work in batches, then drain every `poll_*`.
 #[derive(Debug)]
@@ -150,8 +154,11 @@ impl View {
     /// Looks at the bundles whose late votes have had time to gather.
     fn review(&mut self, now: Timestamp) {
         let mut disputed = Vec::new();
-        while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now) {
+        // The allowance grows with the traffic, so that long turns do not leave reviews behind.
+        let mut allowed = REVIEWS_PER_TURN + 2 * self.forgetting.arrived.len();
+        while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now && allowed > 0) {
             let Some(key) = self.memory.tally_of(&root) else { continue };
+            allowed -= 1;
             self.narrow(key);
             self.memory.collect_disputed(key, &mut disputed);
             self.plan_resend(key, now);
