@@ -12,8 +12,8 @@ although any validator may withhold them, and any gateway may invent them.
 - **Ask the first validator to show a stamp.** It is nearly always a near one, so the body arrives about 45 ms after the
   broadcast, and the quorum's last vote about 89 ms after. Kept.
 
-A validator that keeps the reader waiting for more than two near round trips and 40 ms is passed over, until that fades
-some seconds later. With 29 near validators withholding every body, the modelled p99 goes from 89 to 132 ms. "Near" is
+A validator that takes more than two near round trips and 20 ms is passed over, until that fades some seconds later.
+[reader-pipeline.md](reader-pipeline.md) says when a second one is asked. "Near" is
 the round trip that β + 1 validators match, since an average is something that liars could creep upward.
 
 Bundles with no more than β stamps cost their validator's budget, 256 kB a second. Charging every body and refunding it

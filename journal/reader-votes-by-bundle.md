@@ -17,11 +17,12 @@ payment, and a liar can make every payment's votes different just by leaving pay
 
 A payment lives in the first bundle that carried it. Only votes from elsewhere (a hedge, a receipt, a second stamp) are
 kept with the payment, at most one for each validator. A list of all the bundles that hold a payment would have been
-simpler, but a gateway could then put one payment in every bundle and make the work quadratic.
+simpler, but a gateway could then put one payment in every bundle and make the work quadratic. That proved too dear in a
+storm of retries, and there is now a short list: see [reader-pipeline.md](reader-pipeline.md), which also has later figures.
 
 ## Figures
 
-`cargo run --release -p tallyline-reader --example peak`. It is the real core on encoded frames, in virtual time, with
+`cargo run --release -p tallyline-reader --example peak -- core`. It is the real core on encoded frames, in virtual time, with
 validators at round trips of 20, 40 and 80 ms. **Sockets and TLS are not included.** Latency runs from the broadcast to
 the confirmed event, and leaves out the time spent computing. The machine was a 32-core Xeon with IFMA under a load
 average of 90 to 130, and runs differed by a fifth. An idle machine was not measured.
@@ -40,9 +41,8 @@ a second. Bundling for 40 ms instead of 25 would meet it, by arithmetic, at the 
 
 ## Wrong guesses
 
-- That the cost would be in the view. Checking seals is two fifths of it, and the view about a quarter. The core is one
-  thread, so when a turn brings more than 256 seals the shell spreads their checks over up to four. That has been
-  tested, but its gain has not been measured.
+- That the cost would be in the view. Checking seals is two fifths of it, and the view about a quarter. It has since
+  moved to threads of its own.
 - That growing a hash table would not be noticed. With a million entries the slowest turn took 90 to 400 ms. With the
   tables in 64 parts it takes 20 to 100 ms, on the same busy machine.
 
