@@ -11,7 +11,7 @@ set -euo pipefail
 programs=${PROGRAMS:-target/release}
 reports=${REPORTS:-target/reports}
 seconds=${SECONDS_TO_RUN:-10}
-fault_rate=${FAULT_RATE:-60000}
+fault_rate=${FAULT_RATE:-30000}
 here=$(dirname "$0")
 
 # Faults strike 11 validators, of which two may fail, from the third second to the sixth.
