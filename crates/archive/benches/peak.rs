@@ -40,7 +40,8 @@ const WALLETS: u64 = 14_000_000;
 const MERCHANTS: u64 = 60_000;
 const BUNDLE_PAYMENTS: u64 = 50;
 const SEAL_INTERVAL: Duration = Duration::from_millis(10);
-const GATEWAYS: u64 = 8;
+/// Each is a thread that signs its own payments. Eight could not sign the peak on a CPU without IFMA.
+const GATEWAYS: u64 = 16;
 const SEALERS: u16 = 2;
 const QUERIES_PER_SECOND: u32 = 500;
 
