@@ -18,7 +18,7 @@ pub async fn find_receipts(network: &Network, archives: &[ServiceInfo], ids: &[P
     let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
     for archive in archives {
         if let Err(error) = ask(network, archive, &missing, &mut found).await {
-            tracing::warn!(archive = archive.name, %error, "cannot ask for receipts");
+            tracing::warn!(archive = archive.name, %error, "cannot ask for every receipt");
         }
         missing.retain(|id| !found.contains_key(id));
     }
@@ -43,9 +43,15 @@ async fn ask(
     let http = client::new()?;
     let ask = |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE);
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
+    let mut outcome = Ok(());
     while let Some((answer, &id)) = answers.next().await {
         let proof = match answer {
             Err(CallError::Refused(problem)) if problem.status == NOT_FOUND => continue,
+            // An archive that is catching up refuses to speak of a stuck payment, and still has the others' receipts.
+            Err(refusal @ CallError::Refused(_)) => {
+                outcome = Err(refusal);
+                continue;
+            }
             answer => answer?.proof,
         };
         match ProofFile::decode(network, &proof.0) {
@@ -55,5 +61,8 @@ async fn ask(
             _ => return Err(CallError::Malformed(format!("its receipt for {id} proves nothing"))),
         }
     }
-    Ok(())
+    outcome
 }
+
+#[cfg(test)]
+mod tests;
