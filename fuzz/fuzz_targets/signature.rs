@@ -1,7 +1,7 @@
 //! A key, a signature and a digest get one verdict: alone, in a batch, and from a second library.
 #![no_main]
 
-use tallyline_protocol::{Claim, Digest, Domain, PublicKey, Signature, wire};
+use tallyline_protocol::{BatchLibrary, Claim, Digest, Domain, PublicKey, Signature, wire};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok((key, signature, digest)) = wire::decode::<(PublicKey, Signature, Digest)>(bytes) else { return };
@@ -11,5 +11,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let second_opinion = ed25519_zebra::VerificationKey::try_from(key.0)
         .and_then(|key| key.verify(&ed25519_zebra::Signature::from_bytes(&signature.0), &message));
     assert_eq!(claim.holds(), second_opinion.is_ok() && !key.has_small_order());
-    assert_eq!(Claim::all_hold(&[claim; 4]), claim.holds());
+    for library in [BatchLibrary::Commonware, BatchLibrary::Zebra] {
+        assert_eq!(Claim::all_hold_with(library, &[claim; 4]), claim.holds());
+    }
 });

@@ -3,8 +3,9 @@
 mod crafted;
 
 use crafted::{honest, message};
+use curve25519_dalek::Scalar;
 use proptest::prelude::*;
-use tallyline_protocol::{BatchLibrary, Claim, Digest, Domain};
+use tallyline_protocol::{BatchLibrary, Claim, Digest, Domain, SecretKey};
 
 fn zebra_accepts(claim: &Claim) -> bool {
     ed25519_zebra::VerificationKey::try_from(claim.key.0)
@@ -57,6 +58,34 @@ fn any_changed_bit_of_a_key_or_signature_is_refused_by_both_libraries() {
 fn a_signature_holds_in_one_domain_only() {
     assert!(zebra_accepts(&honest(1)));
     assert!(!Claim { domain: Domain::Seal, ..honest(1) }.holds());
+}
+
+#[test]
+fn both_libraries_frame_every_signed_domain_alike_under_one_key() {
+    let key = SecretKey::from_seed([1; 32]);
+    let claims = [Domain::Allowance, Domain::Payment, Domain::Seal, Domain::Vote].map(|domain| {
+        let digest = Digest([7; 32]);
+        Claim { key: key.public(), domain, digest, signature: key.sign(domain, &digest) }
+    });
+    for (claim, other) in claims.iter().zip(claims.iter().cycle().skip(1)) {
+        assert!(verdict(*claim, &claims));
+        assert!(!verdict(Claim { domain: other.domain, ..*claim }, &claims));
+    }
+}
+
+/// Their errors cancel unless a batch gives each its own weight. Large batches take another algorithm.
+#[test]
+fn two_forgeries_cannot_cancel_out_in_a_batch_of_any_size() {
+    for (size, keys) in [(4, 1), (4, 4), (250, 1), (250, 250)] {
+        let mut batch: Vec<_> = (0..size).map(|number| honest(number % keys)).collect();
+        let libraries = [BatchLibrary::Commonware, BatchLibrary::Zebra];
+        assert_eq!(libraries.map(|library| Claim::all_hold_with(library, &batch)), [true; 2]);
+        for (claim, error) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+            let response = Scalar::from_bytes_mod_order(*claim.signature.0.last_chunk().unwrap());
+            claim.signature.0[32..].copy_from_slice((response + error).as_bytes());
+        }
+        assert_eq!(libraries.map(|library| Claim::all_hold_with(library, &batch)), [false; 2]);
+    }
 }
 
 proptest! {

@@ -68,15 +68,24 @@ fn a_forger_is_refused_for_a_while() {
     assert!(intake.poll_batch(MS * 3000).is_some());
 }
 
+/// Which of an old bundle and a new one are checked, in order, with the default quotas.
+fn checked_after(sender: Sender, wait: Duration) -> Vec<&'static str> {
+    let mut intake = Intake::new(Quotas::default());
+    let (old, new) = (of_size(sender, 1), of_size(sender, 2));
+    intake.handle_submission(old.clone(), MS);
+    intake.handle_submission(new, MS + wait);
+    let batch = intake.poll_batch(MS + wait).unwrap();
+    assert_eq!(batch.len() + std::iter::from_fn(|| intake.poll_shed()).count(), 2, "each gets an answer");
+    batch.iter().map(|sent| if sent.root == old.root { "old" } else { "new" }).collect()
+}
+
 #[test]
 fn a_backlog_is_shed_so_that_new_traffic_goes_first() {
-    let mut intake = Intake::new(Quotas { patience: MS * 400, ..Quotas::default() });
-    intake.handle_submission(of_size(Sender::Listed(0), 1), MS);
-    let new = of_size(Sender::Listed(0), 2);
-    intake.handle_submission(new.clone(), MS * 1000);
-    assert_eq!(
-        intake.poll_batch(MS * 1000).unwrap().iter().map(|sent| sent.root).collect::<Vec<_>>(),
-        [new.root]
-    );
-    assert!(intake.poll_shed().is_some());
+    assert_eq!(checked_after(Sender::Listed(0), MS * 2001), ["new"]);
+    assert_eq!(checked_after(Sender::Stranger(Client(0)), MS * 401), ["new"]);
+}
+
+#[test]
+fn what_a_relay_sent_during_a_short_stall_is_kept_in_order() {
+    assert_eq!(checked_after(Sender::Listed(0), MS * 2000), ["old", "new"]);
 }

@@ -1,6 +1,6 @@
 //! Crashes, lost disks and second copies.
 
-use tallyline_chain::{FromWitness, ToWitness};
+use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{Sequence, Utterance};
 use tallyline_store::MemoryDisk;
 use tallyline_validator::rules::{Amnesia, Memory, Phase, ReconcileError, Reconciler, check_shown};
@@ -216,4 +216,54 @@ fn an_acknowledgement_out_of_turn_does_not_end_a_refill() {
     reconciler.handle(&mut chain, holds).unwrap();
     let step = reconciler.handle(&mut chain, FromWitness::Saved { through: Some(extent.first), status });
     assert!(matches!(step, Err(ReconcileError::OutOfStep)));
+}
+
+#[test]
+fn a_running_validator_is_not_fenced_by_an_unsigned_entry_in_a_witness_backup() {
+    for signs_first in [false, true] {
+        let (mut site, mut running) = busy_site();
+        let orphan = site.entry(&mut running, &[site.sample.payment(50, 2, 0, 10)]);
+        site.save_at_witness(&mut running, &orphan);
+        let with_orphan = site.witness_disk.snapshot();
+        site.restart_witness_on(MemoryDisk::new());
+        let mut running = site.start().unwrap();
+        if signs_first {
+            site.heartbeat(&mut running);
+        }
+
+        site.witness_disk.restore(&with_orphan);
+        site.restart_witness_on(site.witness_disk.clone());
+        site.reconnect(&mut running).unwrap();
+        let last = site.heartbeat(&mut running);
+        site.disk = MemoryDisk::new();
+        assert_remembers(&mut site, last);
+    }
+}
+
+#[test]
+fn a_witness_discards_only_a_short_tail_and_only_for_a_later_term() {
+    let (mut site, running) = busy_site();
+    let held = site.witness.chain().extent();
+    for (entries, term) in [(1, held.term), (1, held.term - 1), (MAX_UNSIGNED + 1, held.term + 1)] {
+        let from = Sequence(held.next.0 - entries);
+        assert_eq!(
+            site.tell_witness(&running, ToWitness::Discard { from, term }),
+            FromWitness::Rejected(from)
+        );
+    }
+    assert_eq!(site.witness.chain().extent(), held);
+}
+
+#[test]
+fn mending_never_replaces_an_entry_with_another() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let entry = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]).entry;
+    let (mut later, mut altered) = (entry.clone(), entry.clone());
+    later.head.header.timestamp.0 += 1;
+    altered.payload = entry.payload.iter().rev().copied().collect();
+    let history = running.chain.history();
+    assert!(history.mend(&later).is_err() && history.mend(&altered).is_err());
+    history.mend(&entry).unwrap();
+    assert_eq!(history.entry(entry.sequence()).unwrap(), entry);
 }
