@@ -21,6 +21,7 @@ type Step = (&'static str, fn() -> Result<()>);
 const STEPS: &[Step] = &[
     ("format", rust::format),
     ("lint", rust::lint),
+    ("fuzz", rust::fuzz_targets),
     ("rust", rust::test),
     ("sdk", node::sdk),
     ("explorer", node::explorer),

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::shell::{command, require, run};
+use crate::shell::{command, require, run, target};
 
 pub fn format() -> Result<()> {
     require("cargo fmt --version", "rustup component add rustfmt")?;
@@ -12,6 +12,13 @@ pub fn format() -> Result<()> {
 pub fn lint() -> Result<()> {
     require("cargo clippy --version", "rustup component add clippy")?;
     run(&mut command("cargo clippy --workspace --all-targets -- -D warnings"))
+}
+
+/// The fuzz targets are a workspace of their own, which nothing else would notice breaking.
+pub fn fuzz_targets() -> Result<()> {
+    let mut check = command("cargo check --manifest-path fuzz/Cargo.toml --all-targets --target-dir");
+    // Nothing is linked, so libFuzzer is not built, and no C++ compiler is needed.
+    run(check.arg(target()).env("CUSTOM_LIBFUZZER_PATH", "unused/libunused.a"))
 }
 
 pub fn build() -> Result<()> {
