@@ -27,6 +27,8 @@ answer is that readers accept receipts, and the lab had given them none. It now 
 that they have not confirmed, and reports how many. Honest payments are never shown: readers must find those alone.
 A review found that too lenient: it would also have covered for a reader that missed an honest vote. Now a receipt is shown
 only if it has a vote of a liar or of a validator that is down, and the reader already holds all its other votes.
+A reader that has forgotten the payment is excused that, but not one that never saw it; and a validator counts as down
+only while a fault lasts, not on the reader's word.
 
 **A race in the lab itself.** One power loss ended with a validator exiting by itself. The lab sends SIGUSR2 and then SIGCONT, in
 case the validator is paused. If it had stopped itself between the two, it woke on a dead disk, and rightly gave up. It now stops again.

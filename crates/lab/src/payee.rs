@@ -35,6 +35,8 @@ pub struct Goal {
     pub rivals: Vec<Receipt>,
     /// The validators that lied. A reader must get every other vote by itself, unless its validator is down.
     pub liars: BTreeSet<u16>,
+    /// The validators that may be down. A reader that has lost any other is itself at fault.
+    pub struck: BTreeSet<u16>,
 }
 
 /// A running reader and what it has measured.
@@ -50,6 +52,9 @@ pub struct Payee {
     /// How many honest payments of the fleet it has confirmed, and which double spends.
     honest: u64,
     rivals: HashSet<PaymentId>,
+    /// The double spends that it has had a vote for.
+    sighted: HashSet<PaymentId>,
+    horizon: Timestamp,
     watched: Watched,
 }
 
@@ -66,6 +71,8 @@ impl Payee {
             past_perfect: Timestamp::ZERO,
             honest: 0,
             rivals: HashSet::default(),
+            sighted: HashSet::default(),
+            horizon: Timestamp::ZERO,
             watched: Watched::default(),
         }
     }
@@ -104,29 +111,33 @@ impl Payee {
                 (nearest, give_up_at) = (distance(self), clock::now() + STUCK_AFTER);
             }
         }
-        for receipt in goal.rivals {
+        for receipt in &goal.rivals {
             if !self.rivals.contains(&receipt.payment().id(&self.network))
-                && self.lacks_only_hidden_votes(&receipt, &goal.liars).await
+                && self.lacks_only_hidden_votes(receipt, &goal).await
             {
                 self.watched.receipts_shown += 1;
-                let _the_checker_counts_it = self.reader.import(receipt).await;
+                let _the_checker_counts_it = self.reader.import(receipt.clone()).await;
             }
         }
     }
 
     /// Whether the reader has done all that it can for this payment. If not, showing the receipt would hide a bug.
-    async fn lacks_only_hidden_votes(&self, receipt: &Receipt, liars: &BTreeSet<u16>) -> bool {
+    async fn lacks_only_hidden_votes(&self, receipt: &Receipt, goal: &Goal) -> bool {
+        let (liars, struck) = (&goal.liars, goal.struck.clone());
         let id = receipt.payment().id(&self.network);
         let honest: Vec<_> =
             receipt.0.votes().map(|vote| vote.validator).filter(|it| !liars.contains(&it.0)).collect();
         let has_liar = honest.len() < receipt.0.votes().count();
+        // A payment that it has forgotten can no longer show which votes it had. One that it never saw is a bug.
+        let may_have_forgotten =
+            self.sighted.contains(&id) || receipt.payment().terms.issued_at <= self.horizon;
         let lacks_only_hidden = move |core: &mut Core| {
             let held = core.view.votes(&id);
-            let (up, down): (Vec<_>, Vec<_>) =
-                honest.into_iter().partition(|&it| core.follower.progress(it).connected);
-            // A payment that it has forgotten can no longer show which votes it had.
+            let (up, down): (Vec<_>, Vec<_>) = honest
+                .into_iter()
+                .partition(|&it| !struck.contains(&it.0) || core.follower.progress(it).connected);
             (has_liar || !down.is_empty())
-                && held.is_none_or(|held| up.iter().all(|it| held[it.as_usize()].is_some()))
+                && held.map_or(may_have_forgotten, |held| up.iter().all(|it| held[it.as_usize()].is_some()))
         };
         self.reader.ask(lacks_only_hidden).await
     }
@@ -159,7 +170,11 @@ impl Payee {
 
     fn handle(&mut self, now: Timestamp, event: Event) {
         match &event {
+            Event::Pending(seen) if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) => {
+                self.sighted.insert(seen.id());
+            }
             Event::Confirmed(seen, _) => self.count(now, seen),
+            Event::Horizon(horizon) => self.horizon = *horizon,
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
             Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
             Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),

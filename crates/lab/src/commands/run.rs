@@ -50,6 +50,9 @@ pub struct Args {
     /// Flood the nodes for as long as the load lasts
     #[arg(long, value_enum, value_name = "KIND")]
     flood: Option<flood::Kind>,
+    /// Set no more than this many attackers on each node
+    #[arg(long, value_name = "COUNT", requires = "flood")]
+    attackers: Option<usize>,
     /// How many full readers follow, each a process
     #[arg(long, default_value_t = 2)]
     readers: usize,
@@ -130,7 +133,9 @@ async fn experiment(
     let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
     let flood = args.flood.map(forge).transpose()?;
     let presigned = load.presign(workload, signer, None)?;
-    let flood = flood.map(|(kind, forged)| Flood::start(kind, devnet, forged.dated(presigned.start())));
+    let attackers = args.attackers.unwrap_or(usize::MAX);
+    let flood =
+        flood.map(|(kind, forged)| Flood::start(kind, attackers, devnet, forged.dated(presigned.start())));
     let flood = flood.transpose()?;
     let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
     let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
@@ -143,7 +148,7 @@ async fn experiment(
         if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
             eprintln!("after the faults, {error}");
         }
-        readers.finish(&Goal { liars: faults.liars(), ..goal }).await
+        readers.finish(&Goal { liars: faults.liars(), struck: faults.struck_at(last_fault), ..goal }).await
     };
     let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid))?;
     parts.extend(archives.into_iter().map(Part::Archived));

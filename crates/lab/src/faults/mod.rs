@@ -192,6 +192,13 @@ impl Faults {
         self.validators_where(Kind::is_lie)
     }
 
+    /// The validators that a fault still has hold of at `time`, itself or through its witness.
+    pub fn struck_at(&self, time: Duration) -> BTreeSet<u16> {
+        let lasting = self.0.iter().filter(|fault| fault.ends().is_none_or(|end| time < end));
+        let keeps_a_log = |node: &NodeId| matches!(node.role, Role::Validator | Role::Witness);
+        lasting.flat_map(Fault::targets).filter(keeps_a_log).map(|node| node.index as u16).collect()
+    }
+
     /// The validators whose timestamps are wrong at some time.
     pub fn untimely(&self) -> BTreeSet<u16> {
         self.validators_where(Kind::bends_time)

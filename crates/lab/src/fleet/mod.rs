@@ -106,6 +106,7 @@ impl Fleet {
             honest: paid.tally.honest_confirmed,
             rivals: std::mem::take(&mut rivals.lock()),
             liars: Default::default(),
+            struck: Default::default(),
         };
         Ok((Paid { shard, process: meter.samples(), ..paid }, goal))
     }

@@ -93,14 +93,14 @@ impl Kind {
 
 impl Flood {
     /// Starts the attackers.
-    pub fn start(kind: Kind, devnet: &Devnet, forgeries: Forgeries) -> Result<Self> {
+    pub fn start(kind: Kind, most_per_node: usize, devnet: &Devnet, forgeries: Forgeries) -> Result<Self> {
         let runtime =
             Builder::new_multi_thread().worker_threads(THREADS).thread_name("flood").enable_all().build()?;
         let flood = Self { kind, began: Instant::now(), count: Arc::default(), runtime: Some(runtime) };
         let forgeries = Arc::new(forgeries);
         for node in devnet.nodes() {
             let attacker = Arc::new(Attacker::new(devnet, node, forgeries.clone(), flood.count.clone())?);
-            for attacker in std::iter::repeat_n(attacker, kind.attackers(node.id.role)) {
+            for attacker in std::iter::repeat_n(attacker, kind.attackers(node.id.role).min(most_per_node)) {
                 flood.runtime.as_ref().expect("it is there until the drop").spawn(async move {
                     loop {
                         if attacker.strike(kind).await.is_err() {

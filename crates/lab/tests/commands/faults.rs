@@ -107,3 +107,10 @@ fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
         assert!(report["flood"]["per_second"].as_u64() > Some(0), "{kind}");
     }
 }
+
+/// One such client stalls a node that waits for it. The whole flood would take gigabytes of socket buffers.
+#[test]
+fn honest_payments_are_confirmed_beside_clients_that_never_read() {
+    let report = survive(2, "--flood deaf --attackers 4", json!([]));
+    assert!(report["flood"]["per_second"].as_u64() > Some(0));
+}
