@@ -28,7 +28,7 @@ pub struct LoadOptions {
     /// For how long
     #[arg(long, requires = "rate", value_parser = positive)]
     seconds: Option<f64>,
-    /// Replay a CSV file instead: at_us,payer,payee,amount,kind[,gateway]
+    /// Replay a CSV file instead: `at_us,payer,payee,amount,kind[,gateway]`
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "shape", "mischief_percent"])]
     trace: Option<PathBuf>,
     /// How many accounts pay
