@@ -1,0 +1,67 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry's
+figures are those of the day and the machine that it names. [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Protocol
+
+- [Money as ranges](spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
+- [What is signed](what-is-signed.md): the encoding, the hashes, and what the network id covers.
+- [Which Ed25519](ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
+- [Receipts](receipts.md): a signature on each stamp, against Merkle paths and BLS.
+- [Allowances](allowances.md): carried in every payment, against cached or sent once.
+- [The refund rule](refund-rule.md): a form of it that a bank can check without knowing every payment.
+
+## Wallets
+
+- [The purse](purse.md): never paying a bill twice, across crashes and lost disks.
+- [The courier](courier.md): hedging past a bad gateway without feeding an overload.
+- [The TypeScript SDK](typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
+
+## Gateways
+
+- [Bundle timing](bundle-timing.md): adapting to load, against fixed intervals.
+- [Counting votes](counting-votes.md): a million votes a second, checked once and late.
+- [Duplicates](duplicates.md): answering a payment that comes again with its first votes.
+- [Overload](gateway-overload.md): what is shed and when; stragglers and forgers.
+- [Recovering from a stall](recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it.
+
+## Validators and witnesses
+
+- [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
+- [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
+- [The log on disk](log-on-disk.md): its format, and making syncs cheap.
+
+## Links
+
+- [Links](links.md): TLS 1.3 with raw keys, and what the fan-out costs.
+- [Floods](floods.md): each kind of attack on each port, before and after.
+
+## Readers
+
+- [Following](reader-following.md): 150 logs in step, and whom to ask for a body.
+- [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
+- [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
+- [The pipeline](reader-pipeline.md): keeping up on real machines.
+
+## Archives
+
+- [Storage](archive-storage.md): one journal, and an index that is a function of it.
+- [Outcomes](archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback.
+- [The explorer](explorer.md): one committed page, and showing 150 validators at once.
+
+## Banks, audit and settlement
+
+- [The bank's ledger](bank-ledger.md): crediting exactly once from archives that may lie.
+- [The audit](audit.md): copy first, then compute, so that every source gives one digest.
+- [Statements](statements.md): they keep their own copy of the log.
+
+## Testing
+
+- [The simulator](simulator.md): what it found, the seeds run, and the planted bugs.
+- [Fuzzing](fuzzing.md): the targets, their runs and their findings.
+- [Load](lab-load.md): a generator that cannot flatter.
+- [Faults](lab-faults.md): liars, cuts and power loss, with no hooks in the product.
+- [Power cuts](power-cuts.md): the same for wallets, tills and banks.
+- [Schemathesis](schemathesis.md): the HTTP APIs against their own documents.
+- [A devnet's processes](devnet-processes.md): ports, and ending with the parent.
