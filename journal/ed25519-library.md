@@ -25,6 +25,7 @@ can sign for them.
 
 ## A wrong guess
 
-That one library would do. On a Zen 3, which has no IFMA, the first falls back to portable code: a validator took 57 to 61 µs a
-payment, and six of them filled a 32-core machine at about 55,000 a second. Batches now go to ed25519-zebra on processors with
-AVX2 and no IFMA. The verdicts are the same, so validators need not agree on the choice.
+That one library would do. On a Zen 3, which has no IFMA, the first falls back to portable code: six validators filled a
+32-core machine at about 55,000 a second. Batches now go to ed25519-zebra on processors with AVX2 and no IFMA, which took a
+validator from 71 to 48 µs a payment in three alternating runs. The verdicts are the same, so validators need not agree on
+the choice.
