@@ -53,6 +53,22 @@ in the index. With compaction, 638 were written. Of the 20 µs in that run, abou
 follower's, 3 compaction's and 5 the feed's and the queries'. Memory followed the lag, through the queues, and not the
 history: it was 773 MiB at 9 million payments and 757 MiB at 19 million.
 
+### On an idle machine
+
+Later, on an otherwise idle Zen 3 with no IFMA, 4.8 million payments a run:
+
+| Commit | A second | Worst lag | Cores | µs a payment | Peak memory | Status p50 / p99 |
+|---|---|---|---|---|---|---|
+| `ffef5c0` | 109,300 | 0.4 s | 2.34 | 21.4 | 586 MiB | 1.8 / 16.5 ms |
+| `0f20452` | 95,500 | 3.0 s | 2.48 | 25.9 | 771 MiB | 1.6 / 24.1 ms |
+| `0f20452` | 96,600 | 0.4 s | 2.50 | 25.9 | 608 MiB | 2.4 / 22.3 ms |
+| `0f20452`, no bank's feed | 101,200 | 0.9 s | 2.14 | 21.1 | 462 MiB | 2.0 / 14.4 ms |
+| `6d2d325` | 115,800 | 0.9 s | 2.40 | 20.7 | 615 MiB | 2.2 / 22.5 ms |
+
+In the first four, the benchmark's eight signing threads could not offer the full rate on that CPU; the last has sixteen, and its
+rate includes 1.5 s to drain. A payment took 436 to 439 bytes. **The p99 of 10 ms is missed**, so the neighbours were not the only
+cause. The likely one is that queries wait for three cores that are 80% busy. That was not profiled.
+
 ## What went wrong, and what is left
 
 - With two workers, fjall's first spins while the second compacts: 13.6 s of CPU beside 14.0 s of work. One worker now.

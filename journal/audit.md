@@ -35,6 +35,10 @@ machine with AVX-512 IFMA that other work had overloaded (load average 75 to 130
 The best wall time is 390,000 payments a second, so **the target has not been shown**. The CPU figures suggest
 about 2.3 s, or 850,000 a second, on 16 idle cores. That is an estimate.
 
+On an otherwise idle Zen 3, which has no IFMA, 16 threads audited 265,000, 276,000 and 272,000 payments a second. With batches
+checked by AVX2 they audited 335,000, 354,000 and 339,000. **That misses the target.** It is 47 µs of a thread for each payment,
+of which two signatures are about 35 on that CPU. No idle machine with IFMA was measured.
+
 **Wrong guess.** That only signatures would matter. On one thread, the kernel zeroing fresh pages for three large
 vectors took 1.4 s, about as long as all the rest would take on sixteen.
 

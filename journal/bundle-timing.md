@@ -32,6 +32,28 @@ which also repeats this comparison on real machines. `cargo run --release --exam
 Payments are checked when the bundle is cut, and not as they arrive. By the published figures for the signature
 library, 48 at once cost about 14 µs each, where one at a time would cost several times that.
 
+## On real processes
+
+Six validators on an otherwise idle 32-core Zen 3 with no IFMA, over loopback, at `151346b`; one run of 6 to 10 s each. There were
+two gateways, and three at 50,000 a second. Each cell is p50 / p99 in ms, then a validator's and a reader's CPU in µs a payment.
+
+| Bundles | Least time between seals | 20 a second | 5,000 | 50,000 |
+|---|---|---|---|---|
+| Adaptive | 2 ms | 3.6 / 7.8; 1,068; 1,821 | 15 / 34; 75; 33 | 43 / 82; 51; 8.2 |
+| **Adaptive** | **5 ms** | 3.6 / 9.8; 1,042; 1,768 | 17 / 35; 76; 34 | 44 / 83; 52; 8.0 |
+| Adaptive | 10 ms | 3.7 / 15; 1,069; 1,783 | 23 / 40; 68; 30 | 36 / 56; 49; 7.5 |
+| Adaptive | 20 ms | 4.1 / 25; 1,108; 1,911 | 31 / 50; 68; 26 | 46 / 70; 48; 6.7 |
+| Every 10 ms | 5 ms | 9.0 / 15; 950; 1,570 | 17 / 27; 74; 34 | 42 / 65; 49; 8.0 |
+
+The host was short of CPU during the last column, so its latencies do not rank the settings. That machine cannot carry 120,000 a
+second: at `ffef5c0`, seals every 2, 10 and 20 ms all gave a p99 of 17 s, 59 to 60 µs and 10 to 12 µs. The same three gave a p99 of
+8.5, 15 and 25 ms at 20 a second, and of 37, 43 and 108 ms at 5,000.
+
+Adaptive bundles win the trickle by 5 ms, and **lose 8 ms of p99 at 5,000 a second** for the same CPU: at 2,500 a gateway, 48
+payments take 19 ms to gather. Six validators do not show what small bundles cost 150, which is the reason to wait. Sealing every
+2 ms gains 1 or 2 ms, and every 20 ms costs 15 ms to save a tenth of a validator's CPU and up to a quarter of a reader's. The
+defaults stay.
+
 ## Wrong guesses
 
 The first rule was "at once after 25 ms of silence". But at 20 payments a second, two in five come within 25 ms of the

@@ -29,3 +29,13 @@ That one library would do. On a Zen 3, which has no IFMA, the first falls back t
 32-core machine at about 55,000 a second. Batches now go to ed25519-zebra on processors with AVX2 and no IFMA, which took a
 validator from 71 to 48 µs a payment in three alternating runs. The verdicts are the same, so validators need not agree on
 the choice.
+
+Three alternate runs of each on that machine, with six validators at 40,000 payments a second:
+
+| Batches checked by | Validator, µs a payment | Gateway, µs | p99, ms |
+|---|---|---|---|
+| Portable code (`ff28341`) | 71, 70, 72 | 34, 35, 35 | 59, 98, 73 |
+| AVX2 (`151346b`) | 48, 53, 48 | 22, 25, 22 | 51, 52, 51 |
+
+The machine then carried 70,000 a second. With IFMA a validator takes 15 µs at peak, so the fallback is no substitute for it.
+The tests put every crafted signature through both libraries' batches, whatever CPU runs them.
