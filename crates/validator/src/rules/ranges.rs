@@ -17,6 +17,8 @@ pub const MAX_HOLES: usize = 4096;
 /// A refusal names this many holes, the lowest.
 const NAMED_HOLES: usize = 16;
 
+const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
+
 /// A salted hash of an account. Half the size of the account, and nobody else can aim it at one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct AccountKey([u8; 16]);
@@ -124,8 +126,14 @@ impl Ranges {
         }
     }
 
+    /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same
+    /// few seconds, on every validator at once.
     fn shard(&mut self, key: AccountKey) -> &mut Shard {
-        let index = usize::from(u16::from_le_bytes([key.0[0], key.0[1]])) % self.shards.len();
+        let uniform =
+            f64::from(u32::from_le_bytes(*key.0.first_chunk().expect("16 bytes hold 4"))) / TWO_TO_THE_32;
+        // IEEE 754 fixes every bit of a square root, so an account's shard is the same on any machine.
+        let sloped = (1.0 + 3.0 * uniform).sqrt() - 1.0;
+        let index = (sloped * self.shards.len() as f64) as usize;
         &mut self.shards[index]
     }
 }
