@@ -35,3 +35,8 @@ for a replay of about 1.5 GB at 14 million accounts. Small tables are spread ove
 - **Accounts are keyed by a salted hash.** Without the salt a bank could open accounts that all fall in one shard,
   until that shard's slice no longer fits in an entry.
 - **Only a signed entry's checkpoint allows pruning.** An unsigned tail may still be dropped.
+
+## Measured
+
+With 14,039,808 accounts and an empty page cache, a validator voted 6.3 s after its process started. Each log held 1.4 to 1.5 GB
+on disk with a retention of 10 s.

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use super::disk::WriterHandle;
 use crate::config::WitnessAddress;
-use crate::rules::{Phase, ReconcileError, Reconciler, Step};
+use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
 
 /// A witness that takes longer than this over one step of a comparison is dialled again.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -52,8 +52,9 @@ impl WitnessDialer {
     /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
     pub(super) async fn reconcile(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
         let (mut backoff, mut reported) = (Backoff::new(), String::new());
+        let mut rivals = RivalWatch::default();
         loop {
-            match self.attempt(phase).await {
+            match self.attempt(phase, &mut rivals).await {
                 Ok(link) => return Ok(link),
                 Err(Setback::Final(error)) => return Err(error),
                 Err(Setback::Passing(reason)) if reason == reported => {}
@@ -68,13 +69,13 @@ impl WitnessDialer {
         }
     }
 
-    async fn attempt(&self, phase: Phase) -> Result<WitnessLink, Setback> {
+    async fn attempt(&self, phase: Phase, rivals: &mut RivalWatch) -> Result<WitnessLink, Setback> {
         let WitnessAddress { address, link_key } = &self.witness;
         let (mut receiver, mut sender) =
             connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
         self.monitor.set_not_ready("comparing logs with the witness");
-        let (mut reconciler, mut request) =
-            self.writer.borrow(move |chain| Reconciler::start(phase, chain)).await;
+        let ((mut reconciler, mut request), local) =
+            self.writer.borrow(move |chain| (Reconciler::start(phase, chain), chain.extent())).await;
         loop {
             let exchange = async {
                 sender.send(&request).await?;
@@ -83,6 +84,9 @@ impl WitnessDialer {
             let reply = tokio::time::timeout(PATIENCE, exchange)
                 .await
                 .unwrap_or(Err(tallyline_link::Error::TimedOut))?;
+            if let FromWitness::Holds { extent, .. } = reply {
+                rivals.handle_extents(local, extent)?;
+            }
             let step;
             (step, reconciler) =
                 self.writer.borrow(move |chain| (reconciler.handle(chain, reply), reconciler)).await;

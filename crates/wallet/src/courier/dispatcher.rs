@@ -6,10 +6,11 @@
 //!
 //! Extra copies must not feed an overload. A hedge waits for a route that has just proved prompt, and is paid for
 //! by earlier prompt receipts. A retry waits for room in a window that halves whenever its route is busy or late.
-//! The newest retry goes first, so that after an outage fresh payments do not queue behind the backlog.
+//! Retries are taken from both ends in turn. Oldest first would queue fresh payments behind an outage's backlog, and
+//! newest first would starve the old ones until the validators had forgotten their votes.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +44,8 @@ pub struct Dispatcher {
     /// An entry counts only while its flight is still waiting for that very time.
     timers: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
     /// Flights waiting for a route, by when they were submitted.
-    retries: BinaryHeap<(Timestamp, PaymentId)>,
+    retries: BTreeSet<(Timestamp, PaymentId)>,
+    oldest_retry_next: bool,
     /// For each route, the flights that are waiting for a hedge, with when they were sent, oldest first.
     overdue: Vec<VecDeque<(Timestamp, PaymentId)>>,
     retried_at: Timestamp,
@@ -62,7 +64,8 @@ impl Dispatcher {
             options,
             flights: HashMap::default(),
             timers: BinaryHeap::new(),
-            retries: BinaryHeap::new(),
+            retries: BTreeSet::new(),
+            oldest_retry_next: false,
             overdue: vec![VecDeque::new(); routes],
             retried_at: Timestamp::ZERO,
             hedge_credit: MAX_HEDGE_CREDIT,
@@ -80,7 +83,8 @@ impl Dispatcher {
         }
         self.flights.insert(id, Flight::new(now, submission.payment, submission.tag));
         let Some(route) = self.routes.for_new(now, submission.via) else {
-            return self.retries.push((now, id));
+            self.retries.insert((now, id));
+            return;
         };
         self.send(now, id, route, false);
         if let Some(avoided) = self.routes.for_probe(now, id, route) {
@@ -309,7 +313,7 @@ impl Dispatcher {
         let flight = self.flight(id);
         flight.wait = Wait::ForRoute;
         let submitted = flight.submitted;
-        self.retries.push((submitted, id));
+        self.retries.insert((submitted, id));
     }
 
     fn send_retries(&mut self, now: Timestamp) {
@@ -317,7 +321,7 @@ impl Dispatcher {
         // A retry shuns the route that it failed on, so the next in line may find room where it found none.
         let mut passed_over = Vec::new();
         while passed_over.len() < MAX_PASSED_OVER
-            && let Some((submitted, id)) = self.retries.pop()
+            && let Some((submitted, id)) = self.next_retry()
         {
             let Some(flight) = self.flights.get(&id).filter(|flight| flight.wait == Wait::ForRoute) else {
                 continue;
@@ -326,6 +330,7 @@ impl Dispatcher {
             match self.routes.for_retry(now, flight.failed_on) {
                 Some(route) => {
                     self.counts.retries += u64::from(is_retry);
+                    self.oldest_retry_next = !self.oldest_retry_next;
                     self.routes.note_retry_sent(route);
                     self.send(now, id, route, true);
                 }
@@ -333,6 +338,10 @@ impl Dispatcher {
             }
         }
         self.retries.extend(passed_over);
+    }
+
+    fn next_retry(&mut self) -> Option<(Timestamp, PaymentId)> {
+        if self.oldest_retry_next { self.retries.pop_first() } else { self.retries.pop_last() }
     }
 
     fn send(&mut self, now: Timestamp, id: PaymentId, route: usize, is_retry: bool) {
