@@ -34,6 +34,11 @@ for a replay of about 1.5 GB at 14 million accounts. Small tables are spread ove
   the table past 1.5 GiB, so an entry holds a solid prefix and one island inline, in 40 bytes.
 - **Accounts are keyed by a salted hash.** Without the salt a bank could open accounts that all fall in one shard,
   until that shard's slice no longer fits in an entry.
+- **Equal shards were a mistake.** They were meant to spread the cost of growing. But a good hash fills them all at the same
+  pace, so all 2,048 doubled within the same few seconds, on all 150 validators at once. At 7.3 million accounts that was
+  690 MB of fresh memory, on machines where touching a page cost 8 µs. It showed as spikes at seconds 8, 14, 34 and 92 of the
+  reference run, each at twice as many accounts as the last, and p99 was 578 ms. Shares now slope from one to two, so some shard
+  is always growing, and the same run gave 121 ms. (Two machines with bad links were also replaced between the runs.)
 - **Only a signed entry's checkpoint allows pruning.** An unsigned tail may still be dropped.
 
 ## Measured

@@ -22,6 +22,6 @@ a payment is evidence.
 
 ## How much is remembered
 
-By count and not by time: the last 2.7 to 3.6 million payments, in four generations that are dropped whole. That is
-20 to 30 s at the peak, hours at night, and about 70 MB. It is rebuilt from the log at a restart. An older duplicate
+By count and not by time: the last 2.3 to 3.1 million payments, in four generations that are dropped whole. That is
+20 to 25 s at the peak, hours at night, and about 70 MB. It is rebuilt from the log at a restart. An older duplicate
 gets a bare "overlaps", and the gateway asks an archive.

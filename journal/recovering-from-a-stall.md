@@ -78,6 +78,6 @@ The first row's "after" is from before the hedge delay counted deviations.
 ## What remains
 
 With four gateways or fewer, the second in which one freezes can still have a p99 a little over 300 ms. The backlog of a
-long outage waits for spare capacity, newest first, and it is the courier that holds it back: a gateway cannot tell
+long outage waits for spare capacity, taken from both ends, and it is the courier that holds it back: a gateway cannot tell
 another client's retries from new payments. One gateway holds 131,072 payments in flight, so above some 40,000 a second
 it sheds before 2 s are up.

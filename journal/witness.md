@@ -31,6 +31,10 @@ loses its disk; the validator signs another seal with that number; and the backu
 its *signed* seal and sign a fork. Now every comparison ends with both entering a new term, the witness first, and a
 witness from an earlier term drops its own tail instead. It costs one round trip and two folder syncs a comparison.
 
+**A starting copy gives way to a running one.** The rule that the newest link wins had a flaw, which the check from
+outside found: a second copy took the witness's link, the first took it back within milliseconds, 37 times in 13 s, and
+neither ever stopped. Now a validator exits if the witness's log grows three times with entries that it did not send.
+
 **Only eight entries may differ.** No more are ever in flight, so a longer difference is not an unsigned tail but
 another history, and the validator stops instead of dropping it.
 

@@ -3,7 +3,9 @@
 use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{Sequence, Utterance};
 use tallyline_store::MemoryDisk;
-use tallyline_validator::rules::{Amnesia, Memory, Phase, ReconcileError, Reconciler, check_shown};
+use tallyline_validator::rules::{
+    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
+};
 
 use crate::rig::{PACE, Running, Site, open};
 
@@ -118,6 +120,25 @@ fn a_second_copy_cannot_sign_a_fork_and_its_unsigned_tail_is_dropped() {
     let restarted = site.start().unwrap();
     let hash = |running: &Running| running.chain.history().hash(rival.sequence()).unwrap();
     assert_eq!(hash(&restarted), hash(&twin));
+}
+
+#[test]
+fn a_second_copy_that_never_catches_up_gives_way() {
+    let mut site = Site::new();
+    let mut first = site.start().unwrap();
+    let behind = open(&site.identity, &MemoryDisk::new()).extent();
+    let (mut twin, mut refiller) = (RivalWatch::default(), RivalWatch::default());
+    let mut verdicts = Vec::new();
+    for _ in 0..4 {
+        site.heartbeat(&mut first);
+        let witness = site.witness.chain().extent();
+        verdicts.push(twin.handle_extents(behind, witness).is_ok());
+        refiller.handle_extents(first.chain.extent(), witness).expect("it sent those entries itself");
+    }
+    assert_eq!(verdicts, [true, true, true, false]);
+
+    let mut interrupted = RivalWatch::default();
+    (0..9).for_each(|_| interrupted.handle_extents(behind, site.witness.chain().extent()).unwrap());
 }
 
 #[test]
