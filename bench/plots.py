@@ -87,5 +87,6 @@ if __name__ == "__main__":
     latency_against_load()
     second_by_second("reference", "The reference run: 150 validators, 120,000 a second", [])
     marks = [(15, "29 frozen"), (30, "a gateway killed"), (45, "thawed")]
-    second_by_second("faults", "The fault run, with 29 other validators skewed by 2 s throughout", marks)
+    second_by_second("faults", "Faults at 120,000 a second; the line breaks where some had no receipt", marks)
+    second_by_second("faults-90000", "The same faults at 90,000 a second", marks)
     cost_against_validators()

@@ -64,6 +64,11 @@ One run each, on a shared machine with load averages of 50 to 130, which could n
 
 The first row's "after" is from before the hedge delay counted deviations.
 
+## On 69 machines
+
+With 29 of 150 frozen and a gateway killed, at 90,000 a second: p99 199 ms, slowest 446 ms, no `Busy`. At 120,000 the slowest
+validators were truly overloaded, and p99 was 12 to 18 s; see [the courier](courier.md).
+
 ## What lost
 
 - **Hedging at a fixed multiple of the mean** was ideal in virtual time. On a jittery machine it sent 15,811 hedges where
