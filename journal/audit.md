@@ -33,7 +33,8 @@ machine with AVX-512 IFMA that other work had overloaded (load average 75 to 130
 | Joined by all threads | 12 to 16 µs (6 runs) | 0.5 s | 1.7 to 1.8 GB | 5.1 to 10.7 s |
 
 The best wall time is 390,000 payments a second, so **the target has not been shown**. The CPU figures suggest
-about 2.3 s, or 850,000 a second, on 16 idle cores. That is an estimate.
+about 2.3 s, or 850,000 a second, on 16 idle cores. That was an estimate, and too hopeful: on 16 idle Zen 5
+cores three runs gave 686,000, 676,000 and 698,000.
 
 On an otherwise idle Zen 3, which has no IFMA, 16 threads audited 265,000, 276,000 and 272,000 payments a second. With batches
 checked by AVX2 they audited 335,000, 354,000 and 339,000. **That misses the target.** It is 47 µs of a thread for each payment,
