@@ -108,9 +108,9 @@ fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
     }
 }
 
-/// One such client stalls a node that waits for it. The whole flood would take gigabytes of socket buffers.
+/// It takes some gigabytes of socket buffers, most of them the attackers' own.
 #[test]
 fn honest_payments_are_confirmed_beside_clients_that_never_read() {
-    let report = survive(2, "--flood deaf --attackers 4", json!([]));
+    let report = survive(2, "--flood deaf", json!([]));
     assert!(report["flood"]["per_second"].as_u64() > Some(0));
 }
