@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_protocol::{Network, Payment, ValidatorIndex};
 use tallyline_validator::rules::Pace;
 
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
 use crate::host::Address;
-use crate::traffic::{self, Planned};
+use crate::traffic::{self, Kind, Planned};
 
 /// Links are up by now, and traffic and faults begin.
 pub(crate) const WARM_UP: Duration = ms(500);
@@ -67,6 +67,11 @@ impl Scenario {
             sample,
             dice,
         }
+    }
+
+    /// Whether these very bytes are one of the run's valid payments. A forgery has the id of the one it copies.
+    pub(crate) fn is_valid(&self, payment: &Payment) -> bool {
+        self.payments.iter().any(|planned| planned.payment == *payment && planned.kind != Kind::Invalid)
     }
 }
 

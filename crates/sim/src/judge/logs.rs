@@ -14,7 +14,6 @@ use tallyline_protocol::{
 use super::{Judge, Promise};
 use crate::dice::ms;
 use crate::host::Process;
-use crate::traffic::Kind;
 
 /// A validator that has made no seal for this long was away.
 const ABSENCE: Duration = ms(1000);
@@ -113,9 +112,9 @@ impl Judge {
     fn stamped(&mut self, position @ (_, _, timestamp): Position, stamp: &Stamp) {
         let (bundle, scenario) = (self.bundles[&stamp.bundle].clone(), self.scenario.clone());
         for (index, (payment, &id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
-            let is_valid =
-                scenario.payments.iter().any(|it| it.payment == *payment && it.kind != Kind::Invalid);
-            self.require(is_valid, Promise::P8, || format!("{position:?} logs invalid {id:?}"));
+            self.require(scenario.is_valid(payment), Promise::P8, || {
+                format!("{position:?} logs invalid {id:?}")
+            });
             if stamp.exclusions.contains(index) {
                 continue;
             }

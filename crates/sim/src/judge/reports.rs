@@ -7,11 +7,7 @@ use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Sway, Timestamp
 use tallyline_reader::{Event, Timing};
 
 use super::{Judge, Promise};
-use crate::dice::ms;
 use crate::host::{Address, Process};
-use crate::traffic::Kind;
-
-const PROMPT: Duration = ms(1000);
 
 /// A claim that can be judged only once every vote is in.
 #[derive(Debug)]
@@ -64,11 +60,7 @@ impl Judge {
 
     pub fn reported(&mut self, by: Process, event: Event) {
         if let Some(seen) = event.seen() {
-            let is_valid = self
-                .scenario
-                .payments
-                .iter()
-                .any(|it| it.payment == *seen.payment() && it.kind != Kind::Invalid);
+            let is_valid = self.scenario.is_valid(seen.payment());
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
@@ -185,17 +177,5 @@ impl Judge {
         self.require(is_just, Promise::P5, || {
             format!("{by:?} has {} evidence: {convicted:?}", evidence.kind())
         });
-    }
-
-    fn check_latency(&mut self) {
-        let scenario = self.scenario.clone();
-        for planned in scenario.payments.iter().filter(|it| it.kind == Kind::Honest && !it.by_rogue) {
-            if scenario.setting.only_victims.is_some() || planned.due > scenario.setting.heals_at {
-                self.count("payments timed");
-                let took = self.receipts.get(&planned.id).map(|at| at.saturating_sub(planned.due));
-                let is_prompt = took.is_some_and(|took| took < PROMPT);
-                self.require(is_prompt, Promise::P4, || format!("{:?} took {took:?}", planned.id));
-            }
-        }
     }
 }

@@ -1,0 +1,35 @@
+//! What goes wrong, and when.
+
+mod inject;
+mod plan;
+
+use std::time::Duration;
+
+pub(crate) use plan::plan;
+use tallyline_protocol::ValidatorIndex;
+
+use crate::host::Address;
+use crate::links::Cut;
+
+/// Each `Duration` is how long the fault lasts.
+#[derive(Clone, Debug)]
+pub(crate) enum Fault {
+    Kill(Address, Duration),
+    PowerLoss(Address, Duration),
+    Pause(Address, Duration),
+    /// The disk fails after this many more changes, which stops the process between two of its steps.
+    DiskFails(Address, u64),
+    DiskFull(Address),
+    SlowDisk(Address),
+    DiskMended(Address),
+    Backup(Address),
+    OldDisk(Address, Duration),
+    EmptyDisk(Address, Duration),
+    TwinStarts(ValidatorIndex),
+    TwinEnds(ValidatorIndex),
+    Skew(Address, i64),
+    Cut(Cut),
+    LinksBreak(Address),
+    /// Every fault ends, and the rogue leaves. Liars go on lying.
+    Heal,
+}
