@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp};
-use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_protocol::{
+    Body, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex,
+};
 
 /// How much of an entry's payload one bundle takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

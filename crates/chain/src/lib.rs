@@ -6,8 +6,14 @@
 
 mod chain;
 mod entry;
+mod error;
+mod extent;
+mod history;
 mod message;
 
-pub use chain::{Chain, Error, Extent, History};
+pub use chain::Chain;
 pub use entry::{Entry, Head, Span};
+pub use error::Error;
+pub use extent::Extent;
+pub use history::History;
 pub use message::{FromWitness, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness, WitnessStatus};

@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{NetworkId, SealHash, Sequence, Timestamp};
 
-use crate::chain::Extent;
-use crate::entry::Entry;
+use crate::{Entry, Extent};
 
 /// No frame on this link is longer.
 pub const MAX_FRAME_BYTES: usize = 48 << 20;

@@ -2,21 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tallyline_protocol::{
-    Account, BankInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo, ValidatorInfo,
-};
+use tallyline_protocol::{Account, Network};
 use tallyline_service::{NodeKeys, load_network, read_private, write_atomic, write_private};
 use tallyline_wallet::Wallet;
 
 use crate::error::at;
+use crate::layout::{assemble, key_file, make_keys, place, port_count};
 use crate::{Customer, Error, Node, NodeId, Plan, Result, Role, configs, ports};
 
-/// The published link port, the HTTP port, and the spare one behind a proxy.
-const PORTS_PER_NODE: usize = 3;
 const NETWORK_FILE: &str = "network.toml";
 const PLAN_FILE: &str = "plan.json";
 
@@ -37,7 +33,7 @@ impl Devnet {
         if dir.join(NETWORK_FILE).exists() {
             return Err(Error::Occupied(dir));
         }
-        let port_count = plan.nodes().count() * PORTS_PER_NODE;
+        let port_count = port_count(plan);
         let (base_port, claim) = match plan.base_port {
             Some(base) => (base, ports::claim(base, port_count).unwrap_or_default()),
             None => ports::find(port_count)?,
@@ -59,7 +55,7 @@ impl Devnet {
         let plan: Plan = serde_json::from_slice(&fs::read(&path).map_err(at(&path))?).map_err(at(&path))?;
         let network = Arc::new(load_network(dir.join(NETWORK_FILE))?);
         let nodes = place(&dir, &plan)?;
-        let claim = plan.base_port.and_then(|base| ports::claim(base, nodes.len() * PORTS_PER_NODE));
+        let claim = plan.base_port.and_then(|base| ports::claim(base, port_count(&plan)));
         Ok(Self { dir, plan, network, nodes, _ports: claim.unwrap_or_default().into() })
     }
 
@@ -156,72 +152,4 @@ impl Devnet {
         }
         Ok(())
     }
-}
-
-fn key_file(dir: &Path, owner: impl std::fmt::Display) -> PathBuf {
-    dir.join(format!("keys/{owner}.key"))
-}
-
-fn make_keys(plan: &Plan, owner: &str) -> NodeKeys {
-    let key = |purpose| SecretKey::from_seed(plan.secret(&format!("{owner} {purpose}")));
-    NodeKeys { signing: key("signing"), link: key("link") }
-}
-
-/// Gives each node its ports and paths.
-fn place(dir: &Path, plan: &Plan) -> Result<Vec<Node>> {
-    let port_count = plan.nodes().count() * PORTS_PER_NODE;
-    let fits = |base: &u16| *base > 0 && usize::from(*base) + port_count < usize::from(u16::MAX);
-    let base_port = plan.base_port.filter(fits).ok_or(Error::NoPorts(port_count))?;
-    let node = |(id, port): (NodeId, u16)| {
-        let (host, interface) = match plan.hosts.get(&id) {
-            Some(host) => (host.clone(), Ipv4Addr::UNSPECIFIED),
-            None => (Ipv4Addr::LOCALHOST.to_string(), Ipv4Addr::LOCALHOST),
-        };
-        Node {
-            id,
-            address: format!("{host}:{port}"),
-            listen: SocketAddr::from((interface, port)),
-            spare_port: port + 2,
-            http: format!("http://{host}:{}", port + 1),
-            http_listen: SocketAddr::from((interface, port + 1)),
-            host,
-            config: dir.join(format!("config/{id}.toml")),
-            keys: key_file(dir, id),
-            data: dir.join(format!("data/{id}")),
-            log: dir.join(format!("logs/{id}.log")),
-        }
-    };
-    Ok(plan.nodes().zip((base_port..).step_by(PORTS_PER_NODE)).map(node).collect())
-}
-
-fn assemble(plan: &Plan, nodes: &[Node], keys: &BTreeMap<NodeId, NodeKeys>) -> Result<Network, NetworkError> {
-    let of = |role| nodes.iter().filter(move |node| node.id.role == role);
-    let validator = |node: &Node| ValidatorInfo {
-        name: node.id.to_string(),
-        key: keys[&node.id].signing.public(),
-        link_key: keys[&node.id].link.public(),
-        address: node.address.clone(),
-        http: Some(node.http.clone()),
-    };
-    let service = |node: &Node| ServiceInfo {
-        name: node.id.to_string(),
-        link_key: keys[&node.id].link.public(),
-        address: node.address.clone(),
-        http: node.http.clone(),
-    };
-    let bank = |(id, keys): (&NodeId, &NodeKeys)| BankInfo {
-        name: id.to_string(),
-        key: keys.signing.public(),
-        http: of(Role::Bank).nth(id.index).map(|node| node.http.clone()),
-    };
-    let quorum = Quorum::most_tolerant(plan.validators)?;
-    Network::new(NetworkFile {
-        name: "devnet".to_owned(),
-        byzantine: quorum.byzantine(),
-        omission: quorum.omission(),
-        validators: of(Role::Validator).map(validator).collect(),
-        banks: keys.iter().filter(|(id, _)| id.role == Role::Bank).map(bank).collect(),
-        gateways: of(Role::Gateway).map(service).collect(),
-        archives: of(Role::Archive).map(service).collect(),
-    })
 }
