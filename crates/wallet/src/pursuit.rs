@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId, Timestamp};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment, PaymentId, RangeSet, Timestamp};
 
 use crate::Purse;
 
@@ -16,6 +16,8 @@ const HEAD_START: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MAX_INQUIRIES: usize = 8;
+/// Holes are looked for no more often than this, however many payments are refused for them.
+const REFILL_PAUSE: Duration = Duration::from_millis(250);
 
 /// Something for the shell to do.
 #[derive(Debug)]
@@ -38,6 +40,7 @@ pub(crate) struct Pursuit {
     chases: BTreeMap<PaymentId, Chase>,
     timers: BTreeSet<(Timestamp, PaymentId)>,
     inquiries: usize,
+    refills_from: Timestamp,
     steps: Vec<Step>,
 }
 
@@ -81,6 +84,15 @@ impl Pursuit {
         let due = now + chase.pause;
         self.schedule(id, due);
         self.send(purse, id);
+    }
+
+    /// The confirmed payments to send again, for validators that have these holes. Open ones are being sent anyway.
+    pub fn fill(&mut self, now: Timestamp, purse: &Purse, holes: &RangeSet) -> Vec<Payment> {
+        if now < self.refills_from {
+            return Vec::new();
+        }
+        self.refills_from = now + REFILL_PAUSE;
+        purse.confirmed_in(holes).into_iter().take(MAX_BUNDLE_PAYMENTS).collect()
     }
 
     /// All that is to be done by `now`.

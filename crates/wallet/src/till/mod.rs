@@ -4,20 +4,20 @@
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
 //! taking, its id and the cursor that moves past it are one atomic write, durable before it is reported.
 
+mod drawer;
 mod stream;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use drawer::Drawer;
 use stream::{Arrival, Stream};
-use tallyline_protocol::{Account, Network, PaymentId, ProofFile, wire};
+use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
-use tallyline_store::{create_folder_durably, sync_folders};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
-use crate::{Error, Fate, Paid};
+use crate::{Error, Paid};
 
 const MAX_UNSAVED: usize = 256;
 
@@ -38,16 +38,6 @@ pub struct Till {
     arrivals: mpsc::Receiver<Arrival>,
     saving: Option<JoinHandle<fjall::Result<()>>>,
     _streams: JoinSet<()>,
-}
-
-/// A till's disk.
-#[derive(Clone)]
-struct Drawer {
-    network: Arc<Network>,
-    database: Database,
-    takings: Keyspace,
-    ids: Keyspace,
-    cursors: Keyspace,
 }
 
 impl Till {
@@ -72,8 +62,7 @@ impl Till {
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let mut streams = JoinSet::new();
         for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
-            let cursor =
-                drawer.cursors.get(&archive)?.map(|cursor| String::from_utf8_lossy(&cursor).into_owned());
+            let cursor = drawer.cursor(&archive)?;
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
             streams.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
         }
@@ -104,56 +93,5 @@ impl Till {
         if let Some(saving) = self.saving {
             let _offered_again_if_lost = saving.await;
         }
-    }
-}
-
-impl Drawer {
-    fn open(folder: &Path, network: Arc<Network>) -> fjall::Result<Self> {
-        create_folder_durably(folder)?;
-        let database = Database::builder(folder).worker_threads(1).open()?;
-        // What a killed predecessor wrote may not have reached the disk.
-        database.persist(PersistMode::SyncAll)?;
-        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        let drawer = Self {
-            network,
-            takings: keyspace("takings")?,
-            ids: keyspace("ids")?,
-            cursors: keyspace("cursors")?,
-            database,
-        };
-        // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
-        Ok(sync_folders(folder).map(|()| drawer)?)
-    }
-
-    fn taking(&self, number: u64) -> fjall::Result<Option<Paid>> {
-        let Some(saved) = self.takings.get(number.to_be_bytes())? else { return Ok(None) };
-        let saved = wire::decode::<(PaymentId, ProofFile)>(&saved).ok();
-        match saved.and_then(|(id, proof)| Fate::verify(&self.network, id, proof)) {
-            Some(Fate::Paid(paid)) => Ok(Some(paid)),
-            _ => Err(std::io::Error::other(format!("taking {number} is damaged")).into()),
-        }
-    }
-
-    fn save(&self, arrivals: Vec<Arrival>) -> fjall::Result<()> {
-        let last = self.takings.last_key_value().map(|last| last.key()).transpose()?;
-        let first = last.map_or(0, |key| u64::from_be_bytes((*key).try_into().expect("our own key")) + 1);
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        let (mut taken, mut cursors) = (Vec::new(), std::collections::BTreeMap::new());
-        for Arrival { archive, cursor, paid } in arrivals {
-            cursors.insert(archive, cursor);
-            let id = paid.confirmation.id();
-            if paid.receipt.payment().terms.is_self_payment()
-                || taken.contains(&id)
-                || self.ids.contains_key(id.0)?
-            {
-                continue;
-            }
-            let number = (first + taken.len() as u64).to_be_bytes();
-            batch.insert(&self.takings, number, &*wire::encode(&(id, ProofFile::Receipt(paid.receipt))));
-            batch.insert(&self.ids, id.0, number);
-            taken.push(id);
-        }
-        cursors.into_iter().for_each(|(archive, cursor)| batch.insert(&self.cursors, archive, cursor));
-        batch.commit()
     }
 }

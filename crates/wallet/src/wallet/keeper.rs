@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, PaymentId, RangeSet, Timestamp};
+use tallyline_protocol::{Network, PaymentId, RangeSet, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::Log;
 use tokio::sync::{Notify, oneshot, watch};
@@ -18,9 +18,6 @@ use super::storage;
 use crate::inquiry::{Finding, Inquirer};
 use crate::pursuit::{Pursuit, Step};
 use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Purse, Submission};
-
-/// Holes are looked for no more often than this, however many payments are refused for them.
-const REFILL_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a wallet's handles and its keeper share.
 #[derive(Debug)]
@@ -44,7 +41,6 @@ pub(super) struct Keeper {
     pursuit: Pursuit,
     inquiries: JoinSet<(PaymentId, Finding)>,
     started: Instant,
-    refilled: Option<Instant>,
 }
 
 impl Keeper {
@@ -54,16 +50,7 @@ impl Keeper {
         saved: watch::Sender<u64>,
     ) -> Self {
         let (pursuit, inquiries) = (Pursuit::default(), JoinSet::new());
-        Self {
-            shared,
-            courier,
-            deliveries,
-            saved,
-            pursuit,
-            inquiries,
-            started: Instant::now(),
-            refilled: None,
-        }
+        Self { shared, courier, deliveries, saved, pursuit, inquiries, started: Instant::now() }
     }
 
     pub async fn run(mut self, log: Log) {
@@ -169,13 +156,10 @@ impl Keeper {
         self.pursuit.handle_inquired(self.uptime(), &purse, id);
     }
 
-    /// Sends confirmed payments again, for validators that missed them. Open ones are being sent anyway.
     fn refill(&mut self, holes: &RangeSet) {
-        if self.refilled.is_none_or(|last| last.elapsed() >= REFILL_PAUSE) {
-            self.refilled = Some(Instant::now());
-            let payments = self.shared.purse.lock().confirmed_in(holes);
-            let _asked_again_if_full =
-                self.courier.submit(payments.into_iter().take(MAX_BUNDLE_PAYMENTS).map(Submission::from));
+        let payments = self.pursuit.fill(self.uptime(), &self.shared.purse.lock(), holes);
+        if !payments.is_empty() {
+            let _asked_again_if_full = self.courier.submit(payments.into_iter().map(Submission::from));
         }
     }
 
