@@ -40,27 +40,6 @@ pub struct OpeningDeposit {
 }
 
 impl Config {
-    /// A config with no opening deposits.
-    pub fn new(
-        network: impl Into<PathBuf>,
-        keys: impl Into<PathBuf>,
-        data: impl Into<PathBuf>,
-        mirror: impl Into<PathBuf>,
-        operator_token: impl Into<PathBuf>,
-        http: HttpConfig,
-    ) -> Self {
-        let (network, keys, data) = (network.into(), keys.into(), data.into());
-        Self {
-            network,
-            keys,
-            data,
-            mirror: mirror.into(),
-            operator_token: operator_token.into(),
-            http,
-            opening_deposits: Vec::new(),
-        }
-    }
-
     /// Makes relative paths start from the folder of `config_file`.
     pub fn resolve_paths(&mut self, config_file: &Path) {
         let paths =

@@ -67,8 +67,15 @@ impl Rig {
         // A loopback address of its own keeps the port free across restarts.
         let [a, b, c, ..] = NodeKeys::generate().link.public().0;
         let http = HttpConfig::new(([127, a | 1, b, c | 1], 7600).into());
-        let mut config = Config::new("network.toml", "bank.key", "data", "mirror", "token", http);
-        config.opening_deposits.push(OpeningDeposit { account: sample.account(0), amount: Amount(1000) });
+        let mut config = Config {
+            network: "network.toml".into(),
+            keys: "bank.key".into(),
+            data: "data".into(),
+            mirror: "mirror".into(),
+            operator_token: "token".into(),
+            http,
+            opening_deposits: vec![OpeningDeposit { account: sample.account(0), amount: Amount(1000) }],
+        };
         config.resolve_paths(&folder.path().join("bank.toml"));
         std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
         NodeKeys { signing: sample.banks[0].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();

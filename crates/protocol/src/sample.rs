@@ -4,7 +4,7 @@
 use crate::{
     Account, Allowance, Amount, BankIndex, BankInfo, Bundle, Domain, Endorsement, Network, NetworkFile,
     Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader, SecretKey, Sequence,
-    Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
+    ServiceInfo, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
 };
 
 /// A network and all its signing keys.
@@ -22,6 +22,16 @@ pub struct Sample {
 /// The key that `seed` gives to the `index`th holder of `role`.
 pub fn key(seed: u64, role: &str, index: u64) -> SecretKey {
     SecretKey::from_seed(Domain::Account.hash(&("sample", seed, role, index)).0)
+}
+
+/// A network file's entry for a stand-in archive, which has only an HTTP server.
+pub fn archive_at(http: String) -> ServiceInfo {
+    ServiceInfo {
+        name: String::new(),
+        link_key: SecretKey::generate().public(),
+        address: String::new(),
+        http,
+    }
 }
 
 impl Sample {

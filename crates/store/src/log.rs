@@ -41,7 +41,6 @@ pub struct Log {
     buffer: Vec<u8>,
     owed: Mark,
     term: Mark,
-    torn_bytes: u64,
 }
 
 impl Log {
@@ -59,7 +58,6 @@ impl Log {
             buffer: Vec::new(),
             owed: recovered.owed,
             term: recovered.term,
-            torn_bytes: recovered.torn_bytes,
         })
     }
 
@@ -102,11 +100,6 @@ impl Log {
     pub fn free_bytes(&self) -> Result<u64> {
         self.shared.check_not_poisoned()?;
         Ok(self.shared.disk.free_bytes()?)
-    }
-
-    /// How much [`open`](Self::open) dropped from the end of the log, for the operator's information.
-    pub fn torn_bytes(&self) -> u64 {
-        self.torn_bytes
     }
 
     /// Adds a record and returns its number. It is neither durable nor readable until the next sync.
@@ -183,11 +176,6 @@ impl Log {
             }
             Ok(())
         })
-    }
-
-    /// [`Pruner::prune`], on this thread.
-    pub fn prune(&mut self, before: u64) -> Result<()> {
-        self.pruner().prune(before)
     }
 
     /// Durably notes that this log is being refilled, and is not whole until it reaches `next`. The note

@@ -18,7 +18,6 @@ pub(crate) struct Recovered {
     pub catalog: Catalog,
     pub owed: Mark,
     pub term: Mark,
-    pub torn_bytes: u64,
 }
 
 /// Everything that this returns is durable.
@@ -32,7 +31,6 @@ pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
         Some(id) => Segment::open(disk, id)?,
         None => Segment::create(disk, SegmentId::default())?,
     };
-    let found_bytes = last.file.len()?;
     drop_torn_tail(&last)?;
 
     let mut closed = VecDeque::new();
@@ -44,8 +42,7 @@ pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
         }
     }
     let (owed, term) = (Mark::recover(disk, &names, "owed")?, Mark::recover(disk, &names, "term")?);
-    let torn_bytes = found_bytes - last.end();
-    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term, torn_bytes })
+    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term })
 }
 
 fn drop_torn_tail(last: &Segment) -> Result<()> {

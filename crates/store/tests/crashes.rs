@@ -105,7 +105,7 @@ impl Checker {
             Step::Prune { back } => {
                 let before = log.next().saturating_sub(back);
                 self.model.may_prune_to = before.max(log.first());
-                log.prune(before)?;
+                log.pruner().prune(before)?;
                 assert!(log.first() <= self.model.may_prune_to);
                 (self.model.first, self.model.may_prune_to) = (log.first(), log.first());
             }

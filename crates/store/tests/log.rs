@@ -23,11 +23,11 @@ fn a_reader_tells_pruned_from_not_yet() {
     let mut log = open(&MemoryDisk::new());
     fill(&mut log, 10);
     log.append(b"unsynced", &[]).unwrap();
-    log.prune(7).unwrap();
+    log.pruner().prune(7).unwrap();
     assert!(matches!(log.reader().read(5), Err(Error::Pruned { number: 5, first: 6 })));
     assert!(matches!(log.reader().head(10), Err(Error::NotYet { number: 10 })));
     assert!(matches!(log.truncate(5), Err(Error::Pruned { .. })));
-    log.prune(u64::MAX).unwrap();
+    log.pruner().prune(u64::MAX).unwrap();
     assert_eq!((log.first(), log.next()), (9, 11));
 }
 

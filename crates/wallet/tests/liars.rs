@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Listener;
-use tallyline_protocol::sample::Sample;
+use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{
     Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
@@ -83,12 +83,7 @@ async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
         format!(": ping\n\nevent: payment\ndata: {}\n\n", serde_json::to_string(&incoming).unwrap())
     };
     let http = serve(events.iter().map(event).collect()).await;
-    ServiceInfo {
-        name: String::new(),
-        link_key: SecretKey::generate().public(),
-        address: String::new(),
-        http,
-    }
+    archive_at(http)
 }
 
 #[tokio::test]

@@ -53,8 +53,8 @@ pub fn archive(args: Args) -> Result<()> {
 }
 
 pub fn bank(args: Args) -> Result<()> {
-    use tallyline_bank::{Config, run};
-    serve(2, args.load(Config::resolve_paths)?, run)
+    use tallyline_bank::{Config, THREADS, run};
+    serve(THREADS, args.load(Config::resolve_paths)?, run)
 }
 
 impl Args {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
-use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
+use tallyline_protocol::sample::{Sample, archive_at};
+use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, ServiceInfo};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::text::Base64;
@@ -30,12 +30,7 @@ async fn archive(sample: &Sample, answers: &[(PaymentId, Receipt)]) -> ServiceIn
     let http = format!("http://{}", listener.local_addr().unwrap());
     let router = Router::new().route("/v1/payments/{id}/receipt", get(answer));
     tokio::spawn(async { axum::serve(listener, router).await });
-    ServiceInfo {
-        name: String::new(),
-        link_key: SecretKey::generate().public(),
-        address: String::new(),
-        http,
-    }
+    archive_at(http)
 }
 
 #[tokio::test]
