@@ -69,8 +69,7 @@ impl Follower {
                     if !matches!(error, CallError::Refused(_)) {
                         self.note(|catch_up| catch_up.handle_failure(&archive.link_key));
                     }
-                    // A cursor that the archive cannot read would stop its feed for ever.
-                    cursor.take_if(|_| matches!(error, CallError::Refused(problem) if problem.status == 400));
+                    cursor.take_if(|_| error.is_bad_request());
                     None
                 }
             };

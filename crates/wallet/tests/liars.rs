@@ -2,8 +2,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::Router;
+use axum::extract::Query;
 use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
@@ -11,7 +14,8 @@ use tallyline_protocol::{
     Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
     Reference, SecretKey, ServiceInfo,
 };
-use tallyline_service::api::archive::Incoming;
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{CursorQuery, Incoming};
 use tallyline_service::api::bank::Standing;
 use tallyline_service::api::text::Base64;
 use tallyline_wallet::{
@@ -57,9 +61,13 @@ async fn voting_gateway(sample: Sample, votes: u16) -> Route {
 
 /// The URL of a server with one answer for everything.
 async fn serve(body: String) -> String {
+    serve_routes(Router::new().fallback(async move || body)).await
+}
+
+async fn serve_routes(routes: Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(async move || body)).await });
+    tokio::spawn(async { axum::serve(listener, routes).await });
     url
 }
 
@@ -77,13 +85,16 @@ async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wa
 
 /// An archive whose stream is these payments, each with so many votes, from the start every time.
 async fn archive(sample: &Sample, events: &[(Payment, u16)]) -> ServiceInfo {
+    archive_at(serve(stream(sample, events)).await)
+}
+
+fn stream(sample: &Sample, events: &[(Payment, u16)]) -> String {
     let event = |&(payment, votes): &(Payment, u16)| {
         let proof = Base64(ProofFile::Receipt(receipt(sample, payment, votes)).encode(&sample.network));
         let incoming = Incoming { id: payment.id(&sample.network), cursor: "here".to_owned(), proof };
         format!(": ping\n\nevent: payment\ndata: {}\n\n", serde_json::to_string(&incoming).unwrap())
     };
-    let http = serve(events.iter().map(event).collect()).await;
-    archive_at(http)
+    events.iter().map(event).collect()
 }
 
 #[tokio::test]
@@ -130,6 +141,25 @@ async fn a_till_takes_each_real_payment_once_and_nothing_else() {
 
     let mut till = open(&[&honest], 1).await;
     assert_eq!([next(&mut till).await, next(&mut till).await], [(1, second), (2, last)]);
+}
+
+#[tokio::test]
+async fn a_till_starts_again_when_its_cursor_is_refused() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let events = [0, 1].map(|offset| (sample.payment(0, 1, offset, 1), QUORUM));
+    let streams = [stream(&sample, &events[..1]), stream(&sample, &events)];
+    let starts = Arc::new(AtomicUsize::new(0));
+    let answer = async move |Query(query): Query<CursorQuery>| match query.cursor {
+        Some(_) => Err(Problem::bad_request("malformed", "that is no cursor")),
+        None => Ok(streams[starts.fetch_add(1, Ordering::Relaxed).min(1)].clone()),
+    };
+    let mut file = sample.network.file().clone();
+    file.archives.push(archive_at(serve_routes(Router::new().fallback(answer)).await));
+    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    for (payment, _) in events {
+        let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+        assert_eq!(*taking.paid.receipt.payment(), payment);
+    }
 }
 
 #[tokio::test]

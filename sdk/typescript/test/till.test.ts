@@ -6,7 +6,7 @@ import { promisify } from "node:util";
 import { base64 } from "@scure/base";
 import { type TillOptions, watchIncoming } from "@tallyline/sdk";
 import { Devnet, PATIENCE_MS, stranger } from "./devnet.js";
-import { liar } from "./liar.js";
+import { liar, says } from "./liar.js";
 
 describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -67,6 +67,20 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(await takings(payee, 1, { archives: [archive] }), [
       [0, 1n],
       [1, 4n],
+    ]);
+  });
+
+  test("starts again when its cursor is refused", async (t) => {
+    const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const unsent = [await wallet.pay({ payee, amount: 1n }), await wallet.pay({ payee, amount: 2n })];
+    const archive = await liar(t, (response) => {
+      const paid = response.req.url?.endsWith("cursor=") ? unsent.shift() : undefined;
+      if (!paid) return says(400, { code: "malformed" })(response);
+      return response.end(`data: ${JSON.stringify({ cursor: "x", proof: base64.encode(paid.proof) })}\n\n`);
+    });
+    deepEqual(await takings(payee, 1, { archives: [archive] }), [
+      [0, 1n],
+      [1, 2n],
     ]);
   });
 

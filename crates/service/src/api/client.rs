@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqwest::redirect::Policy;
-use reqwest::{Client, RequestBuilder, Response};
+use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 
 use crate::Problem;
@@ -24,6 +24,14 @@ pub enum CallError {
     /// The node does not speak the API.
     #[error("the answer is malformed: {0}")]
     Malformed(String),
+}
+
+impl CallError {
+    /// Whether the node cannot read the request. A follower that is told so drops its cursor, which would otherwise
+    /// stop it for ever.
+    pub fn is_bad_request(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.status == StatusCode::BAD_REQUEST)
+    }
 }
 
 /// A client that connects only where it is told to: past any proxy that the environment names, and never on to

@@ -42,7 +42,10 @@ impl Stream {
                 Err(error @ CallError::Malformed(_)) => {
                     tracing::warn!(self.archive, %error, "an archive lies")
                 }
-                Err(error) => tracing::debug!(self.archive, %error, "cannot follow an archive"),
+                Err(error) => {
+                    tracing::debug!(self.archive, %error, "cannot follow an archive");
+                    self.cursor.take_if(|_| error.is_bad_request());
+                }
                 Ok(()) => {}
             }
             backoff.wait().await;

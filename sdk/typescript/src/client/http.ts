@@ -46,6 +46,7 @@ export async function* events<T>(base: string, path: string, signal: AbortSignal
   const scope = new Scope(signal).endAfter(STREAM_SILENCE_MS);
   try {
     const response = await fetch(locate(base, path), { signal: scope.signal });
+    ensure(response.status !== 400, "bad_request", `${base} cannot read the request`);
     if (!response.ok) throw new TallylineError("unreachable", `${base} answers ${response.status}`, true);
     let unfinished = "";
     for await (const piece of pieces(response)) {

@@ -4,7 +4,7 @@
 // old receipt again, so each id counts once, by the journal, and is saved there before it is reported.
 
 import { base64 } from "@scure/base";
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 import { type Journal, Scribe } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -109,6 +109,8 @@ async function* follow(
         yield { archive, cursor, paid };
       }
     } catch (error) {
+      // A cursor that the archive cannot read would stop its stream for ever.
+      if (error instanceof TallylineError && error.code === "bad_request") cursor = "";
       if (!signal.aborted) options.onSetback?.(archive, error);
     }
   }
