@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     shed: Counter,
     unconfirmed: Counter,
     checked_votes: Counter,
+    spared: Counter,
     resent: Counter,
     fetched: Counter,
     distrusted: Counter,
@@ -42,6 +43,7 @@ impl Metrics {
             shed: counter("shed_payments", "Payments that were told to retry because the gateway was busy"),
             unconfirmed: counter("unconfirmed_payments", "Valid payments that were refused or timed out"),
             checked_votes: counter("checked_votes", "Votes whose signatures were checked"),
+            spared: counter("spared_bundles", "Bundles kept from a validator that was behind and not needed"),
             resent: counter(
                 "resent_bundles",
                 "Bundles sent late, to a validator that was away, lagging or busy",
@@ -61,6 +63,7 @@ impl Metrics {
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),
             Measure::CheckedVotes(count) => (&self.checked_votes, count),
+            Measure::Spared(count) => (&self.spared, count),
             Measure::Resent => (&self.resent, 1),
             Measure::Fetched => (&self.fetched, 1),
             Measure::Distrusted(_) => (&self.distrusted, 1),

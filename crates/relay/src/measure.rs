@@ -38,6 +38,8 @@ pub enum Measure {
     Unconfirmed(usize),
     /// This many votes had their signatures checked.
     CheckedVotes(usize),
+    /// This many validators that were behind were not sent a bundle.
+    Spared(usize),
     /// A bundle went to a validator that had been away, lagging or busy.
     Resent,
     /// A validator was asked for the body of an earlier bundle.

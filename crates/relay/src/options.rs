@@ -40,6 +40,9 @@ pub struct Options {
     pub longest_stall_ms: u64,
     /// The most payments held in bundles that have not finished. Each validator's vote counts as one too.
     pub max_in_flight: usize,
+    /// A validator that has left a bundle unanswered for this long, and for half as long again as its quickest
+    /// answer took, is spared new ones while a quorum can do without it.
+    pub spare_after_ms: u64,
     /// A validator that is this far behind the quorum gets no more bundles until it catches up.
     pub straggler_ms: u64,
     /// A payment that has no quorum after this long is answered `NoQuorum`.
@@ -61,6 +64,7 @@ impl Default for Options {
             target_delay_ms: 500,
             longest_stall_ms: 2_000,
             max_in_flight: 131_072,
+            spare_after_ms: 120,
             straggler_ms: 400,
             timeout_ms: 5_000,
             workers: 3,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Timestamp};
 
-use crate::options::ms;
+use crate::options::{Options, ms};
 
 /// What a relay that carries a quarter of a network's peak sends during the longest stall.
 pub(crate) const MAX_UNANSWERED_BYTES: usize = 16 << 20;
@@ -26,9 +26,23 @@ struct Sent {
     bytes: usize,
 }
 
+/// How well a validator is coping, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Strain {
+    None,
+    /// It answers, but late, and has this many bytes still to answer.
+    Behind(usize),
+    /// It has stopped answering, or its answers do not count.
+    Stopped,
+}
+
 #[derive(Debug)]
 pub(crate) struct Peer {
     patience: Duration,
+    spare_after: Duration,
+    /// The least time that it has taken to vote on this link.
+    quickest: Option<Duration>,
+    heard_at: Timestamp,
     connected: bool,
     unanswered: VecDeque<Sent>,
     unanswered_bytes: usize,
@@ -40,9 +54,12 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(patience: Duration) -> Self {
+    pub fn new(options: &Options) -> Self {
         Self {
-            patience,
+            patience: ms(options.straggler_ms),
+            spare_after: ms(options.spare_after_ms),
+            quickest: None,
+            heard_at: Timestamp::ZERO,
             connected: false,
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
@@ -54,13 +71,8 @@ impl Peer {
     }
 
     /// A link has begun or ended, and nothing sent before will be answered.
-    pub fn relink(&mut self, connected: bool) {
-        *self = Self {
-            connected,
-            owed: true,
-            distrusted_until: self.distrusted_until,
-            ..Self::new(self.patience)
-        };
+    pub fn relink(&mut self, connected: bool, options: &Options) {
+        *self = Self { connected, owed: true, distrusted_until: self.distrusted_until, ..Self::new(options) };
     }
 
     /// Whether there is no reason to expect an answer soon.
@@ -71,6 +83,19 @@ impl Peer {
 
     pub fn is_connected(&self) -> bool {
         self.connected
+    }
+
+    pub fn strain(&self, now: Timestamp) -> Strain {
+        if !self.connected || !self.is_trusted(now) {
+            return Strain::Stopped;
+        }
+        // Until it has voted, a long wait may be only its distance.
+        let in_time = self.quickest.map_or(self.patience, |quickest| self.spare_after.max(quickest * 3 / 2));
+        match self.unanswered.front() {
+            Some(oldest) if now.since(oldest.at.max(self.heard_at)) > in_time => Strain::Stopped,
+            Some(oldest) if now.since(oldest.at) > in_time => Strain::Behind(self.unanswered_bytes),
+            _ => Strain::None,
+        }
     }
 
     /// `pace` is when the newest bundle that a quorum has answered was sent. Lag is judged against that, since
@@ -99,12 +124,16 @@ impl Peer {
 
     /// Notes an answer or a rejection. One that has been through the validator's queue, as a fresh vote has, also
     /// shows that bundles sent long before it were lost, and those are returned.
-    pub fn heard(&mut self, root: BundleRoot, queued: bool) -> Vec<BundleRoot> {
+    pub fn heard(&mut self, now: Timestamp, root: BundleRoot, queued: bool) -> Vec<BundleRoot> {
         let position = self.unanswered.iter().position(|sent| sent.root == root);
         let Some(answered) = position.and_then(|position| self.unanswered.remove(position)) else {
             return Vec::new();
         };
         self.unanswered_bytes -= answered.bytes;
+        self.heard_at = now;
+        if queued {
+            self.quickest = Some(now.since(answered.at).min(self.quickest.unwrap_or(Duration::MAX)));
+        }
         let mut lost = Vec::new();
         while let Some(sent) =
             self.unanswered.pop_front_if(|sent| queued && answered.at.since(sent.at) > self.patience / 2)

@@ -15,11 +15,11 @@ impl Dispatcher {
     pub fn handle_message(&mut self, now: Timestamp, from: ValidatorIndex, message: FromValidator) {
         match message {
             FromValidator::Answer(answer) => {
-                self.heard(from, answer.bundle, answer.vote.is_some());
+                self.heard(now, from, answer.bundle, answer.vote.is_some());
                 self.take_answer(now, from, *answer);
             }
             FromValidator::Rejected(root, rejection) => {
-                self.heard(from, root, false);
+                self.heard(now, from, root, false);
                 // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
                 if rejection == Rejection::Busy {
                     self.peers[from.as_usize()].was_busy(now);
@@ -38,8 +38,8 @@ impl Dispatcher {
         }
     }
 
-    fn heard(&mut self, from: ValidatorIndex, root: BundleRoot, queued: bool) {
-        for lost in self.peers[from.as_usize()].heard(root, queued) {
+    fn heard(&mut self, now: Timestamp, from: ValidatorIndex, root: BundleRoot, queued: bool) {
+        for lost in self.peers[from.as_usize()].heard(now, root, queued) {
             self.owe(from, &lost);
         }
     }

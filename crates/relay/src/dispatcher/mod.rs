@@ -10,6 +10,7 @@ mod answers;
 mod clients;
 mod jobs;
 mod sending;
+mod sparing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -92,7 +93,7 @@ impl Dispatcher {
             next_flight: FlightId::default(),
             held: 0,
             pace: Timestamp::ZERO,
-            peers: (0..quorum.validators()).map(|_| Peer::new(ms(options.straggler_ms))).collect(),
+            peers: (0..quorum.validators()).map(|_| Peer::new(&options)).collect(),
             fetches: Fetches::new(quorum.validators(), quorum.byzantine()),
             shelf: Shelf::new(quorum.validators()),
             jobs: jobs::Jobs::default(),
@@ -147,6 +148,7 @@ impl Dispatcher {
             self.end_flight(now, id);
         }
         self.review_refused(now);
+        self.call_on_the_spared(now);
         self.send_owed(now);
         self.fetches.expire(now);
         self.fetch_what_is_missing(now);

@@ -1,5 +1,5 @@
-//! Getting bundles to validators. A new bundle goes at once to all who are keeping up. The rest are owed it,
-//! and get it later only if it is still unfinished: newest first, and a little at each sweep.
+//! Getting bundles to validators. A new bundle goes at once to all who are keeping up and are not spared it. The
+//! rest are owed it, and get it later only if it is still unfinished: newest first, and a little at each sweep.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl Dispatcher {
     }
 
     fn relink(&mut self, validator: ValidatorIndex, connected: bool) {
-        self.peers[validator.as_usize()].relink(connected);
+        self.peers[validator.as_usize()].relink(connected, &self.options);
         self.fetches.forget_requests_to(validator);
         self.flights.values_mut().for_each(|flight| owe_again(flight, validator));
     }
@@ -41,7 +41,11 @@ impl Dispatcher {
         submitted_at: Timestamp,
     ) {
         let mut flight = Flight::new(self.network.quorum(), bundle, frame, submitted_at, now);
+        self.spare(now, &mut flight);
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
+            if flight.delivery[validator.as_usize()] == Delivery::Spared {
+                continue;
+            }
             if peer.takes_new(now, self.pace) {
                 send(now, &mut flight, (validator, peer), &mut self.outputs);
             } else {

@@ -40,6 +40,8 @@ pub(crate) struct FlightId(pub u64);
 /// How far the bundle has got with one validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Delivery {
+    /// Held back, unless the others turn out not to be enough.
+    Spared,
     Owed,
     Sent,
     Answered,

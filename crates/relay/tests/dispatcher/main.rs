@@ -4,5 +4,6 @@ mod faults;
 mod load;
 mod model;
 mod retries;
+mod sparing;
 mod usual;
 mod world;

@@ -9,17 +9,52 @@ mod validator;
 mod world;
 
 use figures::Figures;
+use tallyline_validator::rules::Pace;
 use world::{Plan, Stall, World};
 
 const START_MS: u64 = 1000;
 
 fn plan(stall: Stall, for_ms: u64, then_ms: u64) -> Plan {
     let (stall_ms, load_ms) = (START_MS..START_MS + for_ms, START_MS + for_ms + then_ms);
-    Plan { gateways: 4, payments_per_s: 6000, capacity_per_s: 12_000, stall, stall_ms, load_ms }
+    Plan {
+        gateways: 4,
+        payments_per_s: 6000,
+        capacity_per_s: 12_000,
+        validators: 6,
+        slow_percent: &[],
+        recent_payments: Pace::default().recent_payments,
+        stall,
+        stall_ms,
+        load_ms,
+    }
 }
 
 fn overload() -> Plan {
     Plan { payments_per_s: 18_000, ..plan(Stall::Nothing, 0, 5000) }
+}
+
+/// One validator can be done without, but several cannot keep up. It cannot be scaled down like the rest: a slow
+/// validator would take 85 ms and more over a single batch.
+fn uneven(slow_percent: &'static [u32], for_ms: u64) -> Plan {
+    let (payments_per_s, capacity_per_s) = (120_000, 240_000);
+    Plan {
+        gateways: 16,
+        payments_per_s,
+        capacity_per_s,
+        validators: 11,
+        slow_percent,
+        ..plan(Stall::Nothing, 0, for_ms)
+    }
+}
+
+/// Validators forget a vote after some 3 s here, and the overload outlasts that.
+fn gateway_dies_in_overload() -> Plan {
+    Plan {
+        payments_per_s: 14_000,
+        recent_payments: 48_000,
+        stall_ms: 4000..4000,
+        ..plan(Stall::GatewayDies, 0, 10_000)
+    }
 }
 
 fn run(plan: Plan) -> Figures {
@@ -68,6 +103,31 @@ fn a_lasting_overload_is_shed_and_confirms_at_capacity() {
     let figures = run(overload());
     assert!(figures.counts.busy > 0);
     assert!(figures.confirmed_during(2000..6000) >= 4 * 11_000);
+}
+
+#[test]
+fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
+    for slow_percent in [&[75, 75, 75][..], &[40, 90, 95, 95]] {
+        let figures = run(uneven(slow_percent, 1000));
+        assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+        assert_eq!(figures.counts.busy, 0);
+    }
+}
+
+/// The world fails if any payment ends without a receipt.
+#[test]
+fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
+    assert!(run(gateway_dies_in_overload()).counts.busy > 0);
+}
+
+#[test]
+#[ignore = "takes minutes, and only prints"]
+fn uneven_for_longer() {
+    std::thread::scope(|threads| {
+        for slow_percent in [&[75, 75, 75][..], &[91, 91, 91, 97, 97, 97], &[40, 90, 95, 95]] {
+            threads.spawn(move || run(uneven(slow_percent, 7000)));
+        }
+    });
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub struct Validator {
 }
 
 impl Validator {
-    pub fn new(sample: &Sample, index: u16, payments_per_s: u32, quotas: Quotas) -> Self {
+    pub fn new(sample: &Sample, index: u16, payments_per_s: u32, quotas: Quotas, pace: Pace) -> Self {
         let (network, key) =
             (Arc::new(sample.network.clone()), sample.validators[usize::from(index)].clone());
         let identity = Identity { network: network.clone(), index: ValidatorIndex(index), key };
@@ -38,7 +38,6 @@ impl Validator {
         let mut chain =
             Chain::open(Arc::new(MemoryDisk::new()), options, network.clone(), identity.index).unwrap();
         chain.create().unwrap();
-        let pace = Pace::default();
         let memory = Memory::replay(&identity, &pace, chain.history()).unwrap();
         Self {
             network,

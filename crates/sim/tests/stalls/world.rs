@@ -1,6 +1,7 @@
 //! Couriers, relays and validators of limited speed, a millisecond at a time.
 //!
-//! Each courier prefers a gateway of its own. One validator of six is frozen throughout, so all the rest are needed.
+//! Each courier prefers a gateway of its own. The last validator is frozen throughout. Of six, all the rest are then
+//! needed, and of eleven, all but one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -12,15 +13,13 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, FromGateway, FromValidator};
 use tallyline_protocol::{Payment, SecretKey, Terms, ValidatorIndex};
 use tallyline_relay::{self as relay, Done, Origin, Output};
-use tallyline_validator::rules::Quotas;
+use tallyline_validator::rules::{Pace, Quotas};
 use tallyline_wallet::{self as wallet, CourierOptions, Outcome, Submission};
 
 use crate::figures::Figures;
 use crate::validator::{Checked, Validator};
 
 const PEAK: u32 = 120_000;
-/// The validators that are not frozen.
-const ONE_WAY_MS: [u64; 5] = [10, 20, 40, 20, 40];
 const PAYERS: u64 = 8192;
 /// What a courier pays for a bundle's votes in a network of 150, on two cores.
 const CERTIFICATE_COST: Duration = Duration::from_micros(400);
@@ -29,7 +28,11 @@ pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// What stands still. Nothing is lost.
+fn one_way(validator: usize) -> Duration {
+    ms([10, 20, 40, 20, 40][validator % 5])
+}
+
+/// What stands still. Nothing is lost, unless a gateway dies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stall {
     Nothing,
@@ -38,6 +41,8 @@ pub enum Stall {
     /// Between the first gateway and a validator.
     Link,
     Gateway,
+    /// The first gateway, for good.
+    GatewayDies,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +50,11 @@ pub struct Plan {
     pub gateways: usize,
     pub payments_per_s: u32,
     pub capacity_per_s: u32,
+    pub validators: usize,
+    /// What the first few validators can check, in hundredths of the load, if that is not `capacity_per_s`.
+    pub slow_percent: &'static [u32],
+    /// How many payments a validator keeps the votes of.
+    pub recent_payments: usize,
     pub stall: Stall,
     pub stall_ms: Range<u64>,
     pub load_ms: u64,
@@ -57,8 +67,8 @@ struct Gateway {
     relay: relay::Dispatcher,
     jobs: Pipe<Done>,
     submitted: Pipe<(usize, Vec<Payment>)>,
-    to_validators: [Pipe<Bytes>; 5],
-    from_validators: [Pipe<FromValidator>; 5],
+    to_validators: Vec<Pipe<Bytes>>,
+    from_validators: Vec<Pipe<FromValidator>>,
 }
 
 struct Courier {
@@ -95,7 +105,8 @@ impl World {
     }
 
     fn new(plan: Plan) -> Self {
-        let sample = Sample::new(1, 6);
+        let sample = Sample::new(1, plan.validators);
+        let live = plan.validators - 1;
         let network = Arc::new(sample.network.clone());
         let courier = |own: usize| {
             let options = CourierOptions { prefer: vec![own], seed: own as u64, ..Default::default() };
@@ -105,8 +116,10 @@ impl World {
         };
         let gateway = |_| {
             let mut relay = relay::Dispatcher::new(network.clone(), relay::Options::default());
-            (0..6).for_each(|validator| relay.handle_connected(ValidatorIndex(validator)));
-            let (jobs, submitted, to_validators, from_validators) = Default::default();
+            (0..plan.validators as u16)
+                .for_each(|validator| relay.handle_connected(ValidatorIndex(validator)));
+            let (jobs, submitted) = Default::default();
+            let (to_validators, from_validators) = (0..live).map(|_| Default::default()).unzip();
             Gateway { relay, jobs, submitted, to_validators, from_validators }
         };
         // A small network's queues must fill as soon as those of the real one would.
@@ -114,10 +127,15 @@ impl World {
         let mut quotas = Quotas::default();
         quotas.waiting_payments = scaled(quotas.waiting_payments);
         quotas.checked_payments = scaled(quotas.checked_payments);
+        let pace = Pace { recent_payments: plan.recent_payments, ..Pace::default() };
+        let validator = |index: usize| {
+            let slow = plan.slow_percent.get(index).map(|percent| plan.payments_per_s * percent / 100);
+            Validator::new(&sample, index as u16, slow.unwrap_or(plan.capacity_per_s), quotas, pace)
+        };
         Self {
             couriers: (0..plan.gateways).map(courier).collect(),
             gateways: (0..plan.gateways).map(gateway).collect(),
-            validators: (0..5).map(|at| Validator::new(&sample, at, plan.capacity_per_s, quotas)).collect(),
+            validators: (0..live).map(validator).collect(),
             now: Duration::ZERO,
             payers: BTreeMap::new(),
             checked: Checked::new(),
@@ -176,7 +194,11 @@ impl World {
         if index == 0 && self.is_stalled(Stall::Gateway) {
             return;
         }
-        let heard: Vec<_> = (0..5).filter(|&validator| !self.is_link_stalled(index, validator)).collect();
+        if index == 0 && self.plan.stall == Stall::GatewayDies && self.now >= ms(self.plan.stall_ms.start) {
+            return self.bury_gateway();
+        }
+        let heard: Vec<_> =
+            (0..self.validators.len()).filter(|&validator| !self.is_link_stalled(index, validator)).collect();
         let (gateway, now) = (&mut self.gateways[index], Sample::EPOCH + self.now);
         while let Some((courier, payments)) = arrived(&mut gateway.submitted, self.now) {
             let client = relay::Client { session: courier as u64, origin: Origin(courier as u64) };
@@ -199,11 +221,20 @@ impl World {
         }
     }
 
+    /// What it had sent to the validators still arrives.
+    fn bury_gateway(&mut self) {
+        if self.now == ms(self.plan.stall_ms.start) {
+            for Courier { dispatcher, .. } in &mut self.couriers {
+                dispatcher.handle_disconnected(Sample::EPOCH + self.now, 0);
+            }
+        }
+    }
+
     fn carry_out(&mut self, gateway: usize, output: Output) {
         match output {
             Output::Send(validator, frame) => {
                 if let Some(pipe) = self.gateways[gateway].to_validators.get_mut(validator.as_usize()) {
-                    pipe.push_back((self.now + ms(ONE_WAY_MS[validator.as_usize()]), frame));
+                    pipe.push_back((self.now + one_way(validator.as_usize()), frame));
                 }
             }
             Output::Reply(courier, reply) => {
@@ -237,7 +268,7 @@ impl World {
         self.validators[index].tick(self.now, hears_witness, &mut self.checked);
         for (client, message) in self.validators[index].outputs.drain(..) {
             let pipe = &mut self.gateways[client.0 as usize].from_validators[index];
-            pipe.push_back((self.now + ms(ONE_WAY_MS[index]), message));
+            pipe.push_back((self.now + one_way(index), message));
         }
     }
 }

@@ -6,11 +6,9 @@
 //!
 //! Extra copies must not feed an overload. A hedge waits for a route that has just proved prompt, and is paid for
 //! by earlier prompt receipts. A retry waits for room in a window that halves whenever its route is busy or late.
-//! Retries are taken from both ends in turn. Oldest first would queue fresh payments behind an outage's backlog, and
-//! newest first would starve the old ones until the validators had forgotten their votes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +19,7 @@ use tallyline_protocol::{
 };
 
 use super::flight::{Attempt, Flight, Wait};
+use super::retries::Retries;
 use super::routes::Routes;
 use super::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 
@@ -33,6 +32,15 @@ const RETRY_TICK: Duration = Duration::from_millis(10);
 /// How many retries in a row may find no route before the rest are left for later.
 const MAX_PASSED_OVER: usize = 64;
 
+/// What became of a copy that brought no receipt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    /// It got no further than the gateway.
+    Shed,
+    /// It may have been stamped.
+    Unknown,
+}
+
 /// A courier without its I/O. Routes are numbered from zero and start disconnected. Times are from any clock
 /// that does not go back. It holds what it is given, so its caller bounds the payments in flight.
 #[derive(Debug)]
@@ -43,9 +51,7 @@ pub struct Dispatcher {
     flights: HashMap<PaymentId, Flight>,
     /// An entry counts only while its flight is still waiting for that very time.
     timers: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
-    /// Flights waiting for a route, by when they were submitted.
-    retries: BTreeSet<(Timestamp, PaymentId)>,
-    oldest_retry_next: bool,
+    retries: Retries,
     /// For each route, the flights that are waiting for a hedge, with when they were sent, oldest first.
     overdue: Vec<VecDeque<(Timestamp, PaymentId)>>,
     retried_at: Timestamp,
@@ -64,8 +70,7 @@ impl Dispatcher {
             options,
             flights: HashMap::default(),
             timers: BinaryHeap::new(),
-            retries: BTreeSet::new(),
-            oldest_retry_next: false,
+            retries: Retries::default(),
             overdue: vec![VecDeque::new(); routes],
             retried_at: Timestamp::ZERO,
             hedge_credit: MAX_HEDGE_CREDIT,
@@ -83,8 +88,7 @@ impl Dispatcher {
         }
         self.flights.insert(id, Flight::new(now, submission.payment, submission.tag));
         let Some(route) = self.routes.for_new(now, submission.via) else {
-            self.retries.insert((now, id));
-            return;
+            return self.queue_retry(id);
         };
         self.send(now, id, route, false);
         if let Some(avoided) = self.routes.for_probe(now, id, route) {
@@ -113,7 +117,7 @@ impl Dispatcher {
         let on_route = |(id, flight): (&PaymentId, &Flight)| flight.attempt_on(route).map(|_| *id);
         let mut stranded: Vec<_> = self.flights.iter().filter_map(on_route).collect();
         stranded.sort_unstable();
-        stranded.into_iter().for_each(|id| self.end_attempt(now, id, route));
+        stranded.into_iter().for_each(|id| self.end_attempt(now, id, route, Ending::Unknown));
         self.send_retries(now);
     }
 
@@ -151,12 +155,13 @@ impl Dispatcher {
             let Some(attempt) = self.flights.get(&id).and_then(|flight| flight.attempt_on(route)) else {
                 continue;
             };
+            let ending = if failure == Failure::Busy { Ending::Shed } else { Ending::Unknown };
             match self.judge(now, id, attempt, failure) {
                 Some(outcome) => {
                     let flight = self.flights.remove(&id).expect("it was just found");
                     self.finish(id, flight, outcome);
                 }
-                None => self.end_attempt(now, id, route),
+                None => self.end_attempt(now, id, route, ending),
             }
         }
         self.send_retries(now);
@@ -275,7 +280,7 @@ impl Dispatcher {
         }
         let mut attempts: Vec<_> = self.flights[&id].attempts().collect();
         attempts.sort_by_key(|attempt| attempt.sent);
-        attempts.into_iter().for_each(|attempt| self.end_attempt(now, id, attempt.route));
+        attempts.into_iter().for_each(|attempt| self.end_attempt(now, id, attempt.route, Ending::Unknown));
     }
 
     fn send_hedges(&mut self, now: Timestamp) {
@@ -294,8 +299,9 @@ impl Dispatcher {
         }
     }
 
-    fn end_attempt(&mut self, now: Timestamp, id: PaymentId, route: usize) {
+    fn end_attempt(&mut self, now: Timestamp, id: PaymentId, route: usize, ending: Ending) {
         let flight = self.flight(id);
+        flight.may_have_votes |= ending == Ending::Unknown;
         let attempt = flight.take_attempt_on(route).expect("callers name a route that has an attempt");
         let pause = flight.attempts().next().is_none().then(|| flight.fail(&id, route));
         if attempt.is_retry {
@@ -310,10 +316,8 @@ impl Dispatcher {
     }
 
     fn queue_retry(&mut self, id: PaymentId) {
-        let flight = self.flight(id);
-        flight.wait = Wait::ForRoute;
-        let submitted = flight.submitted;
-        self.retries.insert((submitted, id));
+        self.flight(id).wait = Wait::ForRoute;
+        self.retries.push(id, &self.flights[&id]);
     }
 
     fn send_retries(&mut self, now: Timestamp) {
@@ -321,27 +325,22 @@ impl Dispatcher {
         // A retry shuns the route that it failed on, so the next in line may find room where it found none.
         let mut passed_over = Vec::new();
         while passed_over.len() < MAX_PASSED_OVER
-            && let Some((submitted, id)) = self.next_retry()
+            && let Some(id) = self.retries.pop()
         {
             let Some(flight) = self.flights.get(&id).filter(|flight| flight.wait == Wait::ForRoute) else {
                 continue;
             };
             let is_retry = flight.failed_on.is_some();
-            match self.routes.for_retry(now, flight.failed_on) {
+            match self.routes.for_retry(now, flight.failed_on, flight.may_have_votes) {
                 Some(route) => {
                     self.counts.retries += u64::from(is_retry);
-                    self.oldest_retry_next = !self.oldest_retry_next;
                     self.routes.note_retry_sent(route);
                     self.send(now, id, route, true);
                 }
-                None => passed_over.push((submitted, id)),
+                None => passed_over.push(id),
             }
         }
-        self.retries.extend(passed_over);
-    }
-
-    fn next_retry(&mut self) -> Option<(Timestamp, PaymentId)> {
-        if self.oldest_retry_next { self.retries.pop_first() } else { self.retries.pop_last() }
+        passed_over.into_iter().for_each(|id| self.retries.push(id, &self.flights[&id]));
     }
 
     fn send(&mut self, now: Timestamp, id: PaymentId, route: usize, is_retry: bool) {

@@ -37,6 +37,8 @@ pub(super) struct Flight {
     pub wait: Wait,
     pub failures: u8,
     pub failed_on: Option<usize>,
+    /// Whether a copy has ended in some other way than by being shed.
+    pub may_have_votes: bool,
     /// A route that has said "overlaps". One gateway's word is not enough while there is another to ask.
     pub overlaps_on: Option<usize>,
 }
@@ -52,6 +54,7 @@ impl Flight {
             wait: Wait::ForRoute,
             failures: 0,
             failed_on: None,
+            may_have_votes: false,
             overlaps_on: None,
         }
     }

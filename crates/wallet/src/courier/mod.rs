@@ -7,6 +7,7 @@
 mod delivery;
 mod dispatcher;
 mod flight;
+mod retries;
 mod route;
 mod routes;
 mod usual;

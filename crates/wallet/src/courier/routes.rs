@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(20);
 const RUN: u64 = 64;
 /// The bounds on how many retries may be unanswered on one route.
 const WINDOW: std::ops::RangeInclusive<usize> = 64..=8192;
+/// Payments that may have votes cannot wait for a narrow window, or those will be forgotten.
+const LEAST_STRANDED_WINDOW: usize = 1024;
 /// How many prompt receipts widen a window by one.
 const WIDENING_PRICE: usize = 4;
 /// The least time between two copies that are sent with no sign that they will help.
@@ -89,8 +91,9 @@ impl Health {
         self.window = (self.window / 2).max(WINDOW.start() * WIDENING_PRICE);
     }
 
-    fn has_room(&self, now: Timestamp) -> bool {
-        now >= self.rests_until && self.retries < self.window / WIDENING_PRICE
+    fn has_room(&self, now: Timestamp, may_have_votes: bool) -> bool {
+        let least = if may_have_votes { LEAST_STRANDED_WINDOW } else { 0 };
+        now >= self.rests_until && self.retries < least.max(self.window / WIDENING_PRICE)
     }
 
     fn takes_probe(&self, now: Timestamp, patience: Duration) -> bool {
@@ -282,7 +285,12 @@ impl Routes {
 
     /// A route with room for a retry. It is not the one that `failed` unless no other is connected, because
     /// a gateway can be prompt for everyone else and still drop this payment.
-    pub fn for_retry(&mut self, now: Timestamp, failed: Option<usize>) -> Option<usize> {
+    pub fn for_retry(
+        &mut self,
+        now: Timestamp,
+        failed: Option<usize>,
+        may_have_votes: bool,
+    ) -> Option<usize> {
         let tolerated = self.tolerated(now);
         let other = |route| Some(route) != failed;
         let any_other = (self.health.iter().enumerate())
@@ -290,7 +298,7 @@ impl Routes {
         let tolerated = if any_other { tolerated } else { Standing::Silent };
         let alone = self.connected() == 1;
         self.next(|route, health| {
-            (alone || other(route)) && health.standing <= tolerated && health.has_room(now)
+            (alone || other(route)) && health.standing <= tolerated && health.has_room(now, may_have_votes)
         })
     }
 

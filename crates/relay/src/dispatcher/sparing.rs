@@ -1,0 +1,67 @@
+//! Spending the votes that a quorum does not need on the validators that are furthest behind.
+//!
+//! With 29 of 150 down, a bundle needs 120 of the other 121. If all are sent everything, the network goes no
+//! faster than its second slowest validator. But the one vote to spare need not always be the same one's: if each
+//! bundle passes over whoever has most still to answer, then k slow validators each do only (k − 1) / k of the
+//! work. Relays need not agree on it, since each sees the same queues.
+//!
+//! Only a validator that is already late is spared, so in good times all of them vote. A bundle that was sent to
+//! no more than a quorum has no slack, so at the first sign that it needs more it goes to the rest.
+
+use std::cmp::Reverse;
+
+use tallyline_protocol::Timestamp;
+
+use super::Dispatcher;
+use crate::flight::{Delivery, Flight};
+use crate::measure::Measure;
+use crate::options::ms;
+use crate::peer::Strain;
+
+impl Dispatcher {
+    /// Chooses who is not sent a new bundle. Those who have stopped are sent it as usual, but not counted on.
+    pub(super) fn spare(&mut self, now: Timestamp, flight: &mut Flight) {
+        let (mut willing, mut behind) = (0_usize, Vec::new());
+        for (validator, peer) in
+            self.peers.iter().enumerate().filter(|(_, peer)| peer.takes_new(now, self.pace))
+        {
+            let strain = peer.strain(now);
+            willing += usize::from(strain != Strain::Stopped);
+            if let Strain::Behind(bytes) = strain {
+                behind.push((Reverse(bytes), validator));
+            }
+        }
+        behind.sort_unstable();
+        behind.truncate(willing.saturating_sub(self.network.quorum().size()));
+        behind.iter().for_each(|&(_, validator)| flight.delivery[validator] = Delivery::Spared);
+        if !behind.is_empty() {
+            self.measure(Measure::Spared(behind.len()));
+        }
+    }
+
+    /// Owes the spared the bundles that may not finish without them.
+    pub(super) fn call_on_the_spared(&mut self, now: Timestamp) {
+        let strains: Vec<_> = self.peers.iter().map(|peer| peer.strain(now)).collect();
+        let (quorum, patience) = (self.network.quorum().size(), ms(self.options.straggler_ms));
+        for flight in self.flights.values_mut().filter(|flight| flight.delivery.contains(&Delivery::Spared)) {
+            let is_counted_on = |(validator, delivery): &(usize, &Delivery)| match delivery {
+                Delivery::Answered => self.peers[*validator].is_trusted(now),
+                Delivery::Sent => strains[*validator] != Strain::Stopped,
+                Delivery::Spared | Delivery::Owed => false,
+            };
+            let is_short = flight.delivery.iter().enumerate().filter(is_counted_on).count() < quorum;
+            // A liar can answer just enough to be counted on, and never this bundle.
+            let is_overtaken = self.pace.since(flight.sent_at) > patience / 2;
+            let is_needed = is_short || is_overtaken || flight.is_short_of_votes();
+            let is_late = now.since(flight.sent_at) > patience;
+            for (validator, delivery) in flight.delivery.iter_mut().enumerate() {
+                if *delivery == Delivery::Spared
+                    && (is_needed || is_late && strains[validator] == Strain::None)
+                {
+                    *delivery = Delivery::Owed;
+                    self.peers[validator].owed = true;
+                }
+            }
+        }
+    }
+}

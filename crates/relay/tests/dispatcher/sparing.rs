@@ -1,0 +1,50 @@
+//! Validators that cannot keep up, when a quorum can do without only some of them.
+
+use tallyline_protocol::wire::Refusal;
+use tallyline_relay::Measure;
+
+use crate::model::Conduct;
+use crate::world::World;
+
+/// Of eleven, the first is frozen, and the next three can do three quarters of 4,000 payments a second.
+fn uneven() -> World {
+    let mut world = World::new(11);
+    world.validators[0].conduct = Conduct::Silent;
+    world.validators[1..4].iter_mut().for_each(|model| model.cost_us = 333);
+    world
+}
+
+fn spared(world: &World) -> usize {
+    world.measures.iter().map(|it| if let Measure::Spared(count) = it { *count } else { 0 }).sum()
+}
+
+#[test]
+fn nobody_is_spared_while_all_keep_up_however_far_away() {
+    let mut world = World::new(11);
+    world.validators[0].round_trip_ms = 300;
+    world.stream(4, 1000);
+    world.expect_confirmed(4000, 110);
+    assert!(world.validators.iter().all(|model| model.payments_received == 4000));
+}
+
+#[test]
+fn three_slow_validators_take_turns_to_be_left_out() {
+    let mut world = uneven();
+    world.stream(4, 4000);
+    world.expect_confirmed(16_000, 300);
+    assert!(spared(&world) > 0);
+}
+
+#[test]
+fn the_spared_are_called_on_when_one_who_was_counted_on_fails() {
+    use Conduct::*;
+    for conduct in [Silent, Busy, FalseSignatures, Excludes, Refuses(Refusal::Overlaps)] {
+        let mut world = World::new(11);
+        world.validators[1..3].iter_mut().for_each(|model| model.cost_us = 333);
+        world.stream(4, 1000);
+        assert!(spared(&world) > 0);
+        world.validators[10].conduct = conduct;
+        world.stream(4, 100);
+        world.expect_confirmed(4400, 500);
+    }
+}
