@@ -5,7 +5,8 @@
 //!
 //! 1. `intake`: it waits its client's turn, while the `window` says whether the validators are keeping up.
 //! 2. `job`: it is checked and packed into a bundle, on another thread.
-//! 3. `peer`: the bundle goes to each validator that is not lagging, and later to those that were.
+//! 3. `peer`: the bundle goes to each validator that is not lagging, and later to those that were. `speed`
+//!    says which are far enough behind to be spared it.
 //! 4. `flight`: votes are counted, checked once they could make a quorum, and turned into receipts.
 //! 5. `fetch`, `shelf`: if its votes are on earlier bundles, their bodies are fetched once and shared.
 //!
@@ -24,6 +25,7 @@ mod options;
 mod peer;
 mod shelf;
 mod shell;
+mod speed;
 mod window;
 
 pub use dispatcher::{Client, Dispatcher, Output};

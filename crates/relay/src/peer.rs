@@ -10,6 +10,7 @@ use std::time::Duration;
 use tallyline_protocol::{BundleRoot, Timestamp};
 
 use crate::options::{Options, ms};
+use crate::speed::{Speed, Strain};
 
 /// What a relay that carries a quarter of a network's peak sends during the longest stall.
 pub(crate) const MAX_UNANSWERED_BYTES: usize = 16 << 20;
@@ -26,23 +27,10 @@ struct Sent {
     bytes: usize,
 }
 
-/// How well a validator is coping, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Strain {
-    None,
-    /// It answers, but late, and has this many bytes still to answer.
-    Behind(usize),
-    /// It has stopped answering, or its answers do not count.
-    Stopped,
-}
-
 #[derive(Debug)]
 pub(crate) struct Peer {
     patience: Duration,
-    spare_after: Duration,
-    /// The least time that it has taken to vote on this link.
-    quickest: Option<Duration>,
-    heard_at: Timestamp,
+    speed: Speed,
     connected: bool,
     unanswered: VecDeque<Sent>,
     unanswered_bytes: usize,
@@ -57,9 +45,7 @@ impl Peer {
     pub fn new(options: &Options) -> Self {
         Self {
             patience: ms(options.straggler_ms),
-            spare_after: ms(options.spare_after_ms),
-            quickest: None,
-            heard_at: Timestamp::ZERO,
+            speed: Speed::new(options),
             connected: false,
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
@@ -86,15 +72,10 @@ impl Peer {
     }
 
     pub fn strain(&self, now: Timestamp) -> Strain {
-        if !self.connected || !self.is_trusted(now) {
-            return Strain::Stopped;
-        }
-        // Until it has voted, a long wait may be only its distance.
-        let in_time = self.quickest.map_or(self.patience, |quickest| self.spare_after.max(quickest * 3 / 2));
         match self.unanswered.front() {
-            Some(oldest) if now.since(oldest.at.max(self.heard_at)) > in_time => Strain::Stopped,
-            Some(oldest) if now.since(oldest.at) > in_time => Strain::Behind(self.unanswered_bytes),
-            _ => Strain::None,
+            _ if !self.connected || !self.is_trusted(now) => Strain::Stopped,
+            Some(oldest) => self.speed.strain(now, oldest.at, self.unanswered_bytes),
+            None => Strain::None,
         }
     }
 
@@ -130,9 +111,9 @@ impl Peer {
             return Vec::new();
         };
         self.unanswered_bytes -= answered.bytes;
-        self.heard_at = now;
+        self.speed.note_heard(now);
         if queued {
-            self.quickest = Some(now.since(answered.at).min(self.quickest.unwrap_or(Duration::MAX)));
+            self.speed.note_vote(now, answered.at, answered.bytes);
         }
         let mut lost = Vec::new();
         while let Some(sent) =

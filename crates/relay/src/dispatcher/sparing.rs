@@ -2,7 +2,7 @@
 //!
 //! With 29 of 150 down, a bundle needs 120 of the other 121. If all are sent everything, the network goes no
 //! faster than its second slowest validator. But the one vote to spare need not always be the same one's: if each
-//! bundle passes over whoever has most still to answer, then k slow validators each do only (k − 1) / k of the
+//! bundle passes over whoever would take longest, then k slow validators each do only (k − 1) / k of the
 //! work. Relays need not agree on it, since each sees the same queues.
 //!
 //! Only a validator that is already late is spared, so in good times all of them vote. A bundle that was sent to
@@ -16,7 +16,7 @@ use super::Dispatcher;
 use crate::flight::{Delivery, Flight};
 use crate::measure::Measure;
 use crate::options::ms;
-use crate::peer::Strain;
+use crate::speed::Strain;
 
 impl Dispatcher {
     /// Chooses who is not sent a new bundle. Those who have stopped are sent it as usual, but not counted on.
@@ -27,8 +27,8 @@ impl Dispatcher {
         {
             let strain = peer.strain(now);
             willing += usize::from(strain != Strain::Stopped);
-            if let Strain::Behind(bytes) = strain {
-                behind.push((Reverse(bytes), validator));
+            if let Strain::Behind(wait) = strain {
+                behind.push((Reverse(wait), validator));
             }
         }
         behind.sort_unstable();
