@@ -24,6 +24,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Counting votes](counting-votes.md): a million votes a second, checked once and late.
 - [Duplicates](duplicates.md): answering a payment that comes again with its first votes.
 - [Overload](gateway-overload.md): what is shed and when; stragglers and forgers.
+- [Sparing slow validators](sparing-slow-validators.md): sharing the one vote that a quorum can do without.
 - [Recovering from a stall](recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it.
 
 ## Validators and witnesses

@@ -14,12 +14,8 @@ load, and from one client an overloaded network looks just like a bad gateway.
 contested payment condemns nobody. Slow and busy routes are avoided only while at least half are prompt; otherwise
 all traffic would stampede onto whichever recovered first. An avoided route gets two copies a second as probes, and no
 real payment pays for the experiment. Hedges go only to prompt routes, and two prompt receipts pay for one. Retries
-wait for a window on each route, which halves on "busy". They are taken from both ends of the queue in turn.
-At first the newest always went first, which brings latency back soonest after an outage. But in 30 s of slight overload on
-real machines that starved the oldest for 20 s, by when the validators had forgotten their votes: 3,142 payments were final
-and their payers had no receipt. **Taking from both ends did not cure it.** The same run again, with its slowest
-validators slower still, left 1,908, and p99 went from 12 to 18 s. Probably a retry that is let out meets `Busy` as often as a new payment
-does, and then backs off. The next thing to try is for gateways to admit by age.
+wait for a window on each route, which halves on "busy". Those that may have been stamped go first, and the rest
+newest first, which brings latency back soonest after an outage. [Why that order](sparing-slow-validators.md#retries-that-starved).
 
 No gateway ends a payment by its word. "Invalid" is checked, and "overlaps" needs a second gateway and is still
 passed on only as a hint.

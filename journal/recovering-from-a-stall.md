@@ -67,7 +67,7 @@ The first row's "after" is from before the hedge delay counted deviations.
 ## On 69 machines
 
 With 29 of 150 frozen and a gateway killed, at 90,000 a second: p99 199 ms, slowest 446 ms, no `Busy`. At 120,000 the slowest
-validators were truly overloaded, and p99 was 12 to 18 s; see [the courier](courier.md).
+validators were truly overloaded, and p99 was 12 to 18 s; see [sparing slow validators](sparing-slow-validators.md).
 
 ## What lost
 
@@ -83,6 +83,6 @@ validators were truly overloaded, and p99 was 12 to 18 s; see [the courier](cour
 ## What remains
 
 With four gateways or fewer, the second in which one freezes can still have a p99 a little over 300 ms. The backlog of a
-long outage waits for spare capacity, taken from both ends, and it is the courier that holds it back: a gateway cannot tell
+long outage waits for spare capacity, and it is the courier that holds it back: a gateway cannot tell
 another client's retries from new payments. One gateway holds 131,072 payments in flight, so above some 40,000 a second
 it sheds before 2 s are up.

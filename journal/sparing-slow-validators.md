@@ -1,0 +1,48 @@
+# Sharing the one vote that a quorum can spare
+
+## The problem
+
+With 29 of 150 frozen at 120,000 payments a second, p99 was 12 and 18 s. A bundle then needs 120 of the other 121, so the
+network went at the pace of its second slowest validator, and three to six of them could stamp only 91 to 97% of the load. In good
+times nobody waits for those, so nobody knows that they are too slow.
+
+The obvious cure is more cores. But between them those validators were short by about a third of one validator, and there was a whole
+validator to spare: the 121st. It was always spent on the same one, the slowest, and only once that was 400 ms behind the next.
+
+## Options
+
+In virtual time (`crates/sim/tests/stalls`): the real couriers, relays, intakes and stampers, 16 gateways, 120,000 a second for 8 s,
+and eleven validators of which one is frozen, so nine of ten are needed. The columns give the slow ones' speeds as a share of the load.
+Cells are the worst second's p99, and the payments told `Busy`.
+
+| | 91, 91, 91, 97, 97, 97% | 75, 75, 75% | 40, 90, 95, 95% |
+|---|---|---|---|
+| Everything to everyone, as before | 2,602 ms; 177,029 | 6,656 ms; 570,322 | 2,687 ms; 211,938 |
+| Leave out whoever is late and has most bytes unanswered (`68b6401`) | 154 ms; 0 | 239 ms; 0 | 6,166 ms; 487,344 |
+| **Leave out whoever a new bundle would wait longest for** | 144 ms; 0 | 169 ms; 0 | 150 ms; 0 |
+
+The first row looks just like the real runs, which is why the model was believed. If each bundle leaves out one of k slow validators, each does
+(k − 1) / k of the work. Gateways do not agree on turns. Each sees the same queues, and that is enough.
+
+Counting bytes was a wrong guess, and made the third case worse than doing nothing. Equal queues are unequal waits, so bundles that needed
+the 40% validator took over twice as long as the rest. Couriers took that for a bad gateway and hedged a fifth of all payments, which used up
+what had been gained. Lateness also shows late: by the time that validator's oldest bundle was 120 ms old, it had been given 300 ms of work.
+So the wait is now predicted, by Little's law, for any validator that has been late in the last two seconds.
+
+## What it costs
+
+- A spared validator never stamps that bundle, so it has holes, as one that was down has. That was already so for stragglers.
+- A bundle sent to exactly a quorum has no slack. It goes to the spared as soon as someone it counted on stops, is busy, refuses or is caught
+  lying, or a bundle sent 200 ms later has finished. That costs those payments a second round trip.
+- In good times nobody is late, so nobody is spared. A distant validator is judged against its own quickest answer.
+
+No check is weakened: a receipt is still a quorum of validators who each checked every signature.
+
+## Retries that starved
+
+The same runs left 3,142 and 1,908 payments final, but with no receipt. The guess was that shed payments kept losing, and taking retries from both ends of the
+queue did not help. The count gave it away: it is about what one gateway has in flight, and one had been killed. Its payments had been stamped, and then waited among
+hundreds of thousands that had only been shed, until the validators had forgotten their votes.
+
+So a courier now retries first whatever may have reached a validator. That alone still failed in the model, where votes are forgotten after 3 s, because
+an overload narrows the retry window to 64. Those payments now have a window of at least 1,024, and all get their receipts.
