@@ -29,6 +29,9 @@ the 40% validator took over twice as long as the rest. Couriers took that for a 
 what had been gained. Lateness also shows late: by the time that validator's oldest bundle was 120 ms old, it had been given 300 ms of work.
 So the wait is now predicted, by Little's law, for any validator that has been late in the last two seconds.
 
+When sparing is not enough, it still adds capacity. Three validators at 55% confirmed about 93,000 a second, where the second slowest can do 66,000.
+All ten at 70% confirmed about 88,000, where each can do 84,000.
+
 ## What it costs
 
 - A spared validator never stamps that bundle, so it has holes, as one that was down has. That was already so for stragglers.
