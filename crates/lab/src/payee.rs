@@ -15,7 +15,7 @@ use tallyline_reader::{Core, Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
 use crate::clock::{self, second_of};
-use crate::history::{self, Writer};
+use crate::history::{self, Sampler, Stage, Writer};
 use crate::nodes::Metered;
 use crate::report::Watched;
 use crate::workload::Kind;
@@ -25,6 +25,8 @@ const SAMPLE_LAG_EVERY: Duration = Duration::from_millis(10);
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// Time for late votes to narrow ranges, and for forks to be found.
 const SETTLING: Duration = Duration::from_secs(1);
+/// Bounds the memory for rows: some ten hours at the peak.
+const MAX_ROWS: u64 = 1 << 32;
 
 /// What the fleet holds receipts for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub struct Payee {
     network: Arc<Network>,
     reader: Reader,
     history: Writer,
+    sampler: Sampler,
     meter: Metered,
     ticks: Interval,
     /// Payments issued before this belong to some earlier load.
@@ -52,25 +55,36 @@ pub struct Payee {
     /// How many honest payments of the fleet it has confirmed, and which double spends.
     honest: u64,
     rivals: HashSet<PaymentId>,
+    /// A bit for each row of the load that it has confirmed, since it may forget a payment and prove it again.
+    rows: Vec<u64>,
     /// The double spends that it has had a vote for.
     sighted: HashSet<PaymentId>,
     horizon: Timestamp,
     watched: Watched,
 }
 
+impl Goal {
+    /// So many honest payments, and nothing that a reader is to be shown.
+    pub fn honest(honest: u64) -> Self {
+        Self { honest, rivals: Vec::new(), liars: BTreeSet::new(), struck: BTreeSet::new() }
+    }
+}
+
 impl Payee {
     /// Starts following. Needs a Tokio runtime.
-    pub fn start(network: Arc<Network>, options: Options, history: Writer) -> Self {
+    pub fn start(network: Arc<Network>, options: Options, history: Writer, sampler: Sampler) -> Self {
         Self {
             reader: Reader::start(network.clone(), options),
             network,
             history,
+            sampler,
             meter: Metered::start(std::process::id()),
             ticks: tokio::time::interval(SAMPLE_LAG_EVERY),
             since: clock::now(),
             past_perfect: Timestamp::ZERO,
             honest: 0,
             rivals: HashSet::default(),
+            rows: Vec::new(),
             sighted: HashSet::default(),
             horizon: Timestamp::ZERO,
             watched: Watched::default(),
@@ -164,6 +178,7 @@ impl Payee {
             self.history
                 .record(history::Event::Head { validator: head.validator, timestamp: head.timestamp });
         }
+        self.sampler.take_census().for_each(|line| self.history.record(line));
         let watched = self.watched();
         self.history.finish().map(|()| watched)
     }
@@ -173,26 +188,42 @@ impl Payee {
             Event::Pending(seen) if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) => {
                 self.sighted.insert(seen.id());
             }
-            Event::Confirmed(seen, _) => self.count(now, seen),
+            Event::Confirmed(seen, timing) => self.count(now, seen, timing.historical),
             Event::Horizon(horizon) => self.horizon = *horizon,
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
             Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
             Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),
             _ => {}
         }
-        self.history.record(history::Event::Read((&event).into()));
+        if event.seen().is_none_or(|seen| self.sampler.keeps(&seen.payment().terms)) {
+            self.history.record(history::Event::Read((&event).into()));
+        }
     }
 
-    fn count(&mut self, now: Timestamp, seen: &Seen) {
+    fn count(&mut self, now: Timestamp, seen: &Seen, historical: bool) {
         let terms = &seen.payment().terms;
         match Kind::of(&terms.reference).filter(|_| terms.issued_at >= self.since) {
             Some(kind) if kind.is_honest() => {
+                // Only a historical confirmation may be a repeat. Any other is counted, for the census to catch.
+                if Kind::row_of(&terms.reference).is_some_and(|row| self.mark(row)) && historical {
+                    return;
+                }
                 self.honest += 1;
+                self.sampler.count(Stage::Confirmed, seen.id(), terms);
                 let waits = self.watched.payee.entry(second_of(terms.issued_at)).or_default();
                 waits.record(now.since(terms.issued_at));
             }
             Some(Kind::DoubleSpend) => _ = self.rivals.insert(seen.id()),
             _ => {}
         }
+    }
+
+    /// Notes that a row is confirmed, and says whether it was before.
+    fn mark(&mut self, row: u64) -> bool {
+        let (word, bit) = ((row % MAX_ROWS / 64) as usize, 1 << (row % 64));
+        self.rows.resize(self.rows.len().max(word + 1), 0);
+        let before = self.rows[word];
+        self.rows[word] |= bit;
+        before & bit != 0
     }
 }

@@ -24,20 +24,25 @@ const MAX_PAGES: usize = 2 * MAX_SETTLED / PAGE as usize;
 
 /// The most that any archive could say of a payment.
 #[derive(Debug)]
-pub(crate) enum Finding {
+pub enum Finding {
+    /// Its fate, with a proof that has been verified.
     Settled(Box<Fate>),
+    /// It can be neither confirmed nor proved dead. Nothing proves this.
     Contested,
+    /// No archive knows more than the wallet.
     Nothing,
 }
 
+/// Asks a network's banks and archives.
 #[derive(Debug)]
-pub(crate) struct Inquirer {
+pub struct Inquirer {
     network: Arc<Network>,
     /// Made at first use: it reads the system's certificates, and most payments need no inquiry.
     http: OnceCell<reqwest::Client>,
 }
 
 impl Inquirer {
+    /// Connects to nothing until it is asked something.
     pub fn new(network: Arc<Network>) -> Self {
         Self { network, http: OnceCell::new() }
     }

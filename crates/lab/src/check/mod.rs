@@ -12,8 +12,11 @@
 //! | P6 | An outage that the validator's log does not declare. |
 //! | P8 | Overlapping confirmed ranges, a confirmed forgery or overdraft, or a confirmed payment that nobody sent. |
 //!
+//! A sampled history holds only some accounts in full, and a [`census`] of the rest.
+//!
 //! Slowness is never a violation. Unanswered payments and readers that lag are counted apart.
 
+mod census;
 mod findings;
 mod id;
 mod money;
@@ -44,11 +47,22 @@ pub struct Verdict {
     pub honest_confirmed: u64,
     /// How many times a reader ended without confirming a payment that somebody else had confirmed.
     pub unconverged: u64,
+    /// How many of those were double spends, whose receipts may hold a vote that a liar put in no log.
+    pub unconverged_rivals: u64,
+    /// If the figures above are of a sample, what is known of all honest payments.
+    pub census: Option<census::Totals>,
     /// The validators against which a reader found evidence.
     pub evidence: Vec<u16>,
     /// The broken promises.
     #[serde(flatten)]
     pub findings: Findings,
+}
+
+impl Verdict {
+    /// Whether every reader confirmed all that anybody did.
+    pub fn has_converged(&self) -> bool {
+        self.unconverged == 0 && self.census.is_none_or(|census| census.unconverged == 0)
+    }
 }
 
 /// Checks the history in `folder`. If others used the network too, readers may confirm what the fleet never sent.
@@ -73,11 +87,11 @@ fn check_files(
 
     let sent = money::Sent::gather(&observers, &mut findings);
     let one_clock = manifest.as_ref().is_some_and(|manifest| manifest.one_clock);
-    let ((unconverged, of_time), of_money) = rayon::join(
+    let (of_time, of_money) = rayon::join(
         || time::compare(&observers, &sent, one_clock),
         || money::check(&observers, &sent, others_paid),
     );
-    findings.absorb(of_time);
+    findings.absorb(of_time.findings);
     findings.absorb(of_money);
     if let Some(manifest) = &manifest {
         validators::check(&observers, manifest, &mut findings);
@@ -87,7 +101,9 @@ fn check_files(
         readers: observers.iter().filter(|observer| observer.role == Role::Reader).count(),
         honest,
         honest_confirmed,
-        unconverged,
+        unconverged: of_time.unconverged,
+        unconverged_rivals: of_time.unconverged_rivals,
+        census: census::check(&observers, others_paid, &mut findings),
         evidence: validators::accused(&observers),
         findings,
     })

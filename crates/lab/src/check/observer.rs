@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde::de::value::{BorrowedStrDeserializer, Error as ValueError};
 use serde_json::value::RawValue;
 
+use super::census::{Census, Digest};
 use super::findings::{Findings, Promise};
 use super::id::Id;
 use super::money::Claim;
@@ -56,6 +57,7 @@ pub struct Observer {
     pub gaps: BTreeMap<u16, Vec<(u64, u64)>>,
     pub heads: BTreeMap<u16, u64>,
     pub accused: BTreeSet<u16>,
+    pub census: Census,
     pub findings: Findings,
 }
 
@@ -100,6 +102,7 @@ impl Observer {
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
             accused: BTreeSet::new(),
+            census: Census::new(),
             findings: Findings::default(),
         };
         let file = File::open(path).map_err(|error| Usage::in_file(path, error))?;
@@ -139,6 +142,11 @@ impl Observer {
             "gap" => self.handle_gap(validator()?, field(line.from, "from")?, field(line.to, "to")?),
             "evidence" => drop(self.accused.insert(validator()?)),
             "head" => drop(self.heads.insert(validator()?, timestamp()?)),
+            "census" => {
+                let digest = Digest { count: field(line.count, "count")?, sum: field(line.sum, "sum")? };
+                let key = (field(line.stage, "stage")?, field(line.second, "second")?);
+                self.census.entry(key).or_default().add(digest);
+            }
             _ => {}
         }
         Ok(())

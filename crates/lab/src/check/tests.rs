@@ -186,3 +186,37 @@ fn the_writer_writes_the_published_format() {
     assert_eq!(std::fs::read_to_string(path).unwrap(), expected.replace("ID", &"ab".repeat(32)));
     assert_eq!(check(folder.path(), false).unwrap().findings.violations, 0);
 }
+
+fn census(stage: &str, count: u64, sum: u64) -> String {
+    format!("{{\"event\":\"census\",\"stage\":\"{stage}\",\"second\":1,\"count\":{count},\"sum\":{sum}}}\n")
+}
+
+#[test]
+fn the_census_catches_a_payment_that_a_reader_lacks_or_has_made_up() {
+    // Two shards, whose sums wrap. They sent ten payments, and nine have a receipt.
+    let fleet = [census("sent", 4, u64::MAX), census("sent", 6, 101), census("confirmed", 9, 90)].concat();
+    let judge = |count, sum| {
+        let verdict = verdict(&fleet, &format!("{READER}{}", census("confirmed", count, sum))).unwrap();
+        // The other reader took no census, so it lacks all nine.
+        assert!(!verdict.has_converged());
+        (verdict.census.unwrap().unconverged - 9, verdict.findings.broken.into_keys().collect::<Vec<_>>())
+    };
+    assert_eq!(judge(9, 90), (0, vec![]));
+    assert_eq!(judge(10, 100), (0, vec![]));
+    assert_eq!(judge(7, 70), (2, vec![]));
+    assert_eq!(judge(9, 91), (1, vec![]), "as many, but not the same");
+    assert_eq!(judge(10, 101), (0, vec![P8]));
+    assert_eq!(judge(11, 110), (0, vec![P8]));
+}
+
+#[test]
+fn a_manifest_is_put_together_from_every_machines_part() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("reader-0.jsonl"), READER).unwrap();
+    let broken = || check(folder.path(), false).unwrap().findings.broken.into_keys().collect::<Vec<_>>();
+    Manifest::default().save_part(folder.path(), "a").unwrap();
+    assert_eq!(broken(), [P5]);
+    let outages = vec![Outage { validator: 2, from: 6_000_000, to: 8_500_000 }];
+    Manifest { outages, ..Manifest::default() }.save_part(folder.path(), "b").unwrap();
+    assert_eq!(broken(), [P5, P6]);
+}

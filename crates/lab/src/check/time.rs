@@ -9,12 +9,13 @@ use super::findings::{Findings, Promise};
 use super::id::Id;
 use super::money::{Claim, Sent};
 use super::observer::{Knew, Observer, Role, Timing};
+use crate::workload::Kind;
 
 /// How far a confirmed timestamp may stray from the time between sending and receipt, on one clock.
 const CLOCK_SLACK_US: u64 = 50_000;
 
-/// Returns how often a reader lacks a confirmation that another observer has, and the violations.
-pub fn compare(observers: &[Observer], sent: &Sent, one_clock: bool) -> (u64, Findings) {
+/// Judges every payment that any observer knows.
+pub fn compare(observers: &[Observer], sent: &Sent, one_clock: bool) -> Judge {
     // Each payment is judged once, on behalf of the first observer that knows it.
     let ids = observers.par_iter().enumerate().flat_map(|(position, observer)| {
         let is_new = move |id: &&Id| !observers[..position].iter().any(|seen| seen.payments.contains_key(id));
@@ -25,18 +26,21 @@ pub fn compare(observers: &[Observer], sent: &Sent, one_clock: bool) -> (u64, Fi
         judge.payment(id, sent.0.get(id), &views, one_clock);
         judge
     };
-    let total = ids.fold(Judge::default, judge).reduce(Judge::default, |mut total, part| {
+    ids.fold(Judge::default, judge).reduce(Judge::default, |mut total, part| {
         total.unconverged += part.unconverged;
+        total.unconverged_rivals += part.unconverged_rivals;
         total.findings.absorb(part.findings);
         total
-    });
-    (total.unconverged, total.findings)
+    })
 }
 
 #[derive(Default)]
-struct Judge {
-    unconverged: u64,
-    findings: Findings,
+pub struct Judge {
+    /// How often a reader lacks a confirmation that another observer has.
+    pub unconverged: u64,
+    /// How often that is of a double spend.
+    pub unconverged_rivals: u64,
+    pub findings: Findings,
 }
 
 type View<'a> = (&'a Observer, Option<&'a Knew>);
@@ -77,7 +81,10 @@ impl Judge {
             None => (closed, own.map_or(timing.earliest, |own| own.min.min(timing.earliest))),
         };
         let began_later = passing.is_some_and(|horizon| horizon.1 == 0);
-        self.unconverged += u64::from(own.is_none() && !began_later);
+        if own.is_none() && !began_later {
+            self.unconverged += 1;
+            self.unconverged_rivals += u64::from(claim.is_some_and(|claim| claim.kind == Kind::DoubleSpend));
+        }
         if lowest < closed {
             let name = &reader.name;
             let what = format_args!("{name} reported {closed} before listing {id}, which reaches {lowest}");

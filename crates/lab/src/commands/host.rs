@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tallyline_devnet::Devnet;
 use tallyline_protocol::Timestamp;
 use tallyline_service::Shutdown;
+use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 
 use crate::clock::{self, parse_unix};
 use crate::faults::Faults;
@@ -45,11 +46,17 @@ pub struct Args {
     #[arg(long = "skew", value_name = "FIRST..LAST=MS", value_parser = skew)]
     skews: Vec<(RangeInclusive<usize>, i64)>,
     /// A JSON list of faults, as for `run`
-    #[arg(long, value_name = "FILE", requires = "start_at")]
+    #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
-    /// The time from which the faults count
+    /// The time from which the faults count [default: the first line of stdin]
     #[arg(long, value_name = "UNIX_S", value_parser = parse_unix)]
     start_at: Option<Timestamp>,
+    /// Write this machine's part of the manifest in this folder, for the checker
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
+    /// End the nodes with SIGKILL, which is quicker when nobody wants their data
+    #[arg(long)]
+    kill_at_end: bool,
 }
 
 pub async fn run(args: Args) -> Result<bool> {
@@ -65,8 +72,12 @@ pub async fn run(args: Args) -> Result<bool> {
         args.skews.into_iter().flat_map(|(indexes, ms)| indexes.map(move |index| (index, ms))).collect();
     let shutdown = Shutdown::on_signals()?;
     let site = Site::start(devnet, nodes, &faults, &offsets_ms)?;
-    let driver =
-        args.start_at.map(|start| Driver::start(&site, &faults, start, Duration::MAX)).transpose()?;
+    let save_manifest = |outages| {
+        let skewed = offsets_ms.keys().map(|&index| index as u16);
+        let manifest = faults.manifest(site.devnet.network(), skewed, outages);
+        args.history.as_ref().map(|history| manifest.save_part(history, &args.host)).transpose()
+    };
+    save_manifest(Vec::new())?;
 
     let save = |hosted| args.save.as_ref().map(|path| Part::Hosted(hosted).save(path)).transpose();
     let announce = async {
@@ -74,9 +85,14 @@ pub async fn run(args: Args) -> Result<bool> {
             Ok(()) => println!("ready"),
             Err(error) => eprintln!("{error:#}"),
         }
-        if let Some(driver) = driver {
-            driver.finish().await?;
-        }
+        std::future::pending().await
+    };
+    let strike = async {
+        let start = match args.start_at {
+            Some(start) => start,
+            None => read_start().await?,
+        };
+        save_manifest(Driver::start(&site, &faults, start, Duration::MAX)?.finish().await?)?;
         anyhow::Ok(())
     };
     let keep_saving = async {
@@ -86,14 +102,20 @@ pub async fn run(args: Args) -> Result<bool> {
         }
     };
     let ended = tokio::select! {
-    Err(error) = announce => Err(error),
-    failed = keep_saving => failed,
-    () = shutdown.wait() => anyhow::Ok(()),
+        never = announce => never,
+        Err(error) = strike, if args.faults.is_some() => Err(error),
+        failed = keep_saving => failed,
+        () = shutdown.wait() => anyhow::Ok(()),
     };
-    let hosted = site.stop().await;
+    let hosted = if args.kill_at_end { site.kill() } else { site.stop().await };
     let is_clean = hosted.crashed.is_empty();
     save(hosted)?;
     ended.map(|()| is_clean)
+}
+
+async fn read_start() -> Result<Timestamp> {
+    let line = BufReader::new(stdin()).lines().next_line().await?;
+    parse_unix(&line.context("the faults need --start-at, or a time on stdin")?).map_err(anyhow::Error::msg)
 }
 
 fn skew(text: &str) -> Result<(RangeInclusive<usize>, i64), String> {

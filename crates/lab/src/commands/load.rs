@@ -57,9 +57,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     if network.file().gateways.is_empty() {
         bail!(Usage::in_file(&args.network, "lists no gateway"));
     }
-    // Shards that start together pay the same merchants, and no two runs of one load share an account.
-    let salt =
-        args.start_at.filter(|_| args.shard.count > 1).map_or_else(rand::random, |start| start.0 ^ load.seed);
+    let salt = args.start_at.map_or_else(rand::random, |start| load.salt(start));
     let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
     let signer = signer(&network, &keys, salt)?;
     let workload = load.workload(args.shard)?;
@@ -67,8 +65,8 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));
     let file = history.map(|history| unused_file(history, &format!("fleet-{}", args.shard.index)));
 
-    let readers = Readers::start(&args.network, args.readers, history).await?;
-    let fleet = Fleet::connect(&network, args.shard, load.standalone_share()).await?;
+    let readers = Readers::start(&args.network, args.readers, history, load.sample).await?;
+    let fleet = Fleet::connect(&network, args.shard, load.habits(), args.start_at).await?;
     if args.start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 
+use crate::history::Manifest;
 use crate::report::{Part, Report};
 use crate::usage::Usage;
 
@@ -51,7 +52,7 @@ fn gather(folder: &Path, parts: &mut Vec<Part>) -> Result<()> {
         let path = entry?.path();
         if path.is_dir() {
             gather(&path, parts)?;
-        } else if path.extension().is_some_and(|extension| extension == "json") {
+        } else if path.extension().is_some_and(|extension| extension == "json") && !Manifest::is_at(&path) {
             parts.extend(Part::load(&path).inspect_err(|error| eprintln!("leaving out {error}")));
         }
     }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod check;
+mod flood;
 mod host;
 mod load;
 mod merge;
@@ -38,6 +39,8 @@ pub enum Command {
     Host(host::Args),
     /// Follow a network as a full reader, and measure how soon payees know
     Watch(watch::Args),
+    /// Flood such a network for as long as its load lasts
+    Flood(flood::Args),
     /// Make one report of what several machines saved
     Merge(merge::Args),
     #[command(hide = true)]
@@ -54,6 +57,7 @@ impl Command {
             Self::Plan(args) => plan::run(args, json).map(|()| true)?,
             Self::Host(args) => block_on(2, host::run(args))?,
             Self::Watch(args) => block_on(2, watch::run(args, json)).map(|()| true)?,
+            Self::Flood(args) => block_on(1, flood::run(args)).map(|()| true)?,
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyValidator(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
         };

@@ -1,6 +1,7 @@
 //! The options that several subcommands share: what load to apply, and what network to make.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tallyline_protocol::{Network, Timestamp};
 use tallyline_service::NodeKeys;
 
 use crate::clock::parse_seconds;
-use crate::fleet::Presigned;
+use crate::fleet::{Habits, Presigned};
 use crate::usage::Usage;
 use crate::workload::{BuiltIn, Shape, Shard, Signer, Source, Workload};
 
@@ -49,6 +50,9 @@ pub struct LoadOptions {
     /// The share sent by stand-alone wallets over HTTP, each verifying its receipt alone
     #[arg(long, default_value_t = 1.0, value_parser = percent)]
     standalone_percent: f64,
+    /// Send the second payment of a double spend this long after the first, to try the validators' memory
+    #[arg(long, default_value = "0", value_parser = parse_seconds)]
+    rival_after_s: Duration,
     /// Decides who pays whom, how much and when
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -61,6 +65,9 @@ pub struct LoadOptions {
     /// Keep the history in this folder
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    /// Keep the history of one account in this many and of every cheat, and a census of the rest
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub sample: NonZero<u64>,
     /// Record and check no history, as for a very long run; `violations` is then null
     #[arg(long, conflicts_with = "history")]
     pub no_check: bool,
@@ -105,8 +112,14 @@ impl LoadOptions {
         Workload::open(&source, shard)
     }
 
-    pub fn standalone_share(&self) -> f64 {
-        self.standalone_percent / 100.0
+    pub fn habits(&self) -> Habits {
+        let standalone_share = self.standalone_percent / 100.0;
+        Habits { standalone_share, rival_after: self.rival_after_s, sample: self.sample }
+    }
+
+    /// Shards that start together pay the same merchants, and no two runs of one load share an account.
+    pub fn salt(&self, start: Timestamp) -> u64 {
+        start.0 ^ self.seed
     }
 
     pub fn presign(&self, workload: Workload, signer: Signer, start: Option<Timestamp>) -> Result<Presigned> {

@@ -21,6 +21,8 @@ A run on 68 machines named node0 to node67, where T is a time some way ahead:
                    --shard $I/16 --start-at $T --save out/load.json
   at home:     tallyline-lab merge copies-of-out/
 
+bench/machines.py does all of this, with faults and a checked history.
+
 Every key follows from --seed, so anyone can guess them: use this on a private network only.";
 
 #[derive(clap::Args)]
@@ -29,7 +31,8 @@ pub struct Args {
     /// The folder to make
     #[arg(long)]
     dir: PathBuf,
-    /// A group of machines for a role: names, ranges such as node0..9, or @FILE. Without one for witnesses, each
+    /// A group of machines for a role: names, ranges such as node0..9, or @FILE. With a suffix, as in
+    /// node0..8:3,node9:1, they get nodes in that proportion. Without a group for witnesses, each
     /// goes on another machine of its validator's group
     #[arg(long = "on", value_name = "ROLE=HOSTS", required = true)]
     groups: Vec<Group>,

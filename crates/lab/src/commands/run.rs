@@ -13,8 +13,8 @@ use super::options::{LoadOptions, NetworkOptions, signer};
 use crate::faults::Faults;
 use crate::faults::driver::Driver;
 use crate::fleet::Fleet;
-use crate::flood::{self, Flood, Flooded, Forgeries};
-use crate::history::{Manifest, Outage, Writer};
+use crate::flood::{self, Flood, Forgeries};
+use crate::history::Writer;
 use crate::nodes::readers::Readers;
 use crate::nodes::{Site, archives};
 use crate::payee::Goal;
@@ -87,11 +87,11 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
     let experiment = experiment(&args, &site, &faults, workload, history.as_deref());
     let outcome = Shutdown::on_signals()?.until(experiment).await;
     let hosted = site.stop().await;
-    let (mut parts, flood) = outcome.context("interrupted")??;
+    let mut parts = outcome.context("interrupted")??;
     parts.push(Part::Hosted(hosted));
 
     let verdict = history.map(|history| check::check(&history, false)).transpose()?;
-    let report = Report { flood, ..Report::merge(&parts, verdict) };
+    let report = Report::merge(&parts, verdict);
     if json {
         eprintln!("{report}");
     }
@@ -121,11 +121,11 @@ async fn experiment(
     faults: &Faults,
     workload: Workload,
     history: Option<&Path>,
-) -> Result<(Vec<Part>, Option<Flooded>)> {
+) -> Result<Vec<Part>> {
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
-    let readers = Readers::start(&devnet.network_file(), args.readers, history).await?;
-    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.standalone_share()).await?;
+    let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
+    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.habits(), None).await?;
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;
@@ -152,13 +152,8 @@ async fn experiment(
     };
     let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid))?;
     parts.extend(archives.into_iter().map(Part::Archived));
+    parts.extend(flooded.map(Part::Flooded));
     parts.push(Part::Paid(Box::new(paid)));
-    history.map(|history| manifest(devnet, faults, outages).save(history)).transpose()?;
-    Ok((parts, flooded))
-}
-
-fn manifest(devnet: &Devnet, faults: &Faults, mut outages: Vec<Outage>) -> Manifest {
-    let (liars, untimely) = (faults.liars(), faults.untimely());
-    outages.retain(|outage| !liars.contains(&outage.validator) && !untimely.contains(&outage.validator));
-    Manifest { one_clock: untimely.len() <= devnet.network().quorum().byzantine(), liars, outages }
+    history.map(|history| faults.manifest(devnet.network(), [], outages).save(history)).transpose()?;
+    Ok(parts)
 }

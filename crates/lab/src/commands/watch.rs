@@ -1,5 +1,6 @@
 //! `watch`: a full reader that measures itself.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use tallyline_service::{Shutdown, load_network};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::clock::{self, parse_seconds};
-use crate::history::{Writer, unused_file};
-use crate::payee::Payee;
+use crate::history::{Sampler, Writer, unused_file};
+use crate::payee::{Goal, Payee};
 use crate::report::{Part, Reader, Window};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
@@ -34,6 +35,13 @@ pub struct Args {
     /// Write reader-NAME.jsonl in this folder
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    /// Keep the history of one account in this many, and a census of the rest. The shards need the same number
+    #[arg(long, value_name = "N", default_value = "1")]
+    sample: NonZero<u64>,
+    /// Print `ready` once it is following. Then read from stdin how many receipts the shards have, and stop when
+    /// it has confirmed as many or comes no nearer
+    #[arg(long, conflicts_with_all = ["seconds", "supervised"])]
+    until_told: bool,
     /// Tells its history from other readers'
     #[arg(long, default_value = "0")]
     name: String,
@@ -50,15 +58,21 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     let file = args.history.as_ref().map(|history| unused_file(history, &format!("reader-{}", args.name)));
     let start = clock::now();
     let begin = if args.from_oldest { Begin::Oldest } else { Begin::Horizon(start) };
-    let mut payee =
-        Payee::start(network, Options { begin, ..Options::default() }, Writer::create(file.as_deref())?);
+    let (history, sampler) = (Writer::create(file.as_deref())?, Sampler::new(args.sample));
+    let mut payee = Payee::start(network, Options { begin, ..Options::default() }, history, sampler);
     if args.supervised {
-        obey(&mut payee, start).await?;
+        let order = await_order(&mut payee, start).await?;
+        payee.catch_up(wire::decode(&hex::decode(order)?)?).await;
         println!("{}", serde_json::to_string(&Part::Watched(Box::new(payee.finish().await?)))?);
         return Ok(());
     }
     let save =
         |watched| args.save.as_ref().map(|path| Part::Watched(Box::new(watched)).save(path)).transpose();
+    if args.until_told {
+        let receipts = await_order(&mut payee, start).await?.parse().context("that is not a number")?;
+        payee.catch_up(Goal::honest(receipts)).await;
+        return save(payee.finish().await?).map(drop);
+    }
     let (shutdown, mut save_at) = (Shutdown::on_signals()?, start);
     while !shutdown.is_triggered() && args.seconds.is_none_or(|seconds| clock::now() < start + seconds) {
         payee.turn().await;
@@ -72,18 +86,16 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     save(watched).map(drop)
 }
 
-async fn obey(payee: &mut Payee, start: Timestamp) -> Result<()> {
+async fn await_order(payee: &mut Payee, start: Timestamp) -> Result<String> {
     let mut orders = BufReader::new(tokio::io::stdin()).lines();
     let mut is_ready = false;
-    let order = loop {
+    loop {
         tokio::select! {
             () = payee.turn() => {}
-            line = orders.next_line() => break line?.context("the run has ended")?,
+            line = orders.next_line() => return line?.context("the run has ended"),
         }
         if payee.past_perfect() > start && !std::mem::replace(&mut is_ready, true) {
             println!("ready");
         }
-    };
-    payee.catch_up(wire::decode(&hex::decode(order)?)?).await;
-    Ok(())
+    }
 }

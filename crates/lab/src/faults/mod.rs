@@ -23,7 +23,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_devnet::{NodeId, Plan, Role};
+use tallyline_protocol::Network;
 
+use crate::history::{Manifest, Outage};
 use crate::usage::Usage;
 
 /// What goes wrong.
@@ -199,9 +201,17 @@ impl Faults {
         lasting.flat_map(Fault::targets).filter(keeps_a_log).map(|node| node.index as u16).collect()
     }
 
-    /// The validators whose timestamps are wrong at some time.
-    pub fn untimely(&self) -> BTreeSet<u16> {
-        self.validators_where(Kind::bends_time)
+    /// What the checker must know of these faults. The clocks of `skewed` were wrong from the outset.
+    pub fn manifest(
+        &self,
+        network: &Network,
+        skewed: impl IntoIterator<Item = u16>,
+        mut outages: Vec<Outage>,
+    ) -> Manifest {
+        let (liars, mut untimely) = (self.liars(), self.validators_where(Kind::bends_time));
+        untimely.extend(skewed);
+        outages.retain(|outage| !liars.contains(&outage.validator) && !untimely.contains(&outage.validator));
+        Manifest { one_clock: untimely.len() <= network.quorum().byzantine(), liars, outages }
     }
 
     /// The last time, up to `limit`, at which a fault begins or ends.

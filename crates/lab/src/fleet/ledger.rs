@@ -9,9 +9,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::{Confirmation, Payment, PaymentId, Timestamp};
 
-use super::News;
+use super::inquiries::{self, Inquiries};
+use super::{Habits, News};
 use crate::clock;
-use crate::history::Event;
+use crate::history::{Event, Sampler, Stage};
 use crate::report::Paid;
 use crate::workload::{Kind, Signed};
 
@@ -29,6 +30,8 @@ pub enum Way {
     Cheat(usize),
     /// Alone over HTTP, by this gateway first.
     Standalone(usize),
+    /// Not at all: the archives are asked for its receipt.
+    Archives,
 }
 
 struct Flight {
@@ -43,11 +46,16 @@ pub struct Ledger {
     gateways: usize,
     preferred: Vec<usize>,
     turn: usize,
-    standalone_share: f64,
+    habits: Habits,
     standalone_owed: f64,
     flights: HashMap<PaymentId, Flight>,
     /// Copies to send later, in time order, with their gateways.
     later: VecDeque<(Timestamp, PaymentId, usize)>,
+    /// The second payments of double spends that are held back. Nobody waits for them.
+    rivals: VecDeque<Signed>,
+    inquiries: Inquiries,
+    withdrawals: Vec<PaymentId>,
+    sampler: Sampler,
     last_sent: Timestamp,
     sends: Vec<(Payment, Way)>,
     events: Vec<Event>,
@@ -55,15 +63,19 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(gateways: usize, preferred: Vec<usize>, standalone_share: f64) -> Self {
+    pub fn new(gateways: usize, preferred: Vec<usize>, habits: Habits) -> Self {
         Self {
             gateways,
             preferred,
             turn: 0,
-            standalone_share,
+            habits,
             standalone_owed: 0.0,
             flights: HashMap::default(),
             later: VecDeque::new(),
+            rivals: VecDeque::new(),
+            inquiries: Inquiries::default(),
+            withdrawals: Vec::new(),
+            sampler: Sampler::new(habits.sample),
             last_sent: Timestamp::ZERO,
             sends: Vec::new(),
             events: Vec::new(),
@@ -73,9 +85,19 @@ impl Ledger {
 
     /// A payment has fallen due.
     pub fn handle_due(&mut self, now: Timestamp, signed: &Signed) {
+        self.last_sent = now;
+        self.paid.lateness.record(now.since(signed.due()));
+        if signed.rival && !self.habits.rival_after.is_zero() {
+            self.rivals.push_back(*signed);
+        } else {
+            self.launch(now, signed);
+        }
+    }
+
+    fn launch(&mut self, now: Timestamp, signed: &Signed) {
         let Signed { payment, id, kind, .. } = *signed;
         let named = signed.gateway.map(|gateway| gateway % self.gateways);
-        self.standalone_owed += self.standalone_share;
+        self.standalone_owed += self.habits.standalone_share;
         let standalone = kind == Kind::Pay && self.standalone_owed > 0.0;
         let first = named.unwrap_or_else(|| self.own_gateway(signed));
         let second = (first + 1) % self.gateways;
@@ -94,15 +116,22 @@ impl Ledger {
         }
         let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
         self.flights.insert(id, Flight { signed: *signed, copies, confirmed: false, standalone });
-        self.count_due(now, signed, standalone);
+        if kind.is_honest() && !standalone {
+            self.inquiries.handle_sent(now, id);
+        }
+        self.count_due(signed, standalone);
     }
 
     /// One copy of a payment has its outcome.
     pub fn handle_news(&mut self, news: News) {
         let News { id, at, .. } = news;
         self.paid.receipt_bytes = self.paid.receipt_bytes.max(news.receipt_bytes);
+        if news.from_archives {
+            return self.handle_finding(news);
+        }
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let (kind, due, standalone) = (flight.signed.kind, flight.signed.due(), flight.standalone);
+        let (signed, standalone) = (flight.signed, flight.standalone);
+        let kind = signed.kind;
         let is_first = news.confirmation.is_some() && !std::mem::replace(&mut flight.confirmed, true);
         flight.copies -= 1;
         if flight.copies == 0 && (flight.confirmed || !kind.is_honest()) {
@@ -111,28 +140,62 @@ impl Ledger {
             // A refusal proves nothing, and the network still owes this payment a receipt.
             flight.copies = 1;
             self.turn += 1;
+            self.inquiries.handle_refused(id);
             self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
         }
         match news.confirmation {
-            Some(confirmation) => self.record_receipt(at, &confirmation),
+            Some(confirmation) => self.record_receipt(at, &signed, &confirmation),
             None => self.paid.tally.honest_refusals += u64::from(kind.is_honest()),
         }
         if is_first {
-            self.count_confirmed(at, kind, due, standalone);
+            self.count_confirmed(at, &signed, standalone);
         }
     }
 
-    /// Sends the copies whose time has come.
+    /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
+    fn handle_finding(&mut self, News { id, at, confirmation, .. }: News) {
+        let owed = self.flights.get(&id).filter(|flight| !flight.confirmed);
+        let again = owed.map(|flight| at + inquiries::pause(at.since(flight.signed.due())));
+        self.inquiries.handle_answered(id, again.filter(|_| confirmation.is_none()));
+        let Some((&Flight { signed, standalone, .. }, confirmation)) = owed.zip(confirmation) else { return };
+        self.flights.remove(&id);
+        self.withdrawals.push(id);
+        self.paid.tally.from_archives += 1;
+        self.record_receipt(at, &signed, &confirmation);
+        self.count_confirmed(at, &signed, standalone);
+    }
+
+    /// Sends the copies and makes the inquiries whose time has come.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some((_, id, gateway)) = self.later.pop_front_if(|(at, ..)| *at <= now) {
-            self.sends.push((self.flights[&id].signed.payment, Way::Courier(Some(gateway))));
-            self.last_sent = now;
+            if let Some(flight) = self.flights.get(&id) {
+                self.sends.push((flight.signed.payment, Way::Courier(Some(gateway))));
+                self.last_sent = now;
+            }
+        }
+        while let Some(rival) = self.rivals.pop_front_if(|rival| rival.due() + self.habits.rival_after <= now)
+        {
+            self.launch(now, &rival);
+        }
+        let is_owed = |id: &PaymentId| self.flights.get(id).is_some_and(|flight| !flight.confirmed);
+        while let Some(id) = self.inquiries.poll(now, is_owed) {
+            self.sends.push((self.flights[&id].signed.payment, Way::Archives));
         }
     }
 
     /// What to send now.
     pub fn poll_sends(&mut self) -> impl Iterator<Item = (Payment, Way)> {
         self.sends.drain(..)
+    }
+
+    /// What the courier is to stop sending.
+    pub fn poll_withdrawals(&mut self) -> impl Iterator<Item = PaymentId> {
+        self.withdrawals.drain(..)
+    }
+
+    /// What to end the history with.
+    pub fn take_census(&mut self) -> impl Iterator<Item = Event> {
+        self.sampler.take_census()
     }
 
     /// What to add to the history.
@@ -163,31 +226,36 @@ impl Ledger {
         self.preferred[choice as usize % self.preferred.len()]
     }
 
-    fn count_due(&mut self, now: Timestamp, signed: &Signed, standalone: bool) {
+    fn count_due(&mut self, signed: &Signed, standalone: bool) {
         let Signed { id, payer, kind, payment: Payment { terms, .. }, .. } = *signed;
         let (offset, amount, limit) = (terms.offset.0, terms.amount.0, terms.allowance.limit.0);
-        self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due_us: signed.due() });
-        self.last_sent = now;
-        self.paid.lateness.record(now.since(signed.due()));
+        if self.sampler.keeps(&terms) {
+            self.events.push(Event::Sent { id, payer, offset, amount, limit, kind, due_us: signed.due() });
+        }
         self.paid.tally.standalone += u64::from(standalone);
         self.paid.tally.double_spends += u64::from(signed.rival);
         self.paid.tally.invalid += u64::from(kind.is_invalid());
         if kind.is_honest() {
             self.paid.tally.honest += 1;
+            self.sampler.count(Stage::Sent, id, &terms);
             self.paid.seconds.entry(clock::second_of(signed.due())).or_default().due += 1;
         }
     }
 
-    fn record_receipt(&mut self, at: Timestamp, confirmation: &Confirmation) {
+    fn record_receipt(&mut self, at: Timestamp, signed: &Signed, confirmation: &Confirmation) {
         let (id, timestamp, sway) = (confirmation.id(), confirmation.timestamp(), confirmation.sway());
-        self.events.push(Event::Receipt { id, timestamp, sway, at_us: at });
+        if self.sampler.keeps(&signed.payment.terms) {
+            self.events.push(Event::Receipt { id, timestamp, sway, at_us: at });
+        }
     }
 
-    fn count_confirmed(&mut self, at: Timestamp, kind: Kind, due: Timestamp, standalone: bool) {
+    fn count_confirmed(&mut self, at: Timestamp, signed: &Signed, standalone: bool) {
+        let (kind, due) = (signed.kind, signed.due());
         self.paid.end = self.paid.end.max(at);
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {
             self.paid.tally.honest_confirmed += 1;
+            self.sampler.count(Stage::Confirmed, signed.id, &signed.payment.terms);
             self.paid.seconds.entry(clock::second_of(due)).or_default().waits.record(at.since(due));
         }
         if standalone {

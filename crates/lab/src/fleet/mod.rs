@@ -4,14 +4,16 @@
 //! falls behind makes the figures worse, never better, and the report says by how much it did.
 //!
 //! Most payments go through the product's own [`Courier`], which checks a bundle's votes once for all its payments.
-//! The rest are [`standalone`] wallets.
+//! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no receipt.
 
+mod inquiries;
 mod ledger;
 mod presign;
 mod standalone;
 #[cfg(test)]
 mod tests;
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
@@ -41,6 +43,8 @@ const SLICE: usize = 256;
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+/// With a fixed start, so much time is kept for signing, even if some gateways have not answered.
+const SIGNING_TIME: Duration = Duration::from_millis(1500);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// The outcome of one submission, stamped with the time as soon as it was verified.
@@ -51,6 +55,19 @@ struct News {
     confirmation: Option<Confirmation>,
     /// The size of its stand-alone receipt, if that was measured.
     receipt_bytes: Option<usize>,
+    /// Whether it is what the archives said.
+    from_archives: bool,
+}
+
+/// How the wallets behave, and what is recorded of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Habits {
+    /// The share of payments that go alone.
+    pub standalone_share: f64,
+    /// How long after the first payment of a double spend its rival is sent.
+    pub rival_after: Duration,
+    /// The history holds one account in this many.
+    pub sample: NonZero<u64>,
 }
 
 /// Wallets that are connected and ready to pay.
@@ -70,8 +87,13 @@ pub struct Fleet {
 type Rivals = Arc<Mutex<Vec<Receipt>>>;
 
 impl Fleet {
-    /// Connects to the gateways. A shard prefers its own share of them.
-    pub async fn connect(network: &Arc<Network>, shard: Shard, standalone_share: f64) -> Result<Self> {
+    /// Connects to the gateways. A shard prefers its own share of them. One that is silent does not delay `start`.
+    pub async fn connect(
+        network: &Arc<Network>,
+        shard: Shard,
+        habits: Habits,
+        start: Option<Timestamp>,
+    ) -> Result<Self> {
         let gateways = network.file().gateways.len();
         let prefer = shard.gateways(gateways);
         let options = CourierOptions { prefer: prefer.clone(), seed: shard.index, ..Default::default() };
@@ -81,13 +103,15 @@ impl Fleet {
             tokio::spawn(stamp_deliveries(network.clone(), deliveries, sender.clone(), rivals.clone()));
             courier
         });
-        if tokio::time::timeout(CONNECT_PATIENCE, courier.wait_connected(gateways)).await.is_err() {
+        let spare = start.map_or(Duration::MAX, |start| start.since(clock::now() + SIGNING_TIME));
+        if tokio::time::timeout(CONNECT_PATIENCE.min(spare), courier.wait_connected(gateways)).await.is_err()
+        {
             let one = tokio::time::timeout(CONNECT_PATIENCE, courier.wait_connected(1)).await;
             one.ok().context("no gateway of the network answers")?;
             eprintln!("some gateways do not answer; going on without them");
         }
         let standalone = Standalone::start(network.clone(), sender)?;
-        let ledger = Ledger::new(gateways, prefer, standalone_share);
+        let ledger = Ledger::new(gateways, prefer, habits);
         Ok(Self { shard, courier, cheats, standalone, news, ledger, rivals })
     }
 
@@ -102,12 +126,8 @@ impl Fleet {
         let pacer = std::thread::Builder::new().name("pacer".into());
         pacer.spawn(move || _ = done.send(self.pace(load, give_up_at, history)))?;
         let paid = paid.await??;
-        let goal = Goal {
-            honest: paid.tally.honest_confirmed,
-            rivals: std::mem::take(&mut rivals.lock()),
-            liars: Default::default(),
-            struck: Default::default(),
-        };
+        let goal =
+            Goal { rivals: std::mem::take(&mut rivals.lock()), ..Goal::honest(paid.tally.honest_confirmed) };
         Ok((Paid { shard, process: meter.samples(), ..paid }, goal))
     }
 
@@ -132,6 +152,7 @@ impl Fleet {
                 eprintln!("{:>4} s: {}", now.since(load.start()).as_secs(), self.ledger.progress());
             }
         }
+        self.ledger.take_census().for_each(|line| history.record(line));
         history.finish()?;
         let counts = self.courier.counts();
         let mut paid = self.ledger.finish(load.start());
@@ -147,8 +168,10 @@ impl Fleet {
                 Way::Courier(via) => honest.push(Submission { payment, tag: 0, via }),
                 Way::Cheat(via) => dishonest.push(Submission { payment, tag: 0, via: Some(via) }),
                 Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
+                Way::Archives => self.standalone.inquire(payment),
             }
         }
+        self.ledger.poll_withdrawals().for_each(|id| self.courier.withdraw(id));
         for (courier, submissions) in [(&self.courier, honest), (&self.cheats, dishonest)] {
             for slice in submissions.chunks(SLICE) {
                 // With millions already unanswered, these stay unanswered too, and count as infinitely slow.
@@ -180,7 +203,13 @@ async fn stamp_deliveries(
         let at = clock::now();
         let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
             let Outcome::Confirmed(confirmed) = delivery.outcome else {
-                return News { id: delivery.id, at, confirmation: None, receipt_bytes: None };
+                return News {
+                    id: delivery.id,
+                    at,
+                    confirmation: None,
+                    receipt_bytes: None,
+                    from_archives: false,
+                };
             };
             if Kind::of(&confirmed.payment().terms.reference) == Some(Kind::DoubleSpend) {
                 let mut rivals = rivals.lock();
@@ -189,7 +218,13 @@ async fn stamp_deliveries(
             }
             let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
             let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
-            News { id: delivery.id, at, confirmation: Some(confirmed.confirmation()), receipt_bytes }
+            News {
+                id: delivery.id,
+                at,
+                confirmation: Some(confirmed.confirmation()),
+                receipt_bytes,
+                from_archives: false,
+            }
         });
         if sender.send(news.collect()).is_err() {
             return;

@@ -15,17 +15,19 @@ use reqwest::header::ACCEPT;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
 use tallyline_service::api::gateway::Submission;
+use tallyline_wallet::{Fate, Finding, Inquirer};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use super::News;
+use super::{News, inquiries};
 use crate::clock;
 
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// In an outage the rest wait their turn, so that they do not use up the machine's ports.
 const MAX_REQUESTS: usize = 2048;
+const MAX_INQUIRIES: usize = 2;
 const MAX_THREADS: usize = 8;
 
 pub struct Standalone {
@@ -37,6 +39,8 @@ struct Wallets {
     network: Arc<Network>,
     client: reqwest::Client,
     requests: Semaphore,
+    inquirer: Inquirer,
+    inquiries: Semaphore,
     news: Sender<Vec<News>>,
 }
 
@@ -49,16 +53,33 @@ impl Standalone {
             .thread_name("standalone")
             .enable_all()
             .build()?;
-        let wallets = Arc::new(Wallets { network, client, requests: Semaphore::new(MAX_REQUESTS), news });
+        let (requests, inquiries) = (Semaphore::new(MAX_REQUESTS), Semaphore::new(MAX_INQUIRIES));
+        let inquirer = Inquirer::new(network.clone());
+        let wallets = Arc::new(Wallets { network, client, requests, inquirer, inquiries, news });
         Ok(Self { runtime: Some(runtime), wallets })
     }
 
     /// Keeps trying until the payment has a receipt, starting with `gateway`.
     pub fn pay(&self, payment: Payment, gateway: usize) {
         let wallets = self.wallets.clone();
+        self.report(async move {
+            tokio::select! {
+                news = wallets.deliver(&payment, gateway) => news,
+                news = wallets.pursue(&payment) => news,
+            }
+        });
+    }
+
+    /// Asks the archives once about a payment that the courier carries.
+    pub fn inquire(&self, payment: Payment) {
+        let wallets = self.wallets.clone();
+        self.report(async move { wallets.look_up(&payment).await });
+    }
+
+    fn report(&self, outcome: impl Future<Output = News> + Send + 'static) {
+        let news = self.wallets.news.clone();
         self.runtime.as_ref().expect("it is there until the drop").spawn(async move {
-            let news = wallets.deliver(&payment, gateway).await;
-            let _fleet_has_finished = wallets.news.send(vec![news]);
+            let _fleet_has_finished = news.send(vec![outcome.await]);
         });
     }
 }
@@ -91,6 +112,32 @@ impl Wallets {
         }
     }
 
+    /// After the gateways' head start, asks the archives until one has the receipt.
+    async fn pursue(&self, payment: &Payment) -> News {
+        sleep(inquiries::HEAD_START).await;
+        loop {
+            let turn = self.inquiries.acquire().await;
+            let news = self.look_up(payment).await;
+            drop(turn);
+            if news.confirmation.is_some() {
+                return news;
+            }
+            sleep(inquiries::pause(news.at.since(payment.terms.issued_at))).await;
+        }
+    }
+
+    async fn look_up(&self, payment: &Payment) -> News {
+        let confirmation = match self.inquirer.look_up(payment).await {
+            Finding::Settled(fate) => match *fate {
+                Fate::Paid(paid) => Some(paid.confirmation),
+                Fate::Dead(_) => None,
+            },
+            Finding::Contested | Finding::Nothing => None,
+        };
+        let id = payment.id(&self.network);
+        News { id, at: clock::now(), confirmation, receipt_bytes: None, from_archives: true }
+    }
+
     async fn attempt(&self, payment: &Payment, gateway: usize, pause: Duration) -> Result<News> {
         if !pause.is_zero() {
             sleep(pause).await;
@@ -110,6 +157,12 @@ impl Wallets {
         };
         let id = payment.id(&self.network);
         ensure!(confirmation.id() == id, "the receipt is for another payment");
-        Ok(News { id, at: clock::now(), confirmation: Some(confirmation), receipt_bytes: Some(bytes.len()) })
+        Ok(News {
+            id,
+            at: clock::now(),
+            confirmation: Some(confirmation),
+            receipt_bytes: Some(bytes.len()),
+            from_archives: false,
+        })
     }
 }

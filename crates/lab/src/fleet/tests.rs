@@ -16,8 +16,12 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
     let confirmation =
         sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0).verify(&sample.network).ok();
     let id = payment.id(&sample.network);
-    let news = News { id, at: at(confirmed_ms), confirmation, receipt_bytes: None };
+    let news = News { id, at: at(confirmed_ms), confirmation, receipt_bytes: None, from_archives: false };
     (Signed { payment, id, payer, kind, rival: false, gateway: Some(4) }, news)
+}
+
+fn habits(standalone_share: f64) -> Habits {
+    Habits { standalone_share, rival_after: Duration::ZERO, sample: NonZero::<u64>::MIN }
 }
 
 fn ways(ledger: &mut Ledger) -> Vec<Way> {
@@ -30,7 +34,7 @@ fn report(ledger: Ledger) -> Report {
 
 #[test]
 fn latency_runs_from_the_due_time_to_the_first_receipt() {
-    let (mut ledger, (signed, news)) = (Ledger::new(3, vec![0], 0.0), payment(1, Kind::Hedge, 900));
+    let (mut ledger, (signed, news)) = (Ledger::new(3, vec![0], habits(0.0)), payment(1, Kind::Hedge, 900));
     ledger.handle_due(at(800), &signed);
     assert_eq!(ways(&mut ledger), [Way::Courier(Some(1)), Way::Courier(Some(2))]);
     ledger.handle_news(news);
@@ -43,7 +47,7 @@ fn latency_runs_from_the_due_time_to_the_first_receipt() {
 
 #[test]
 fn a_resend_goes_again_by_another_gateway_even_when_confirmed() {
-    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], 0.0), payment(1, Kind::Resend, 10));
+    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Resend, 10));
     ledger.handle_due(at(0), &signed);
     ledger.handle_news(news);
     ledger.handle_timeout(at(999));
@@ -56,11 +60,11 @@ fn a_resend_goes_again_by_another_gateway_even_when_confirmed() {
 
 #[test]
 fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
-    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], 0.0), payment(1, Kind::Pay, 10));
+    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Pay, 10));
     ledger.handle_due(at(0), &signed);
     ledger.handle_news(News { confirmation: None, ..news });
     ledger.handle_timeout(at(1010));
-    assert_eq!(ways(&mut ledger).len(), 2);
+    assert_eq!(ways(&mut ledger), [Way::Courier(Some(0)), Way::Courier(Some(1)), Way::Archives]);
     assert!(!ledger.is_settled(at(1_000_000)));
     let report = report(ledger);
     assert_eq!((report.payer.p50_ms, report.over_1s, report.is_success()), (None, 1, false));
@@ -68,7 +72,7 @@ fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
 
 #[test]
 fn rivals_race_by_different_gateways_and_nobody_waits_long_for_them() {
-    let mut ledger = Ledger::new(2, vec![0], 0.0);
+    let mut ledger = Ledger::new(2, vec![0], habits(0.0));
     ledger.handle_due(at(0), &payment(1, Kind::DoubleSpend, 0).0);
     ledger.handle_due(at(0), &Signed { rival: true, ..payment(2, Kind::DoubleSpend, 0).0 });
     assert_eq!(ways(&mut ledger), [Way::Cheat(0), Way::Cheat(1)]);
@@ -77,7 +81,39 @@ fn rivals_race_by_different_gateways_and_nobody_waits_long_for_them() {
 
 #[test]
 fn at_least_the_asked_share_goes_alone() {
-    let mut ledger = Ledger::new(2, vec![0], 0.1);
+    let mut ledger = Ledger::new(2, vec![0], habits(0.1));
     (0..25).for_each(|payer| ledger.handle_due(at(0), &payment(payer, Kind::Pay, 0).0));
     assert_eq!(ways(&mut ledger).iter().filter(|way| matches!(way, Way::Standalone(_))).count(), 3);
+}
+
+#[test]
+fn silence_leads_to_the_archives_and_their_receipt_is_timed_from_the_due_time() {
+    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Pay, 2500));
+    let mut sends_by = |ms, finding: Option<News>| {
+        finding.into_iter().for_each(|news| ledger.handle_news(News { from_archives: true, ..news }));
+        if ms == 0 {
+            ledger.handle_due(at(0), &signed);
+        }
+        ledger.handle_timeout(at(ms));
+        ways(&mut ledger)
+    };
+    assert_eq!(sends_by(0, None), [Way::Courier(Some(0))]);
+    assert_eq!(sends_by(1999, None), []);
+    assert_eq!(sends_by(2000, None), [Way::Archives]);
+    assert_eq!(sends_by(2299, Some(News { at: at(2100), confirmation: None, ..news })), []);
+    assert_eq!(sends_by(2300, None), [Way::Archives]);
+    assert_eq!(sends_by(60_000, Some(news)), []);
+    assert_eq!(ledger.poll_withdrawals().collect::<Vec<_>>(), [signed.id]);
+    let report = report(ledger);
+    assert_eq!((report.payer.max_ms, report.tally.from_archives), (Some(2500.0), 1));
+}
+
+#[test]
+fn a_late_rival_waits_its_time() {
+    let mut ledger = Ledger::new(2, vec![0], Habits { rival_after: Duration::from_secs(9), ..habits(0.0) });
+    ledger.handle_due(at(0), &Signed { rival: true, ..payment(1, Kind::DoubleSpend, 0).0 });
+    ledger.handle_timeout(at(8999));
+    assert_eq!(ways(&mut ledger), []);
+    ledger.handle_timeout(at(9000));
+    assert_eq!(ways(&mut ledger), [Way::Cheat(1)]);
 }

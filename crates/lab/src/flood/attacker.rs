@@ -19,7 +19,7 @@ use tallyline_service::api::gateway::Submission;
 
 use super::{Forgeries, Kind};
 
-/// HTTP is limited by address, so the attackers do not use the fleet's.
+/// HTTP is limited by address, so attackers on the fleet's machine do not use the fleet's.
 const HTTP_SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
 const FORGERIES_A_FRAME: usize = 256;
 const FORGERIES_A_LINK: usize = 16;
@@ -43,12 +43,13 @@ impl Attacker {
         forgeries: Arc<Forgeries>,
         count: Arc<AtomicU64>,
     ) -> Result<Self> {
+        let source = node.listen.ip().is_loopback().then_some(HTTP_SOURCE);
         Ok(Self {
             network: devnet.network().clone(),
             node: node.clone(),
             link_key: devnet.keys(node.id)?.link.public(),
             stolen_key: devnet.keys(Role::Gateway.node(0))?.link,
-            http: reqwest::Client::builder().no_proxy().local_address(HTTP_SOURCE).build()?,
+            http: reqwest::Client::builder().no_proxy().local_address(source).build()?,
             forgeries,
             count,
         })

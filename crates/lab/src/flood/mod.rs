@@ -1,7 +1,7 @@
 //! Clients that ask for as much as they can get, so that the fleet's latency can be measured beside them.
 //!
-//! A flood has threads of its own, and strikes every node of the roles that its kind names. It runs only under
-//! `run`, so only against a network on this machine.
+//! A flood has threads of its own, and strikes every node of the roles that its kind names. It needs the
+//! folder of a devnet, with its keys, so it can be aimed only at a network that the lab has made.
 
 mod attacker;
 mod forgeries;
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyline_devnet::{Devnet, Role};
 use tokio::runtime::{Builder, Runtime};
 
@@ -23,7 +23,7 @@ const THREADS: usize = 4;
 const RETURN_AFTER: Duration = Duration::from_millis(100);
 
 /// What the attackers do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// Forgeries in the fleet's names, on links to the gateways
@@ -57,7 +57,7 @@ pub enum Kind {
 }
 
 /// How hard a flood pressed.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Flooded {
     pub kind: Kind,
     /// Forgeries, queries, bodies or links, by the kind. A node that stops reading holds this down.

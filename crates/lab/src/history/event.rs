@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyline_protocol::{PaymentId, Sway, Timestamp, ValidatorIndex};
 
+use super::Stage;
 use crate::workload::Kind;
 
 /// Something that the fleet or a reader saw.
@@ -32,6 +33,13 @@ pub enum Event {
     Head {
         validator: ValidatorIndex,
         timestamp: Timestamp,
+    },
+    /// All the honest payments that were due in one second, where the history holds only a sample of them.
+    Census {
+        stage: Stage,
+        second: u64,
+        count: u64,
+        sum: u64,
     },
     /// Whatever `tallyline follow` would print.
     #[serde(untagged)]
@@ -64,4 +72,8 @@ pub struct Line<'a> {
     pub validator: Option<u16>,
     pub from: Option<u64>,
     pub to: Option<u64>,
+    pub stage: Option<Stage>,
+    pub second: Option<u64>,
+    pub count: Option<u64>,
+    pub sum: Option<u64>,
 }

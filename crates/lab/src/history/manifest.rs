@@ -1,14 +1,13 @@
 //! What the lab did to the network while a history was recorded. Some promises cannot be judged without it.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::usage::Usage;
 
-const FILE: &str = "manifest.json";
+const STEM: &str = "manifest";
 
 /// The facts that observers cannot see for themselves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,16 +34,37 @@ pub struct Outage {
 impl Manifest {
     /// Puts the manifest in a history.
     pub fn save(&self, folder: &Path) -> std::io::Result<()> {
-        std::fs::write(folder.join(FILE), serde_json::to_vec_pretty(self)?)
+        self.save_as(folder, STEM)
     }
 
-    /// A history's manifest, if it has one.
+    /// Puts one machine's part of the manifest in a history.
+    pub fn save_part(&self, folder: &Path, host: &str) -> std::io::Result<()> {
+        self.save_as(folder, &format!("{STEM}-{host}"))
+    }
+
+    /// Whether this is the name of a manifest, or of a part of one.
+    pub fn is_at(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with(STEM) && name.ends_with(".json")
+    }
+
+    /// A history's manifest, if it has one, put together from all its parts.
     pub fn load(folder: &Path) -> Result<Option<Self>, Usage> {
-        let path = folder.join(FILE);
-        match std::fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| Usage::in_file(&path, error)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(Usage::in_file(&path, error)),
+        let entries = std::fs::read_dir(folder).map_err(|error| Usage::in_file(folder, error))?;
+        let mut whole = None::<Self>;
+        for path in entries.flatten().map(|entry| entry.path()).filter(|path| Self::is_at(path)) {
+            let bytes = std::fs::read(&path).map_err(|error| Usage::in_file(&path, error))?;
+            let part: Self = serde_json::from_slice(&bytes).map_err(|error| Usage::in_file(&path, error))?;
+            let whole = whole.get_or_insert(Self { one_clock: true, ..Self::default() });
+            whole.liars.extend(part.liars);
+            whole.one_clock &= part.one_clock;
+            whole.outages.extend(part.outages);
         }
+        Ok(whole)
+    }
+
+    fn save_as(&self, folder: &Path, stem: &str) -> std::io::Result<()> {
+        std::fs::create_dir_all(folder)?;
+        std::fs::write(folder.join(format!("{stem}.json")), serde_json::to_vec_pretty(self)?)
     }
 }

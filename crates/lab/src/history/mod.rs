@@ -2,8 +2,10 @@
 
 mod event;
 mod manifest;
+mod sample;
 mod writer;
 
 pub use event::{Event, Line};
 pub use manifest::{Manifest, Outage};
+pub use sample::{Sampler, Stage};
 pub use writer::{Writer, unused_file};

@@ -116,6 +116,14 @@ impl Site {
         Hosted { nodes, crashed: crashed.clone() }
     }
 
+    /// Kills every node, and says what they used.
+    pub fn kill(&self) -> Hosted {
+        self.state.lock().as_mut().map(State::sample);
+        let hosted = self.hosted();
+        self.state.lock().take();
+        hosted
+    }
+
     /// Stops every node, and says what they used.
     pub async fn stop(&self) -> Hosted {
         self.state.lock().as_mut().map(State::sample);

@@ -8,11 +8,12 @@ use tallyline_devnet::{NodeId, Plan, Role};
 
 use crate::usage::Usage;
 
-/// Some machines for one role, written `validator=node0..16,spare` or `validator=@FILE`.
+/// Some machines for one role, written `validator=node0..16:3,slow:1` or `validator=@FILE`.
 #[derive(Clone, Debug)]
 pub struct Group {
     role: Role,
-    hosts: Vec<String>,
+    /// Each with its share of the role's nodes.
+    hosts: Vec<(String, usize)>,
 }
 
 impl FromStr for Group {
@@ -27,7 +28,7 @@ impl FromStr for Group {
             None => list.to_owned(),
         };
         let items = list.split([',', ' ', '\n']).filter(|item| !item.is_empty());
-        let hosts: Vec<_> = items.map(expand).collect::<Result<Vec<_>, _>>()?.concat();
+        let hosts: Vec<_> = items.map(shares).collect::<Result<Vec<_>, _>>()?.concat();
         if hosts.is_empty() { Err("it names no host".into()) } else { Ok(Self { role, hosts }) }
     }
 }
@@ -47,13 +48,21 @@ fn expand(item: &str) -> Result<Vec<String>, String> {
     Ok(numbers(&item[prefix.len()..])?.map(|number| format!("{prefix}{number}")).collect())
 }
 
+/// Parses `HOSTS` or `HOSTS:SHARE`.
+fn shares(item: &str) -> Result<Vec<(String, usize)>, String> {
+    let (hosts, share) = item.split_once(':').unwrap_or((item, "1"));
+    let share: u8 = share.parse().map_err(|_| format!("`{share}` is not a share from 0 to 255"))?;
+    Ok(expand(hosts)?.into_iter().map(|host| (host, share.into())).collect())
+}
+
 /// Spreads each role over its machines in runs of consecutive indexes. Unless witnesses have machines of their own,
 /// each goes on another machine of its validator's group, so that it is near but does not share its fate.
 pub fn place(plan: &Plan, groups: &[Group]) -> Result<BTreeMap<NodeId, String>, Usage> {
-    // Each machine of a role, as its group and its position in that group.
+    // Each machine of a role, as its group and its position in that group, as many times as its share.
     let seats_of = |role: Role| -> Vec<(&Group, usize)> {
         let groups = groups.iter().filter(|group| group.role == role);
-        groups.flat_map(|group| (0..group.hosts.len()).map(move |position| (group, position))).collect()
+        let machines = groups.flat_map(|group| (0..group.hosts.len()).map(move |position| (group, position)));
+        machines.flat_map(|seat| std::iter::repeat_n(seat, seat.0.hosts[seat.1].1)).collect()
     };
     let mut placed = BTreeMap::new();
     for role in Role::ALL {
@@ -64,12 +73,15 @@ pub fn place(plan: &Plan, groups: &[Group]) -> Result<BTreeMap<NodeId, String>, 
             let name = host_role.name();
             return Err(Usage(format!("say where each {name} goes, with --on {name}=HOSTS")));
         }
+        let seat = |index: usize| seats[index * seats.len() / count];
+        let host = |(group, position): (&Group, usize)| group.hosts[position % group.hosts.len()].0.clone();
         for index in 0..count {
-            let (group, position) = seats[index * seats.len() / count];
+            let (group, position) = seat(index);
             // One machine's validators have their witnesses on different ones, or one stalled link would stop them all.
-            let spread = count.div_ceil(seats.len()).min(group.hosts.len() - 1).max(1);
-            let shift = if beside_validators { 1 + index % spread } else { 0 };
-            placed.insert(role.node(index), group.hosts[(position + shift) % group.hosts.len()].clone());
+            let earlier =
+                (0..index).rev().take_while(|&other| host(seat(other)) == host(seat(index))).count();
+            let shift = if beside_validators { 1 + earlier % (group.hosts.len() - 1).max(1) } else { 0 };
+            placed.insert(role.node(index), host((group, position + shift)));
         }
     }
     Ok(placed)

@@ -3,6 +3,7 @@
 //! A reader prints a line once it is following. It is later given a line that says what the fleet has confirmed,
 //! catches up with that, and prints what it measured. If its input closes first, it ends: it never outlives the run.
 
+use std::num::NonZero;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -22,11 +23,17 @@ pub struct Readers(Vec<(Child, Lines<BufReader<ChildStdout>>)>);
 
 impl Readers {
     /// Starts `count` readers, and waits until each has caught up.
-    pub async fn start(network: &Path, count: usize, history: Option<&Path>) -> Result<Self> {
+    pub async fn start(
+        network: &Path,
+        count: usize,
+        history: Option<&Path>,
+        sample: NonZero<u64>,
+    ) -> Result<Self> {
         let mut readers = Vec::new();
         for number in 0..count {
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["watch", "--supervised", "--name", &number.to_string(), "--network"]).arg(network);
+            command.args(["--sample", &sample.to_string()]);
             command.args(history.into_iter().flat_map(|history| [Path::new("--history"), history]));
             let mut child =
                 command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;

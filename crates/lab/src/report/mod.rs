@@ -119,11 +119,13 @@ impl Report {
     /// Adds up the parts of one run.
     pub fn merge(parts: &[Part], check: Option<Verdict>) -> Self {
         let (mut fleets, mut watchers, mut hosts, mut archives) = (vec![], vec![], vec![], vec![]);
+        let mut flood = None;
         parts.iter().for_each(|part| match part {
             Part::Paid(paid) => fleets.push(&**paid),
             Part::Watched(watched) => watchers.push(&**watched),
             Part::Hosted(hosted) => hosts.push(hosted),
             Part::Archived(archived) => archives.push(*archived),
+            Part::Flooded(flooded) => flood = Some(flooded.clone()),
         });
         let start = fleets.iter().map(|fleet| fleet.start).min().unwrap_or_default();
         let window = Window { start, end: fleets.iter().map(|fleet| fleet.end).max().unwrap_or_default() };
@@ -170,7 +172,7 @@ impl Report {
             check,
             start,
             elapsed_s: round(window.seconds()),
-            flood: None,
+            flood,
             shard_p99_ms: (by_shard.iter().zip(&fleets))
                 .map(|(waits, fleet)| waits.quantile_ms(0.99, fleet.tally.honest))
                 .collect(),
@@ -184,7 +186,7 @@ impl Report {
             && self.tally.honest_confirmed == self.tally.honest
             && self.readers.iter().all(|reader| reader.confirmed >= self.tally.honest)
             && self.archives.iter().all(|archive| archive.confirmed >= self.tally.honest)
-            && self.check.as_ref().is_none_or(|verdict| verdict.unconverged == 0)
+            && self.check.as_ref().is_none_or(Verdict::has_converged)
             && self.crashed.is_empty()
     }
 }

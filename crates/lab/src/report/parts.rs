@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::Timestamp;
 
 use super::Latencies;
+use crate::flood::Flooded;
 use crate::usage::Usage;
 use crate::workload::Shard;
 
@@ -23,6 +24,8 @@ pub enum Part {
     Hosted(Hosted),
     /// An archive's.
     Archived(Archived),
+    /// The attackers'.
+    Flooded(Flooded),
 }
 
 /// What a fleet measured.
@@ -68,6 +71,8 @@ pub struct Tally {
     pub honest_confirmed: u64,
     /// Those that went over HTTP.
     pub standalone: u64,
+    /// Those whose receipt came from an archive.
+    pub from_archives: u64,
     /// Times that gateways refused an honest payment, or a copy of one, for good.
     pub honest_refusals: u64,
     /// Second copies of confirmed payments that got no answer.
@@ -161,6 +166,7 @@ impl std::ops::Add for Tally {
             honest: self.honest + other.honest,
             honest_confirmed: self.honest_confirmed + other.honest_confirmed,
             standalone: self.standalone + other.standalone,
+            from_archives: self.from_archives + other.from_archives,
             honest_refusals: self.honest_refusals + other.honest_refusals,
             copies_unanswered: self.copies_unanswered + other.copies_unanswered,
             double_spends: self.double_spends + other.double_spends,

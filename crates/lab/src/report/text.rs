@@ -21,6 +21,9 @@ impl Display for Report {
         }
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
+        if tally.from_archives > 0 {
+            writeln!(f, "from archives {} receipts", tally.from_archives)?;
+        }
         if let Some(flood) = &self.flood {
             writeln!(f, "flood         {:?}, {} a second", flood.kind, flood.per_second)?;
         }
@@ -50,7 +53,11 @@ impl Display for Reader {
 
 impl Display for Verdict {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { readers, honest, honest_confirmed, unconverged, evidence, findings } = self;
+        let Self { readers, honest, honest_confirmed, unconverged, evidence, findings, census, .. } = self;
+        if let Some(all) = census {
+            let (receipts, sent, lacking) = (all.receipts, all.sent, all.unconverged);
+            writeln!(f, "census        {receipts} of {sent} have a receipt, and readers lack {lacking}")?;
+        }
         writeln!(f, "history       {honest_confirmed} of {honest} honest payments have a receipt")?;
         writeln!(f, "              {readers} readers lack {unconverged} confirmations between them")?;
         writeln!(f, "              evidence against {evidence:?}")?;

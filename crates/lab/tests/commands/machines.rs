@@ -39,6 +39,32 @@ fn witnesses_go_on_another_machine_of_their_validators_group() {
 }
 
 #[test]
+fn a_slow_machine_can_be_given_fewer_validators() {
+    let lab = Lab::offline();
+    lab.json("plan --dir net --validators 6 --on validator=a:3,b:0,c:1,d:2 --on gateway=g --archives 0", 0);
+    let devnet = Devnet::open(lab.folder.path().join("net")).unwrap();
+    let hosts =
+        |role: Role| (0..6).map(|index| devnet.node(role.node(index)).unwrap().host.clone()).collect();
+    assert_eq!([Role::Validator, Role::Witness].map::<_, String>(hosts), ["aaacdd", "bcddab"]);
+}
+
+#[test]
+fn a_sampled_history_passes_and_fails_when_a_readers_census_is_changed() {
+    let lab = Lab::with_network();
+    let load = "--rate 200 --seconds 2 --mischief-percent 10 --patience-s 120";
+    let report = lab.json(&format!("run --validators 1 --readers 1 {load} --sample 8 --history seen"), 0);
+    let check = &report["check"];
+    assert_eq!(check["census"]["receipts"], report["honest"]);
+    assert!((1..200).contains(&check["honest"].as_u64().unwrap()));
+
+    let path = lab.folder.path().join("seen/reader-0.jsonl");
+    let history = std::fs::read_to_string(&path).unwrap();
+    let (before, _) = history.rsplit_once("\"sum\":").unwrap();
+    std::fs::write(&path, format!("{before}\"sum\":1}}\n")).unwrap();
+    assert_eq!(lab.json("check seen", 1)["broken"]["P8"], 1);
+}
+
+#[test]
 fn machines_that_plan_alone_form_one_network_and_their_shards_merge() {
     let lab = Lab::with_network();
     // This devnet never runs. It keeps a stretch of free ports from other tests.

@@ -1,0 +1,284 @@
+#!/usr/bin/env python3
+"""Runs scenarios on several machines. Start it on each, with the same arguments but for --host:
+
+    bench/machines.py --host $(hostname) --layout layout.json --work /data/run --out results reference frozen
+
+Each scenario gets a new network. The load starts a few seconds after the last machine is ready, and the first reader's
+machine then gathers everybody's results in --out, checks the history, and prints what judge.py makes of it.
+layout.py says what a layout is, and scenarios.py what can be run. Needs Linux, tar and zstd.
+"""
+
+import argparse
+import json
+import math
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import judge
+import scenarios
+from layout import Layout, speed
+from meeting import Venue, Visitor
+
+#: How long the nodes get to be ready. A run goes on without those that are not, and its report names them.
+READY_S = 15
+#: A reader or an archive that has come no nearer to the shards for this long is given up on.
+STUCK_S = 15
+LOG_TAIL_BYTES = 30_000
+
+
+def get(url):
+    with suppress(OSError), urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1) as answer:
+        return answer.read()
+
+
+def processor_ticks():
+    """This machine's ticks so far: all of them, the idle ones, and those that its hypervisor took."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return sum(ticks), ticks[3] + ticks[4], ticks[7]
+
+
+class Run:
+    """One machine's part in one scenario."""
+
+    def __init__(self, args, layout, text, seed):
+        self.args, self.layout, self.host, self.text, self.seed = args, layout, args.host, text, seed
+        self.scenario = scenarios.parse(text, layout.validators, len(layout.gateways))
+        self.name = f"{time.strftime('%H%M%S', time.gmtime(seed))}-{self.scenario.name}"
+        self.visitor = Visitor(self.host, layout.readers[0], args.port)
+        self.folder = args.work / "run"
+        self.net, self.results = self.folder / "net", self.folder / "results"
+        self.processes, self.notes, self.placed, self.start = {}, {}, {}, 0
+
+    def lab(self, command, *options):
+        """Starts one of the lab's commands."""
+        program = Path(self.scenario.programs or self.args.programs) / "tallyline-lab"
+        with open(self.results / f"{command}-{self.host}.log", "a") as log:
+            self.processes[command] = subprocess.Popen(
+                [program, command, *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True
+            )
+        return self.processes[command]
+
+    def tell(self, command, number):
+        with suppress(KeyError, OSError):
+            print(number, file=self.processes[command].stdin, flush=True)
+
+    def meet(self, stage, value, needed, patience_s):
+        meeting = self.visitor.meet(f"{self.name}/{stage}", value, needed, patience_s)
+        if meeting["missing"]:
+            self.notes[f"missing_at_{stage}"] = meeting["missing"]
+        return meeting
+
+    def saving(self, command):
+        return f"--save={self.results}/{command}-{self.host}.json"
+
+    def recording(self):
+        one_in = max(1, round(self.scenario.rate * self.scenario.seconds / self.scenario.kept))
+        return [f"--network={self.net}/network.toml", f"--history={self.results}", f"--sample={one_in}"]
+
+    def workload(self):
+        scenario = self.scenario
+        return [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}", f"--start-at={self.start}", *scenario.load]
+
+    def plan(self, speeds):
+        scenario = self.scenario
+        shutil.rmtree(self.folder, ignore_errors=True)
+        self.results.mkdir(parents=True)
+        (self.folder / "faults.json").write_text(json.dumps(scenario.faults))
+        # New keys, so that what is left of the last network on a slower machine cannot join this one.
+        options = [f"--dir={self.net}", f"--seed={self.seed}", f"--base-port={self.args.port + 1}", "--json"]
+        options += [f"--validators={scenario.validators}", f"--gateways={scenario.gateways}"]
+        options += [f"--archives={len(self.layout.archives)}", *(f"--set={setting}" for setting in scenario.set)]
+        printed, _ = self.lab("plan", *options, *self.layout.plan_options(scenario, speeds)).communicate()
+        if not printed:
+            sys.exit((self.results / f"plan-{self.host}.log").read_text())
+        self.placed = json.loads(printed)["hosts"]
+
+    def start_nodes(self):
+        if self.host in self.placed:
+            options = [f"--dir={self.net}", f"--host={self.host}", f"--faults={self.folder}/faults.json"]
+            options += [f"--history={self.results}", self.saving("host"), "--kill-at-end"]
+            self.lab("host", *options, *self.scenario.host)
+
+    def get_ready(self):
+        """Starts this machine's nodes and reader, and agrees with the others on when the load begins."""
+        self.start_nodes()
+        if self.host in self.layout.readers:
+            self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), "--until-told")
+        deadline = time.monotonic() + READY_S
+        for command in {"host", "watch"} & set(self.processes):
+            output = self.processes[command].stdout
+            if not (select.select([output], [], [], max(0, deadline - time.monotonic()))[0] and output.readline()):
+                self.notes[f"{command}_not_ready"] = True
+        met = self.meet("ready", None, self.layout.everyone, READY_S + 10)
+        self.start = math.ceil(met["time"] + self.scenario.lead_s)
+        self.tell("host", self.start)
+
+    def pay(self):
+        """Starts whatever of the load is this machine's, and saves what it needs to go on after losing power."""
+        scenario, loads = self.scenario, self.layout.loads
+        if self.host in loads:
+            options = [f"--shard={loads.index(self.host)}/{len(loads)}", f"--patience-s={scenario.patience_s}"]
+            options.append(f"--presign={math.ceil(scenario.rate / len(loads) * scenario.signed_s)}")
+            self.lab("load", *self.recording(), *self.workload(), self.saving("load"), *options)
+        if scenario.flood and self.host == self.layout.attackers[0]:
+            self.lab("flood", f"--dir={self.net}", f"--kind={scenario.flood}", *self.workload(), self.saving("flood"))
+        state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed}
+        (self.folder / "state.json").write_text(json.dumps(state))
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+        threading.Thread(target=self.meter, daemon=True).start()
+        if scenario.step_ms:
+            self.step_clock()
+
+    def meter(self):
+        time.sleep(max(0, self.start - time.time()))
+        before = processor_ticks()
+        time.sleep(self.scenario.seconds - 0.5)
+        total, idle, stolen = (now - then for now, then in zip(processor_ticks(), before))
+        self.notes.update(busy=round(1 - idle / total, 2), stolen=round(stolen / total, 2))
+
+    def step_clock(self):
+        indexes = [int(node.split("-")[1]) for node in self.placed.get(self.host, []) if node.startswith("validator")]
+        if indexes and max(indexes) < self.scenario.f:
+            step_s = self.scenario.step_ms / 1000 * (1 if indexes[0] < self.scenario.f / 2 else -1)
+            self.notes["stepped_s"] = step_s
+            time.sleep(self.start + scenarios.AT_S - time.time())
+            time.clock_settime(time.CLOCK_REALTIME, time.time() + step_s)
+            try:
+                time.sleep(scenarios.FOR_S)
+            finally:
+                time.clock_settime(time.CLOCK_REALTIME, time.time() - step_s)
+
+    def finish(self):
+        """Waits for the shards, then for readers and archives to catch up with them, and ends the network."""
+        scenario, receipts = self.scenario, 0
+        for command in {"load", "flood"} & set(self.processes):
+            self.processes[command].communicate()
+        with suppress(FileNotFoundError):
+            saved = json.loads((self.results / f"load-{self.host}.json").read_text())
+            receipts = saved["paid"]["tally"]["honest_confirmed"]
+        longest_s = scenario.lead_s + scenario.seconds + scenario.patience_s + 10
+        paid = self.meet("paid", receipts, self.layout.loads + self.layout.attackers, longest_s)
+        receipts = sum(paid["values"].values())
+        self.tell("watch", receipts)
+        if self.host in self.layout.archives:
+            self.await_archive(receipts)
+        if "watch" in self.processes:
+            self.processes["watch"].communicate()
+        self.meet("read", None, self.layout.readers + self.layout.archives, 3 * STUCK_S)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
+        self.stop()
+
+    def url(self, node):
+        port = (self.net / "config" / f"{node}.toml").read_text().split("[http]")[1].split('"')[1].split(":")[1]
+        return f"http://{self.host}:{port}"
+
+    def await_archive(self, receipts):
+        index, began = self.layout.archives.index(self.host), time.monotonic()
+        confirmed, give_up_at = 0, began + STUCK_S
+        while confirmed < receipts and time.monotonic() < give_up_at:
+            time.sleep(0.1)
+            count = json.loads(get(self.url(f"archive-{index}") + "/v1/status") or "{}").get("confirmed", 0)
+            if count > confirmed:
+                confirmed, give_up_at = count, time.monotonic() + STUCK_S
+        archived = {"index": index, "confirmed": confirmed, "after_load_ms": int((time.monotonic() - began) * 1000)}
+        (self.results / f"archive-{self.host}.json").write_text(json.dumps({"archived": archived}))
+
+    def keep_last_words(self, node):
+        (self.results / f"{node}.metrics").write_bytes(get(self.url(node) + "/metrics") or b"")
+        with suppress(FileNotFoundError):
+            (self.results / f"{node}.log").write_bytes((self.net / "logs" / f"{node}.log").read_bytes()[-LOG_TAIL_BYTES:])
+
+    def stop(self):
+        for command, process in self.processes.items():
+            process.terminate() if command == "host" else process.kill()
+            process.wait()
+
+    def hand_in(self):
+        """Leaves the results with the first reader's machine, and returns a seed for the next run."""
+        notes = {"scenario": vars(self.scenario), "nodes": self.placed.get(self.host, []), **self.notes}
+        (self.results / f"{self.host}.notes").write_text(json.dumps(notes))
+        packed = subprocess.run(["tar", "-c", "--zstd", "-C", self.results, "."], check=True, stdout=subprocess.PIPE)
+        self.visitor.leave(self.name, packed.stdout)
+        return int(self.meet("done", None, self.layout.everyone, 15)["time"])
+
+
+def run_all(args, layout):
+    for scenario in (scenarios.parse(text, layout.validators, len(layout.gateways)) for text in args.scenarios):
+        if scenario.step_ms and not args.may_step_clock:
+            sys.exit(f"{scenario.name} sets the machines' clocks, and needs --may-step-clock")
+        if scenario.flood and not layout.attackers:
+            sys.exit(f"{scenario.name} needs a layout with attackers")
+    # Measured once, so that every run on these machines has the same placement.
+    remembered = args.work / "speed"
+    if not remembered.exists():
+        remembered.write_text(str(speed()))
+    visitor = Visitor(args.host, layout.readers[0], args.port)
+    met = visitor.meet("begin", float(remembered.read_text()), layout.everyone, 20)
+    if met["missing"]:
+        sys.exit(f"these machines did not come: {' '.join(met['missing'])}")
+    seed, speeds = int(met["time"]), met["values"]
+    slowest = sorted(layout.relative_speeds(speeds).items(), key=lambda pair: pair[1])[:8]
+    print("slowest validator machines:", *(f"{host}={value}" for host, value in slowest), flush=True)
+    for text in args.scenarios:
+        run = Run(args, layout, text, seed)
+        try:
+            run.plan(speeds)
+            run.get_ready()
+            print(f"{run.name} starts at {run.start}", flush=True)
+            run.pay()
+            run.finish()
+        finally:
+            run.stop()
+        seed = run.hand_in()
+        if args.host == layout.readers[0]:
+            print(judge.judge(args.out / run.name, Path(run.scenario.programs or args.programs)), flush=True)
+
+
+def resume(args, layout):
+    state = json.loads((args.work / "run" / "state.json").read_text())
+    run = Run(args, layout, state["text"], state["seed"])
+    run.start, run.placed = state["start"], state["placed"]
+    run.notes["resumed_at_s"] = round(time.time() - run.start, 2)
+    try:
+        run.start_nodes()
+        run.tell("host", run.start)
+        run.finish()
+    finally:
+        run.stop()
+    run.hand_in()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenarios", nargs="*")
+    parser.add_argument("--host", required=True, help="this machine's name in the layout")
+    parser.add_argument("--layout", type=Path, required=True)
+    parser.add_argument("--work", type=Path, required=True, help="a folder for the nodes' data")
+    parser.add_argument("--out", type=Path, required=True, help="a folder for the results")
+    parser.add_argument("--programs", default="target/release", help="the folder of tallyline and tallyline-lab")
+    parser.add_argument("--port", type=int, default=6999, help="where the machines meet; nodes take the ports above")
+    parser.add_argument("--may-step-clock", action="store_true", help="let a scenario set this machine's clock")
+    parser.add_argument("--resume", action="store_true", help="finish the run in which this machine lost power")
+    args = parser.parse_args()
+    layout = Layout(args.layout)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+    os.makedirs(args.work, exist_ok=True)
+    if args.host == layout.readers[0]:
+        Venue(args.port, args.out)
+    if args.host in layout.everyone:
+        (resume if args.resume else run_all)(args, layout)
+
+
+if __name__ == "__main__":
+    main()
