@@ -22,7 +22,9 @@ fn every_metric_that_is_queried_is_served() {
         let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         words.filter(|word| word.starts_with("tallyline_")).map(str::to_owned).collect()
     };
-    let (served, queried) = (names(&served), names(&QUERIES.concat()));
+    // A comment names a family, which no query can select.
+    let samples: Vec<_> = served.lines().filter(|line| !line.starts_with('#')).collect();
+    let (served, queried) = (names(&samples.join("\n")), names(&QUERIES.concat()));
     let missing: Vec<_> = queried.iter().filter(|name| !served.contains(name)).collect();
     assert!(!queried.is_empty() && missing.is_empty(), "no node serves {missing:?}");
 }
