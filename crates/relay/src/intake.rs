@@ -1,4 +1,4 @@
-//! Payments waiting for a bundle: whose go first, when a bundle is cut, and whose are shed.
+//! Payments waiting for a bundle: whose go first, and whose are shed.
 //!
 //! Each origin has its own lane, and a cut takes from the lanes in turn, so a busy client's queue delays only
 //! itself. Every bottleneck further on shows here as waiting, and waiting has one limit.
@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use tallyline_protocol::{Payment, PaymentId, Timestamp};
 
-use crate::options::{Options, Pacing, ms};
+use crate::cadence::Cadence;
+use crate::options::{Options, ms};
 
 /// An origin stays trusted while fewer than one of this many of its payments is forged.
 const FORGERY_COST: i32 = 64;
@@ -20,8 +21,6 @@ const MAX_TRUST: i32 = 4096;
 const MAX_ORIGINS: usize = 1 << 16;
 /// What an origin of which nothing is known may put in one batch, and may queue however long the line is.
 const STRANGER_SHARE: usize = 16;
-/// Cuts that a quiet relay saves up, so that in a trickle a payment does not wait for being close behind another.
-const SAVED_CUTS: u32 = 3;
 const SUSPECT_BATCH: usize = 128;
 const SUSPECT_WAITING: usize = 4096;
 /// About three times what finding a forgery costs, which holds forgers to a quarter of a core.
@@ -47,16 +46,13 @@ pub(crate) struct Waiting {
     pub since: Timestamp,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Line {
     lanes: BTreeMap<Origin, VecDeque<Waiting>>,
     /// The lanes' origins, next to be served first. No lane is empty.
     turns: VecDeque<Origin>,
     waiting: usize,
-    last_cut: Option<Timestamp>,
-    last_was_enough: bool,
-    /// Each cut of too few payments costs one longest interval, and this is how far ahead they have been spent.
-    paid_until: Timestamp,
+    cadence: Cadence,
     resting_until: Timestamp,
 }
 
@@ -69,7 +65,7 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn new(options: Options) -> Self {
-        Self { options, lines: Default::default(), trust: BTreeMap::new() }
+        Self { lines: [Line::new(&options), Line::new(&options)], options, trust: BTreeMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -95,22 +91,8 @@ impl Intake {
     pub fn due(&self, standing: Standing) -> Option<Timestamp> {
         let line = &self.lines[standing as usize];
         let oldest = line.lanes[line.turns.front()?][0].since;
-        let Options { pacing, enough_payments, shortest_interval_ms, longest_interval_ms, .. } = self.options;
-        let after = |interval_ms| line.last_cut.map_or(oldest, |cut| cut + ms(interval_ms));
-        let due = match pacing {
-            _ if line.waiting >= self.full(standing) => oldest,
-            Pacing::Adaptive if line.waiting >= enough_payments => after(shortest_interval_ms),
-            Pacing::Adaptive => {
-                // A stream that filled the last bundle is given time to fill the next.
-                let pause_ms = shortest_interval_ms.saturating_mul(if line.last_was_enough { 2 } else { 1 });
-                after(pause_ms).max(line.paid_until - ms(longest_interval_ms) * SAVED_CUTS)
-            }
-            Pacing::Fixed => {
-                let interval_us = longest_interval_ms.saturating_mul(1000);
-                let start = oldest.max(line.last_cut.unwrap_or_default());
-                Timestamp(start.0 - start.0 % interval_us) + ms(longest_interval_ms)
-            }
-        };
+        let is_full = line.waiting >= self.full(standing);
+        let due = if is_full { oldest } else { line.cadence.due(line.waiting, oldest) };
         Some(due.max(line.resting_until))
     }
 
@@ -141,12 +123,8 @@ impl Intake {
             }
         }
         line.waiting -= batch.len();
-        line.last_cut = Some(now);
-        line.last_was_enough = batch.len() >= self.options.enough_payments;
-        if !line.last_was_enough {
-            let interval = ms(self.options.longest_interval_ms);
-            line.paid_until = line.paid_until.clamp(now, now + interval * SAVED_CUTS) + interval;
-        }
+        let oldest = batch.iter().map(|waiting| waiting.since).fold(now, Timestamp::min);
+        line.cadence.note_cut(now, batch.len(), oldest);
         batch
     }
 
@@ -202,6 +180,11 @@ impl Intake {
 }
 
 impl Line {
+    fn new(options: &Options) -> Self {
+        let (lanes, turns, waiting, resting_until) = Default::default();
+        Self { lanes, turns, waiting, cadence: Cadence::new(options), resting_until }
+    }
+
     fn push(&mut self, waiting: Waiting) {
         let lane = self.lanes.entry(waiting.origin).or_default();
         if lane.is_empty() {

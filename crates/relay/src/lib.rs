@@ -3,7 +3,7 @@
 //!
 //! The [`Dispatcher`] makes every decision and does no I/O. A payment passes through it like this:
 //!
-//! 1. `intake`: it waits its client's turn, while the `window` says whether the validators are keeping up.
+//! 1. `intake`: it waits its client's turn and the `cadence`, while the `window` says whether the validators are keeping up.
 //! 2. `job`: it is checked and packed into a bundle, on another thread.
 //! 3. `peer`: the bundle goes to each validator that is not lagging, and later to those that were. `speed`
 //!    says which are far enough behind to be spared it.
@@ -15,6 +15,7 @@
 //! Nobody trusts a relay, so nothing here can make a wrong answer believed. What it must get right is time:
 //! no validator, client or forger may hold up the payments of another.
 
+mod cadence;
 mod dispatcher;
 mod fetch;
 mod flight;

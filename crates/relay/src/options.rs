@@ -5,6 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 
+/// A longer wait, and a round trip, would have wallets hedging.
+const LONGEST_SHARE_MS: u64 = 100;
+
 /// When a bundle is cut. A full one always is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,10 +29,13 @@ pub struct Options {
     pub enough_payments: usize,
     /// How many payments fill a bundle. The protocol's own limit applies too.
     pub full_payments: usize,
-    /// The least time between two bundles that are not full.
+    /// The least time between two bundles that are not full. A trickle waits half of it.
     pub shortest_interval_ms: u64,
     /// The most time between two bundles while payments wait.
     pub longest_interval_ms: u64,
+    /// How many bundles a second all listed gateways together may cut before they are worth their votes. If a
+    /// gateway's share is less than one in each longest interval, adaptive pacing stretches that, up to 100 ms.
+    pub network_bundles_per_s: u64,
     /// A payment that has waited this long for a bundle is answered `Busy`.
     pub max_wait_ms: u64,
     /// How many payments may wait for a bundle before the busiest clients are answered `Busy` at once.
@@ -55,10 +61,11 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             pacing: Pacing::Adaptive,
-            enough_payments: 48,
+            enough_payments: 64,
             full_payments: 512,
-            shortest_interval_ms: 4,
+            shortest_interval_ms: 8,
             longest_interval_ms: 25,
+            network_bundles_per_s: 2_000,
             max_wait_ms: 150,
             max_waiting: 32_768,
             target_delay_ms: 500,
@@ -73,9 +80,14 @@ impl Default for Options {
 }
 
 impl Options {
-    /// The same, with any value that would stop all progress moved to the nearest one that does not.
-    pub(crate) fn workable(self) -> Self {
-        let longest_interval_ms = self.longest_interval_ms.max(1);
+    /// The same for one of so many `gateways`, with any value that would stop all progress moved to the nearest
+    /// one that does not.
+    pub(crate) fn workable(self, gateways: usize) -> Self {
+        let share_ms = match self.pacing {
+            Pacing::Adaptive => 1000 * gateways as u64 / self.network_bundles_per_s.max(1),
+            Pacing::Fixed => 0,
+        };
+        let longest_interval_ms = self.longest_interval_ms.max(share_ms.clamp(1, LONGEST_SHARE_MS));
         Self {
             full_payments: self.full_payments.clamp(1, MAX_BUNDLE_PAYMENTS),
             longest_interval_ms,

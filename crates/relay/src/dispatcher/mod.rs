@@ -82,7 +82,7 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// A relay with no validator connected.
     pub fn new(network: Arc<Network>, options: Options) -> Self {
-        let options = options.workable();
+        let options = options.workable(network.file().gateways.len());
         let quorum = network.quorum();
         Self {
             awaiting: HashMap::default(),

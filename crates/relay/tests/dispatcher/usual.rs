@@ -23,7 +23,7 @@ fn a_stream_costs_one_batch_of_votes_for_each_bundle() {
     world.stream(8, 300);
     world.expect_confirmed(2400, 106);
     let bundles = world.bundles();
-    assert!(bundles[4..bundles.len() - 1].iter().all(|&size| size == 48), "{bundles:?}");
+    assert!(bundles[4..bundles.len() - 1].iter().all(|&size| size == 64), "{bundles:?}");
     assert_eq!(world.checked_votes(), 120 * bundles.len());
     assert_eq!(world.count(Measure::Resent) + world.count(Measure::Fetched), 0);
 }
@@ -38,6 +38,27 @@ fn a_small_gateway_bundles_for_longer_and_a_large_one_fills_its_bundles() {
     large.stream(200, 30);
     large.expect_confirmed(6000, 110);
     assert!(large.bundles().iter().filter(|&&size| size == 512).count() >= 9, "{:?}", large.bundles());
+}
+
+#[test]
+fn many_small_gateways_share_the_networks_budget_and_a_trickle_still_leaves_at_once() {
+    // 800 payments a second, evenly or in bursts, from one of 150 gateways.
+    for (burst, every_ms, most_per_s) in [(4, 5, 15), (64, 80, 19), (100, 125, 25)] {
+        let mut world = World::among(6, 150, Options::default());
+        for _ in 0..4000 / every_ms {
+            world.stream(4, burst / 4);
+            world.run(every_ms - burst / 4);
+        }
+        world.expect_confirmed(3200, 81 + 75);
+        assert!(world.bundles().len() <= 4 * most_per_s, "{:?}", world.bundles());
+    }
+
+    let mut world = World::among(6, 150, Options::default());
+    for pause_ms in [300, 5, 5, 300] {
+        world.stream(1, 1);
+        world.run(pause_ms);
+    }
+    world.expect_confirmed(4, 81);
 }
 
 #[test]

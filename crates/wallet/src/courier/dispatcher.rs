@@ -123,10 +123,12 @@ impl Dispatcher {
 
     /// Receipts came by `route`.
     pub fn handle_receipts(&mut self, now: Timestamp, route: usize, batch: &Arc<VerifiedBatch>) {
+        let mut newest = None;
         for (entry, id) in batch.entries.iter().map(|entry| entry.id).enumerate() {
             let flight = self.flights.remove(&id);
             let sent =
                 flight.as_ref().and_then(|flight| flight.attempt_on(route)).map(|attempt| attempt.sent);
+            newest = newest.max(sent);
             if self.routes.note_receipt(now, route, &id, sent) {
                 self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + 1);
             }
@@ -145,6 +147,7 @@ impl Dispatcher {
                 self.finish(id, flight, outcome);
             }
         }
+        newest.into_iter().for_each(|sent| self.routes.note_batch(now, route, sent));
         self.send_hedges(now);
         self.send_retries(now);
     }

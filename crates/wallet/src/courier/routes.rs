@@ -16,6 +16,7 @@ use std::time::Duration;
 use tallyline_protocol::{PaymentId, Timestamp};
 
 use super::CourierOptions;
+use super::crowding::{Crowding, Prospect};
 use super::usual::Usual;
 
 /// How long a route is left alone after it says that it is busy.
@@ -60,6 +61,7 @@ struct Health {
     window: usize,
     narrowed_at: Timestamp,
     probe: Option<(PaymentId, Timestamp)>,
+    crowding: Crowding,
 }
 
 impl Health {
@@ -76,6 +78,7 @@ impl Health {
             window: WINDOW.end() * WIDENING_PRICE,
             narrowed_at: never,
             probe: None,
+            crowding: Crowding::default(),
         }
     }
 
@@ -187,6 +190,15 @@ impl Routes {
         prompt
     }
 
+    /// A batch of receipts came by `route`, and the newest of its payments was `sent` then.
+    pub fn note_batch(&mut self, now: Timestamp, route: usize, sent: Timestamp) {
+        let passed = self.health[route].crowding.note_batch(now, now.since(sent));
+        let relief = self.health[route].crowding.is_crowded().then(|| self.relief(now, route)).flatten();
+        let crowding = &mut self.health[route].crowding;
+        crowding.relief = relief.map(|(relief, _)| relief).or(crowding.relief);
+        crowding.adjust(passed, relief.map(|(_, prospect)| prospect));
+    }
+
     /// A payment is overdue. That counts against its route only if nothing sent later has been answered,
     /// since one contested payment is no fault of a gateway's.
     pub fn note_overdue(&mut self, route: usize, sent: Timestamp) {
@@ -221,7 +233,10 @@ impl Routes {
         })?;
         if self.health[wanted].standing(now) == Standing::Prompt {
             self.health[wanted].stand_in = None;
-            return Some(wanted);
+            let relief = self.health[wanted].crowding.divert();
+            return relief
+                .filter(|&route| self.health[route].standing(now) == Standing::Prompt)
+                .or(Some(wanted));
         }
         let tolerated = self.tolerated(now);
         let suits = |health: &Health| health.standing(now) <= tolerated;
@@ -321,6 +336,18 @@ impl Routes {
         let count = |standing| others().filter(|(_, health)| health.standing(now) == standing).count();
         now.since(self.health[route].last_receipt_at) >= STOPPED
             || now.since(sent) >= self.hedge_after && count(Standing::Prompt) > 3 * count(Standing::Slow)
+    }
+
+    /// The most promising route to ease a `crowded` one. Among equals, it is the one that does so already.
+    fn relief(&self, now: Timestamp, crowded: usize) -> Option<(usize, Prospect)> {
+        let (crowding, routes) = (&self.health[crowded].crowding, self.health.len());
+        let first = crowding.relief.unwrap_or(self.turn);
+        let others = (first..first + routes)
+            .map(|route| route % routes)
+            .filter(|&route| route != crowded && self.health[route].standing(now) == Standing::Prompt);
+        others
+            .map(|route| (route, crowding.prospect(now, &self.health[route].crowding)))
+            .min_by_key(|&(_, prospect)| prospect)
     }
 
     /// The worst standing that still gets traffic.
