@@ -47,8 +47,8 @@ impl Cadence {
             Pacing::Adaptive if waiting >= self.enough_payments => after(self.shortest),
             Pacing::Adaptive => {
                 let affordable = after(self.shortest / 2).max(self.paid_until - self.longest * SAVED_CUTS);
-                // A stream that takes much longer than it did has stopped, and its last payments need not wait.
-                let stopped = self.gathered_in.map(|took| oldest + (took * 5 / 4).max(self.shortest));
+                // A stream that takes longer than it did may have stopped, and its last payments need not wait.
+                let stopped = self.gathered_in.map(|took| oldest + (took * 9 / 8).max(self.shortest));
                 stopped.map_or(affordable, |stopped| stopped.min(after(self.longest)))
             }
             Pacing::Fixed => {

@@ -11,7 +11,6 @@ use tallyline_protocol::{
 use tallyline_wallet::{CourierOptions, Dispatcher, Submission};
 
 const GATEWAYS: usize = 16;
-const BUNDLE_MS: u64 = 8;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 const LOAD_MS: u64 = 12_000;
 
@@ -22,6 +21,9 @@ struct Load {
     cost_us: u64,
     /// How much slower all validators are after the first second.
     slowdown_ms: u64,
+    /// How often payments are submitted, and how often gateways cut a bundle.
+    burst_ms: u64,
+    bundle_ms: u64,
 }
 
 #[derive(Debug)]
@@ -41,6 +43,10 @@ struct Gateway {
 }
 
 impl Load {
+    fn new(per_ms: [usize; 2], cost_us: u64) -> Self {
+        Self { per_ms, cost_us, slowdown_ms: 0, burst_ms: 1, bundle_ms: 8 }
+    }
+
     fn run(&self) -> Figures {
         let sample = Sample::new(1, 6);
         let mut courier =
@@ -50,7 +56,8 @@ impl Load {
         let (mut payment, mut took_ms) = (sample.payment(0, 1, 0, 1), Vec::new());
         for ms in 0..LOAD_MS + 2000 {
             let now = Sample::EPOCH + Duration::from_millis(ms);
-            for via in (0..2).flat_map(|via| vec![Some(via); self.per_ms[via]]).filter(|_| ms < LOAD_MS) {
+            let burst = if ms < LOAD_MS && ms % self.burst_ms == 0 { self.burst_ms as usize } else { 0 };
+            for via in (0..2).flat_map(|via| vec![Some(via); burst * self.per_ms[via]]) {
                 payment.terms.offset.0 += 1;
                 courier.handle_submission(
                     now,
@@ -63,7 +70,7 @@ impl Load {
                 gateways[route].waiting.extend(payments);
             }
             for (route, gateway) in gateways.iter_mut().enumerate() {
-                if ms % BUNDLE_MS == 0 && !gateway.waiting.is_empty() {
+                if ms % self.bundle_ms == 0 && !gateway.waiting.is_empty() {
                     let slowdown = Duration::from_millis(if ms > 1000 { self.slowdown_ms } else { 0 });
                     gateway.send(now, if route == 0 { self.cost_us } else { 0 }, ROUND_TRIP + slowdown);
                 }
@@ -107,7 +114,7 @@ fn receipts(sample: &Sample, payments: Vec<Payment>) -> Arc<VerifiedBatch> {
 
 #[test]
 fn a_gateway_that_keeps_up_keeps_all_its_payments() {
-    let figures = Load { per_ms: [1, 5], cost_us: 900, slowdown_ms: 0 }.run();
+    let figures = Load::new([1, 5], 900).run();
     assert_eq!((figures.kept_percent, figures.hedges), (100, 0));
 }
 
@@ -115,7 +122,7 @@ fn a_gateway_that_keeps_up_keeps_all_its_payments() {
 fn a_crowded_gateway_is_eased_before_anything_needs_a_hedge() {
     // It is the courier's only gateway in the second case, so there is nothing yet to compare it with.
     for (per_ms, cost_us, limit_ms) in [([1, 5], 1200, 160), ([2, 0], 600, 220)] {
-        let figures = Load { per_ms, cost_us, slowdown_ms: 0 }.run();
+        let figures = Load::new(per_ms, cost_us).run();
         assert!(
             figures.p99_ms <= limit_ms && figures.hedges == 0 && figures.kept_percent >= 50,
             "{figures:?}"
@@ -125,12 +132,18 @@ fn a_crowded_gateway_is_eased_before_anything_needs_a_hedge() {
 
 #[test]
 fn a_gateway_with_four_times_what_it_can_send_delays_few() {
-    let figures = Load { per_ms: [1, 5], cost_us: 4000, slowdown_ms: 0 }.run();
+    let figures = Load::new([1, 5], 4000).run();
     assert!(figures.p99_ms <= 200 && figures.hedges < 720, "{figures:?}");
 }
 
 #[test]
+fn waiting_for_a_small_gateways_bundle_is_not_crowding() {
+    let figures = Load { burst_ms: 80, bundle_ms: 75, ..Load::new([1, 0], 0) }.run();
+    assert_eq!((figures.kept_percent, figures.hedges), (100, 0));
+}
+
+#[test]
 fn slow_validators_do_not_drive_traffic_from_its_gateway() {
-    let figures = Load { per_ms: [2, 0], cost_us: 0, slowdown_ms: 100 }.run();
+    let figures = Load { slowdown_ms: 100, ..Load::new([2, 0], 0) }.run();
     assert!(figures.kept_percent >= 90, "{figures:?}");
 }

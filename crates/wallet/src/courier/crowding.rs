@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 
 /// A route is crowded once its receipts take this much longer than they can.
-const QUEUE: Duration = Duration::from_millis(30);
+const QUEUE: Duration = Duration::from_millis(20);
 /// About how many receipts are remembered.
 const MEMORY: u32 = 4;
 /// A route that has not answered for this long may have changed.
@@ -39,6 +39,8 @@ pub(super) struct Crowding {
     /// How long its receipts take, and the least that they have lately.
     took: Duration,
     quickest: Duration,
+    /// The time between two batches. A payment may have spent that long waiting for its bundle.
+    spacing: Duration,
     sampled_at: Option<Timestamp>,
     /// The route that takes the share.
     pub relief: Option<usize>,
@@ -49,7 +51,7 @@ pub(super) struct Crowding {
 }
 
 impl Crowding {
-    /// Notes how long the newest payment of a batch took, which is the one that did not wait for its bundle.
+    /// Notes how long the newest payment of a batch took, which waited least for its bundle.
     /// Returns the time since the batch before.
     pub fn note_batch(&mut self, now: Timestamp, took: Duration) -> Duration {
         let Some(before) = self.sampled_at.replace(now) else {
@@ -58,12 +60,13 @@ impl Crowding {
         };
         let passed = now.since(before);
         self.took = if passed >= STALE { took } else { (self.took * (MEMORY - 1) + took) / MEMORY };
+        self.spacing = (self.spacing * (MEMORY - 1) + passed.min(STALE)) / MEMORY;
         self.quickest = self.took.min(self.quickest + passed / DRIFT);
         passed
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.took >= self.quickest + QUEUE
+        self.took >= self.quickest + self.spacing + QUEUE
     }
 
     pub fn prospect(&self, now: Timestamp, other: &Self) -> Prospect {
