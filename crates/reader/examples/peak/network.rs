@@ -36,7 +36,7 @@ const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
 const BUFFERED_BUNDLES: usize = 1000;
 const STALL_EVERY_S: f64 = 30.0;
 /// How many of a bundle's payments come again, and how many bundles later.
-const REPEATED: usize = 24;
+const REPEATED: usize = 32;
 const REPEATED_AFTER: usize = 75;
 
 /// A frame on its way to the reader.

@@ -10,8 +10,8 @@ pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8
 
 pub const SCENARIOS: [Scenario; 11] = [
     Scenario::new("ordinary", &[]),
-    // 800 payments a second each, bundled for 25 ms.
-    Scenario { bundle_payments: 20, ..Scenario::new("150-gateways", &[]) },
+    // 800 payments a second each, in the bursts that couriers send. The relay's tests show 18 bundles a second.
+    Scenario { bundle_payments: 44, ..Scenario::new("150-gateways", &[]) },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("29-skewed", &[Skewed]),
@@ -50,7 +50,7 @@ pub enum Trouble {
 
 impl Scenario {
     const fn new(name: &'static str, troubles: &'static [Trouble]) -> Self {
-        Self { name, bundle_payments: 48, troubles }
+        Self { name, bundle_payments: 64, troubles }
     }
 
     pub fn has(&self, trouble: Trouble) -> bool {
