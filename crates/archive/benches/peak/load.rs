@@ -1,0 +1,157 @@
+//! The network's side: gateways that make bundles, validators that stamp them, and the truth about each.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, Stamp, Terms, Timestamp,
+};
+
+use crate::committee::Committee;
+
+pub const VALIDATORS: u16 = 150;
+pub const BUNDLE_PAYMENTS: u64 = 50;
+/// The merchants whose tills listen. Each is paid about once a second at peak.
+pub const TILLS: Range<u64> = 30_000..30_050;
+const WALLETS: u64 = 14_000_000;
+const MERCHANTS: u64 = 60_000;
+const SEAL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each is a thread that signs its own payments. Eight could not sign the peak on a CPU without IFMA.
+const GATEWAYS: u64 = 16;
+const SEALERS: u16 = 2;
+
+pub struct Load {
+    pub committee: Arc<Committee>,
+    /// Every bundle so far.
+    pub offers: RwLock<Vec<Arc<Offer>>>,
+    /// The payments to tills that have not been heard yet.
+    pub unheard: Mutex<HashMap<PaymentId, Arc<Offer>>>,
+    splits: bool,
+}
+
+/// A bundle, and how far the validators have got with it.
+pub struct Offer {
+    root: BundleRoot,
+    /// One of its payments, drawn at random.
+    pub payment: Payment,
+    /// A bundle of some of its payments, which every other validator stamps first, and their positions here.
+    hedge: Option<(BundleRoot, Vec<usize>)>,
+    stamps: AtomicUsize,
+    last_stamp: AtomicU64,
+    /// When the stamp that made its quorum was about to be sealed.
+    pub final_at: OnceLock<Instant>,
+}
+
+impl Offer {
+    /// Whether a reader that holds a quorum of the logs up to `time` must hold a quorum of votes for it.
+    pub fn is_final_by(&self, time: Timestamp) -> bool {
+        self.stamps.load(SeqCst) == usize::from(VALIDATORS) && self.last_stamp.load(SeqCst) < time.0
+    }
+
+    fn stamps_of(&self, validator: u16) -> impl Iterator<Item = Stamp> {
+        let hedge = self.hedge.as_ref().filter(|_| validator % 2 == 1);
+        let exclusions = hedge.into_iter().flat_map(|(_, positions)| positions).copied().collect();
+        let first = hedge.map(|&(bundle, _)| Stamp { bundle, exclusions: Default::default() });
+        first.into_iter().chain([Stamp { bundle: self.root, exclusions }])
+    }
+}
+
+impl Load {
+    /// Starts the validators' sealing.
+    pub fn start(committee: Arc<Committee>, splits: bool) -> Arc<Self> {
+        let load = Arc::new(Self { committee, offers: RwLock::default(), unheard: Mutex::default(), splits });
+        for sealer in 0..SEALERS {
+            let load = load.clone();
+            std::thread::spawn(move || {
+                load.keep_sealing((sealer..VALIDATORS).step_by(SEALERS.into()).collect())
+            });
+        }
+        load
+    }
+
+    pub fn start_paying(self: &Arc<Self>, rate: u64, total: u64) {
+        let merchants: Arc<Vec<_>> =
+            Arc::new((0..MERCHANTS).map(|number| self.committee.sample.account(number)).collect());
+        let (began, made) = (Instant::now(), Arc::new(AtomicU64::new(0)));
+        for _ in 0..GATEWAYS {
+            let (load, merchants, made) = (self.clone(), merchants.clone(), made.clone());
+            std::thread::spawn(move || {
+                let sample = &load.committee.sample;
+                let (template, tills) =
+                    (sample.terms(0, 1, 0, 1), &merchants[TILLS.start as usize..TILLS.end as usize]);
+                for first in std::iter::repeat_with(|| made.fetch_add(BUNDLE_PAYMENTS, Relaxed))
+                    .take_while(|&it| it < total)
+                {
+                    let pay = |number| payment(sample, template, &merchants, number);
+                    let offer = load.offer((first..first + BUNDLE_PAYMENTS).map(pay).collect(), tills);
+                    let due = began + Duration::from_secs_f64(first as f64 / rate as f64);
+                    std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                    load.offers.write().push(offer);
+                }
+            });
+        }
+    }
+
+    fn offer(&self, payments: Vec<Payment>, tills: &[Account]) -> Arc<Offer> {
+        let heard: Vec<_> =
+            (0..payments.len()).filter(|&at| tills.contains(&payments[at].terms.payee)).collect();
+        let hedge = (self.splits && !heard.is_empty()).then(|| {
+            (self.committee.bundle(heard.iter().map(|&at| payments[at]).collect()).root(), heard.clone())
+        });
+        let (payment, bundle) =
+            (payments[rand::random_range(0..payments.len())], self.committee.bundle(payments));
+        let (stamps, last_stamp, final_at) = Default::default();
+        let offer = Arc::new(Offer { root: bundle.root(), payment, hedge, stamps, last_stamp, final_at });
+        self.unheard.lock().extend(heard.iter().map(|&at| (bundle.ids()[at], offer.clone())));
+        offer
+    }
+
+    /// Each validator stamps every bundle, and seals at its own phase of the interval.
+    fn keep_sealing(&self, validators: Vec<u16>) {
+        let (mut stamped, mut due) = (vec![0; validators.len()], Instant::now());
+        let quorum = self.committee.sample.network.quorum().size();
+        for (turn, &validator) in validators.iter().enumerate().cycle() {
+            due += SEAL_INTERVAL / validators.len() as u32;
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let offers: Vec<_> = self.offers.read()[stamped[turn]..].iter().take(512).cloned().collect();
+            stamped[turn] += offers.len();
+            for offer in offers.iter().filter(|offer| offer.stamps.load(SeqCst) + 2 >= quorum) {
+                // The other sealer may have one stamp under way, so this is early by at most one.
+                offer.final_at.get_or_init(Instant::now);
+            }
+            self.committee
+                .seal(validator, offers.iter().flat_map(|offer| offer.stamps_of(validator)).collect());
+            let mut log = self.committee.logs[usize::from(validator)].state.lock();
+            log.prune();
+            for offer in offers {
+                offer.last_stamp.fetch_max(log.last.as_ref().unwrap().seal.header.timestamp.0, SeqCst);
+                offer.stamps.fetch_add(1, SeqCst);
+            }
+        }
+    }
+}
+
+/// Wallets pay in turn, and a few merchants are far busier than the rest.
+fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64) -> Payment {
+    let key = sample.wallet(MERCHANTS + number % WALLETS);
+    let payer = Account { bank: BankIndex((number % 3) as u16), key: key.public() };
+    let terms = Terms {
+        payer,
+        payee: merchants[(rand::random::<f64>().powi(3) * MERCHANTS as f64) as usize],
+        offset: Offset(20_000 * (1 + number / WALLETS)),
+        amount: Amount(rand::random_range(100..20_000)),
+        allowance: Allowance::issue(
+            &sample.network,
+            &sample.banks[payer.bank.as_usize()],
+            &payer,
+            Sample::LIMIT,
+        ),
+        ..template
+    };
+    terms.sign(&sample.network, &key)
+}
