@@ -7,7 +7,7 @@ use tallyline_protocol::{Exclusions, MAX_BUNDLE_PAYMENTS};
 pub(crate) type Bitmap = Exclusions;
 
 /// An entry's offset in the journal. Later entries have higher addresses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Address(pub u64);
 
 /// An entry and a position in the bundle that it concerns, packed so that they sort in that order.

@@ -2,6 +2,9 @@
 //!
 //! Reads block, so each takes a thread. There are few, in separate lanes, so that no flood of one kind of
 //! question starves another kind, or the writer.
+//!
+//! A read stays on the thread that took the request, and the runtime moves its other work away. Sending it to
+//! another thread and back would wait for a core twice more, and on busy cores those waits outweigh the read.
 
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
@@ -36,28 +39,23 @@ pub(crate) struct Desk {
     pub holdings: Arc<Holdings>,
     pub vitals: Arc<Vitals>,
     pub writer: SyncSender<Input>,
-    lanes: Arc<[Arc<Semaphore>; 4]>,
+    lanes: Arc<[Semaphore; 4]>,
 }
 
 impl Desk {
     pub fn new(holdings: Arc<Holdings>, vitals: Arc<Vitals>, writer: SyncSender<Input>) -> Self {
-        let lanes = Arc::new(std::array::from_fn(|_| Arc::new(Semaphore::new(THREADS_PER_LANE))));
+        let lanes = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_LANE)));
         Self { holdings, vitals, writer, lanes }
     }
 
-    pub async fn read<T: Send + 'static>(
+    pub async fn read<T>(
         &self,
         lane: Lane,
-        read: impl FnOnce(&Holdings) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&Holdings) -> Result<T>,
     ) -> std::result::Result<T, Problem> {
-        let turn = timeout(QUEUE_PATIENCE, self.lanes[lane as usize].clone().acquire_owned()).await;
-        let (turn, holdings) = (turn.map_err(|_| Self::busy())?, self.holdings.clone());
-        let answer = tokio::task::spawn_blocking(move || {
-            // The turn goes with the thread, since a client that hangs up does not stop the read.
-            let _turn = turn;
-            read(&holdings)
-        });
-        answer.await.map_err(|_| Self::busy())?.map_err(|error| {
+        let turn = timeout(QUEUE_PATIENCE, self.lanes[lane as usize].acquire()).await;
+        let _turn = turn.map_err(|_| Self::busy())?;
+        tokio::task::block_in_place(|| read(&self.holdings)).map_err(|error| {
             tracing::error!(%error, "cannot read the archive's own disk");
             Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
         })

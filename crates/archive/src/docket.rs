@@ -70,6 +70,13 @@ impl Docket {
         }
     }
 
+    /// A bundle has a payment whose fate can be told now.
+    pub fn hurry(&mut self, bundle: Address) {
+        let examinations = self.cases.get(&bundle).map_or(0, |case| case.examinations);
+        self.close(bundle);
+        self.schedule(bundle, Duration::ZERO, examinations);
+    }
+
     /// A bundle has no open payments left.
     pub fn close(&mut self, bundle: Address) {
         if let Some(case) = self.cases.remove(&bundle) {

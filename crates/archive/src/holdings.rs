@@ -8,6 +8,7 @@ use tallyline_protocol::{Account, Network, Timestamp};
 use tokio::sync::watch;
 
 use crate::disk::{Index, Journal, account_tag};
+use crate::recent::Recent;
 use crate::summary::Summary;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
@@ -17,6 +18,7 @@ pub(crate) struct Holdings {
     pub journal: Arc<Journal>,
     pub index: Index,
     pub summary: RwLock<Summary>,
+    pub recent: RwLock<Recent>,
     /// By account tag. There is at most one entry for each open stream.
     tills: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
@@ -30,7 +32,14 @@ pub(crate) struct Bell {
 
 impl Holdings {
     pub fn new(network: Arc<Network>, journal: Arc<Journal>, index: Index, summary: Summary) -> Self {
-        Self { network, journal, index, summary: RwLock::new(summary), tills: Mutex::default() }
+        Self {
+            network,
+            journal,
+            index,
+            summary: RwLock::new(summary),
+            recent: RwLock::default(),
+            tills: Mutex::default(),
+        }
     }
 
     pub fn caught_up_to(&self) -> Timestamp {

@@ -24,6 +24,8 @@ mod http;
 mod links;
 mod node;
 mod query;
+mod recent;
+mod splits;
 mod summary;
 mod tally;
 mod vitals;

@@ -22,7 +22,7 @@ pub const THREADS: usize = 2;
 const QUEUED_BATCHES: usize = 8;
 const QUEUED_RESENDS: usize = 128;
 
-/// Runs an archive until `shutdown`.
+/// Runs an archive until `shutdown`. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;

@@ -38,10 +38,16 @@ impl Ballot {
 }
 
 impl Tally {
-    /// For a bundle of `size` payments.
-    pub fn new(size: usize) -> Self {
+    /// For a bundle of `size` payments, with room for a stamp from every validator.
+    pub fn new(size: usize, quorum: Quorum) -> Self {
         let none = Bitmap::default;
-        Self { size, ballots: Vec::new(), voters: none(), announced: none(), invalid: none() }
+        Self {
+            size,
+            ballots: Vec::with_capacity(quorum.validators()),
+            voters: none(),
+            announced: none(),
+            invalid: none(),
+        }
     }
 
     /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
@@ -73,16 +79,22 @@ impl Tally {
 
     /// The payments whose fate is still to be announced.
     pub fn open(&self) -> impl Iterator<Item = usize> {
-        (0..self.size).filter(|&index| !self.announced.contains(index) && !self.invalid.contains(index))
+        (0..self.size).filter(|&index| self.is_open(index))
+    }
+
+    pub fn is_open(&self, index: usize) -> bool {
+        !self.announced.contains(index) && !self.invalid.contains(index)
     }
 
     /// The open payments that have a quorum in this bundle alone.
     pub fn newly_confirmed(&self, quorum: Quorum) -> Bitmap {
         let Some(spare) = self.ballots.len().checked_sub(quorum.size()) else { return Bitmap::default() };
+        let mut open = self.open().peekable();
+        if open.peek().is_none() {
+            return Bitmap::default();
+        }
         let choosy: Vec<_> = self.ballots.iter().filter(|ballot| !ballot.exclusions.is_empty()).collect();
-        self.open()
-            .filter(|&index| choosy.iter().filter(|ballot| !ballot.covers(index)).count() <= spare)
-            .collect()
+        open.filter(|&index| choosy.iter().filter(|ballot| !ballot.covers(index)).count() <= spare).collect()
     }
 }
 

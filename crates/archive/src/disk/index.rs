@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use fjall::Database;
+use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, Sequence,
-    ValidatorIndex,
+    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, SealHeader, Sequence,
+    Stamp, ValidatorIndex,
 };
 use tallyline_store::sync_folders;
 
@@ -104,23 +105,37 @@ impl Index {
     pub fn add_payments(&self, bundle: Address, payments: &[Payment], ids: &[PaymentId], tally: Tally) {
         self.tallies.insert([([bundle.0], tally)]);
         let spots = || (0..).map(|index| bundle.spot(index).0);
-        self.ids.insert(ids.iter().zip(spots()).map(|(id, spot)| ([words(&id.0)[0], spot], ())));
-        self.outgoing.insert(payments.iter().zip(spots()).map(|(Payment { terms, .. }, spot)| {
+        self.ids.scatter(ids.iter().zip(spots()).map(|(id, spot)| ([words(&id.0)[0], spot], ())));
+        let row = |(Payment { terms, .. }, spot): (&Payment, _)| {
             ([account_tag(&terms.payer), terms.range().end.0, spot], (terms.amount, terms.floor))
-        }));
+        };
+        // The hashing is done before the table is locked.
+        self.outgoing.scatter(payments.iter().zip(spots()).map(row).collect::<Vec<_>>());
     }
 
-    /// `bundles` has the address of each stamp's bundle.
-    pub fn add_record(&self, address: Address, record: &Record, bundles: &[Address]) -> Result<()> {
-        let seal = &record.seal.header;
-        for (stamp, bundle) in record.stamps.iter().zip(bundles) {
-            let exclusions = stamp.exclusions.clone();
-            let ballot =
-                Ballot { validator: seal.validator, source: address, timestamp: seal.timestamp, exclusions };
-            self.tallies.update([bundle.0], |tally| tally.add(ballot))?;
+    /// A bundle gets many stamps at a time, so they are gathered by bundle first. Returns those bundles.
+    pub fn add_records(&self, records: &[(Address, &Record)]) -> Result<Vec<Address>> {
+        let mut gathered = HashMap::<&BundleRoot, Vec<Ballot>>::default();
+        for &(source, Record { seal, stamps }) in records {
+            let SealHeader { validator, timestamp, .. } = seal.header;
+            for Stamp { bundle, exclusions } in stamps {
+                let ballot = Ballot { validator, source, timestamp, exclusions: exclusions.clone() };
+                gathered
+                    .entry(bundle)
+                    .or_insert_with(|| Vec::with_capacity(records.len().min(32)))
+                    .push(ballot);
+            }
         }
-        self.logs.insert([([u64::from(seal.validator.0), seal.sequence.0], address)]);
-        Ok(())
+        let add = |(root, ballots): (_, Vec<_>)| {
+            let bundle = self.bundle(root)?.ok_or(Error::DamagedIndex)?;
+            self.tallies
+                .update([bundle.0], |tally| ballots.into_iter().for_each(|ballot| tally.add(ballot)))?;
+            Ok(bundle)
+        };
+        let bundles = gathered.into_iter().map(add).collect::<Result<_>>()?;
+        let key = |seal: &SealHeader| [u64::from(seal.validator.0), seal.sequence.0];
+        self.logs.insert(records.iter().map(|&(address, record)| (key(&record.seal.header), address)));
+        Ok(bundles)
     }
 
     /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.
@@ -137,7 +152,7 @@ impl Index {
         let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();
         let rows =
             outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.spot(index).0], ()));
-        self.incoming.insert(rows);
+        self.incoming.scatter(rows);
         let payers = outcome.dead.iter().map(|index| payments[index].terms.payer);
         let banks: BTreeSet<_> = payees().chain(payers).map(|account| account.bank).collect();
         self.outcomes.insert((!banks.is_empty()).then(|| ([address.0], banks.into_iter().collect())));

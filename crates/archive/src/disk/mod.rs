@@ -9,6 +9,8 @@ mod checkpoint;
 mod entry;
 mod index;
 mod journal;
+mod layer;
+mod snapshot;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -1,8 +1,8 @@
 //! A sorted map whose newest rows are in memory and the rest in fjall.
 //!
 //! Rows reach fjall only by bulk ingestion, which skips its write-ahead log and its memtable: our journal
-//! already is the one, and `open` the other. A row moves from `open` to `frozen` to disk, and is in the next
-//! place before it leaves the last, so a reader that looks in that order never misses it.
+//! already is the one, and `open` the other. A row moves from `open` to `frozen` to `disk`, each time under the
+//! one lock, so a reader never misses it. Nobody holds that lock while waiting for the disk.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -16,23 +16,24 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
 
+use super::layer::Layer;
+use super::snapshot::Snapshot;
 use crate::error::{Error, Result};
 
 /// What a table can hold.
 pub(crate) trait Value: Clone + Serialize + DeserializeOwned {}
 impl<T: Clone + Serialize + DeserializeOwned> Value for T {}
 
-type Rows<const N: usize, V> = BTreeMap<[u64; N], V>;
-
 /// Keys are `N` numbers, compared in order.
 pub(crate) struct Table<const N: usize, V> {
-    memory: RwLock<Memory<N, V>>,
-    disk: Keyspace,
+    layers: RwLock<Layers<N, V>>,
+    keyspace: Keyspace,
 }
 
-struct Memory<const N: usize, V> {
-    open: Rows<N, V>,
-    frozen: Arc<Rows<N, V>>,
+struct Layers<const N: usize, V> {
+    open: Layer<N, V>,
+    frozen: Arc<Layer<N, V>>,
+    disk: Arc<Snapshot>,
 }
 
 /// Which end of a range a scan starts from.
@@ -60,17 +61,28 @@ impl<const N: usize, V: Value> Table<N, V> {
                 .index_block_partitioning_policy(PartitioningPolicy::all(true));
             if with_filters { options } else { options.filter_policy(FilterPolicy::disabled()) }
         };
-        let memory = RwLock::new(Memory { open: Rows::new(), frozen: Arc::default() });
-        Ok(Self { memory, disk: database.keyspace(name, options)? })
+        let keyspace = database.keyspace(name, options)?;
+        let disk = Arc::new(Snapshot::of(&keyspace));
+        Ok(Self {
+            layers: RwLock::new(Layers { open: Layer::new(), frozen: Arc::new(Layer::new()), disk }),
+            keyspace,
+        })
     }
 
     /// How many rows have changed since the last freeze.
     pub fn changed(&self) -> usize {
-        self.memory.read().open.len()
+        self.layers.read().open.len()
     }
 
     pub fn insert(&self, rows: impl IntoIterator<Item = ([u64; N], V)>) {
-        self.memory.write().open.extend(rows);
+        let mut layers = self.layers.write();
+        rows.into_iter().for_each(|(key, value)| layers.open.insert(key, value));
+    }
+
+    /// Adds rows whose keys start with a hash, that never change, and that only [`Self::scan`] looks for.
+    pub fn scatter(&self, rows: impl IntoIterator<Item = ([u64; N], V)>) {
+        let mut layers = self.layers.write();
+        rows.into_iter().for_each(|(key, value)| layers.open.pile(key, value));
     }
 
     pub fn get(&self, key: [u64; N]) -> Result<Option<V>> {
@@ -79,17 +91,18 @@ impl<const N: usize, V: Value> Table<N, V> {
 
     /// Looks at a row without copying it.
     pub fn inspect<T>(&self, key: [u64; N], look: impl FnOnce(&V) -> T) -> Result<Option<T>> {
-        let memory = self.memory.read();
-        if let Some(value) = memory.open.get(&key).or_else(|| memory.frozen.get(&key)) {
+        let layers = self.layers.read();
+        if let Some(value) = layers.open.get(&key).or_else(|| layers.frozen.get(&key)) {
             return Ok(Some(look(value)));
         }
-        drop(memory);
-        self.disk.get(encode_key(key))?.map(|bytes| Ok(look(&decode_value(&bytes)?))).transpose()
+        let disk = layers.disk.clone();
+        drop(layers);
+        disk.get(&encode_key(key))?.map(|bytes| Ok(look(&decode_value(&bytes)?))).transpose()
     }
 
     /// Changes a row that exists. Only the one writer may call it.
     pub fn update(&self, key: [u64; N], change: impl FnOnce(&mut V)) -> Result<()> {
-        if let Some(value) = self.memory.write().open.get_mut(&key) {
+        if let Some(value) = self.layers.write().open.get_mut(&key) {
             change(value);
             return Ok(());
         }
@@ -109,17 +122,15 @@ impl<const N: usize, V: Value> Table<N, V> {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let mut found = Rows::new();
-        let memory = self.memory.read();
-        for layer in [&*memory.frozen, &memory.open] {
-            let rows = direction.take(layer.range(range.clone()), limit);
-            found.extend(rows.map(|(key, value)| (*key, value.clone())));
-        }
-        drop(memory);
-        for row in
-            direction.take(self.disk.range(encode_key(*range.start())..=encode_key(*range.end())), limit)
-        {
-            let (key, value) = row.into_inner()?;
+        let mut found = BTreeMap::new();
+        let layers = self.layers.read();
+        found.extend(
+            [&*layers.frozen, &layers.open].into_iter().flat_map(|it| it.range(&range, direction, limit)),
+        );
+        let disk = layers.disk.clone();
+        drop(layers);
+        for row in direction.take(disk.range(encode_key(*range.start())..=encode_key(*range.end())), limit) {
+            let (key, value) = row?;
             found.entry(decode_key(&key)?).or_insert(decode_value(&value)?);
         }
         Ok(direction.take(found.into_iter(), limit).collect())
@@ -128,27 +139,37 @@ impl<const N: usize, V: Value> Table<N, V> {
 
 impl<const N: usize, V: Value> Layered for Table<N, V> {
     fn freeze(&self) {
-        let mut memory = self.memory.write();
-        assert!(memory.frozen.is_empty(), "one checkpoint at a time");
-        memory.frozen = Arc::new(std::mem::take(&mut memory.open));
+        let mut layers = self.layers.write();
+        assert!(layers.frozen.len() == 0, "one checkpoint at a time");
+        layers.frozen = Arc::new(std::mem::replace(&mut layers.open, Layer::new()));
     }
 
     fn ingest(&self) -> Result<()> {
-        let frozen = self.memory.read().frozen.clone();
-        if !frozen.is_empty() {
-            let mut ingestion = self.disk.start_ingestion()?;
-            for (key, value) in frozen.iter() {
+        let frozen = self.layers.read().frozen.clone();
+        if frozen.len() > 0 {
+            let mut ingestion = self.keyspace.start_ingestion()?;
+            for (key, value) in frozen.sorted() {
                 ingestion.write(key.map(u64::to_be_bytes).as_flattened(), &*encode_value(value))?;
             }
             ingestion.finish()?;
         }
-        self.memory.write().frozen = Arc::default();
+        let disk = Arc::new(Snapshot::of(&self.keyspace));
+        let mut layers = self.layers.write();
+        layers.frozen = Arc::new(Layer::new());
+        let superseded = std::mem::replace(&mut layers.disk, disk);
+        // Freeing the rows and deleting merged files are slow, so they come after the lock.
+        drop(layers);
+        drop((frozen, superseded));
         Ok(())
     }
 }
 
 impl Direction {
-    fn take<T>(self, mut rows: impl DoubleEndedIterator<Item = T>, limit: usize) -> impl Iterator<Item = T> {
+    pub(super) fn take<T>(
+        self,
+        mut rows: impl DoubleEndedIterator<Item = T>,
+        limit: usize,
+    ) -> impl Iterator<Item = T> {
         std::iter::from_fn(move || if self == Self::Ascending { rows.next() } else { rows.next_back() })
             .take(limit)
     }

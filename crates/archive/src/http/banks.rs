@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
@@ -23,7 +24,7 @@ pub(super) async fn feed(
     State(desk): State<Desk>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
-) -> Answer<Json<FeedPage>> {
+) -> Answer<Response> {
     let (bank, mut cursor) = (BankIndex(bank), parse_cursor(query.cursor.as_deref())?);
     if desk.holdings.network.bank(bank).is_none() {
         return Err(Problem::not_found("unknown_bank", format!("bank {bank} is not in the network")));
@@ -36,10 +37,12 @@ pub(super) async fn feed(
         let (page, has_news) = read.await?;
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
-            return Ok(Json(FeedPage { more: page.more || readiness.is_err(), ..page }));
+            let page = FeedPage { more: page.more || readiness.is_err(), ..page };
+            // Megabytes of JSON take milliseconds, for which no other request may wait.
+            return desk.read(Lane::Feeds, |_| Ok(Json(page).into_response())).await;
         }
         if began.elapsed() >= wait {
-            return readiness.map(|()| Json(page));
+            return readiness.map(|()| Json(page).into_response());
         }
         cursor = parse("cursor", &page.cursor)?;
         tokio::time::sleep(POLL).await;

@@ -154,11 +154,11 @@ async fn proof(
 }
 
 /// What is final is told at any time. Anything less might be only what an old disk thinks.
-async fn find<T: Send + 'static>(
+async fn find<T>(
     desk: &Desk,
     lane: Lane,
     id: &str,
-    answer: impl FnOnce(&mut Inquiry, &Dossier, State, &[Dossier]) -> Result<T> + Send + 'static,
+    answer: impl FnOnce(&mut Inquiry, &Dossier, State, &[Dossier]) -> Result<T>,
 ) -> Answer<T> {
     let (id, readiness) = (parse("id", id)?, desk.require_ready());
     let found = desk.read(lane, move |holdings| {

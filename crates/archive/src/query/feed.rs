@@ -1,12 +1,11 @@
 //! A bank's feed: the outcomes that concern it, in journal order, with their proofs.
 
-use std::collections::BTreeSet;
-
+use foldhash::HashSet;
 use tallyline_protocol::{BankIndex, Extract, Place, Terms, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
-use super::Inquiry;
+use super::{Inquiry, Parcel};
 use crate::address::{Address, Spot};
 use crate::cursor::Cursor;
 use crate::disk::Direction;
@@ -22,7 +21,7 @@ const MAX_PROOF_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct Page {
-    records: BTreeSet<Address>,
+    records: HashSet<Address>,
     payments: Vec<(Terms, Vec<Place>)>,
     proofs: Vec<Base64>,
     proof_bytes: usize,
@@ -53,8 +52,10 @@ impl Inquiry<'_> {
         let mut page = Page::default();
         let next = self.fill(&mut page, bank, from, end)?;
         let has_news = !page.payments.is_empty() || !page.proofs.is_empty();
+        let mut records = Vec::from_iter(page.records);
+        records.sort_unstable();
         let records =
-            page.records.iter().map(|&address| self.holdings.record(address)).collect::<Result<_>>()?;
+            records.into_iter().map(|address| self.holdings.record(address)).collect::<Result<_>>()?;
         let page = FeedPage {
             cursor: self.holdings.cursor(next).to_string(),
             more: next < end,
@@ -92,7 +93,7 @@ impl Inquiry<'_> {
         let (parcel, tally) = (self.parcel(outcome.bundle)?, self.tally(outcome.bundle)?);
         let mut backing = Backing::new(&tally);
         for (index, payment) in
-            parcel.payments.iter().enumerate().filter(|(index, _)| address.spot(*index) >= from)
+            parcel.payments().iter().enumerate().filter(|(index, _)| address.spot(*index) >= from)
         {
             if page.is_full() {
                 return Ok(Some(address.spot(index)));
@@ -103,7 +104,7 @@ impl Inquiry<'_> {
                 let rivals = self.rivals(&dossier)?;
                 page.add_proof(self.death(&dossier, &rivals)?);
             } else if outcome.confirmed.contains(index) && terms.payee.bank == bank {
-                let is_plain = parcel.receipt.is_none() && !terms.is_self_payment();
+                let is_plain = !matches!(*parcel, Parcel::Imported(_)) && !terms.is_self_payment();
                 if is_plain && backing.add_quorum(index, self.quorum.size(), &mut page.records) {
                     page.payments.push((terms, vec![self.bundle(outcome.bundle)?.place(index)]));
                 } else {
@@ -131,23 +132,33 @@ impl Page {
 
 /// Chooses the records that back a bundle's payments. It prefers the same validators for every bundle, so that
 /// neighbouring bundles share their records.
-struct Backing<'a>(Vec<(&'a Ballot, bool)>);
+struct Backing<'a> {
+    /// Each with whether its record is on the page.
+    ballots: Vec<(&'a Ballot, bool)>,
+    /// How many of those on the page leave nothing out.
+    whole: usize,
+}
 
 impl<'a> Backing<'a> {
     fn new(tally: &'a Tally) -> Self {
         let mut ballots: Vec<_> = tally.ballots().iter().map(|ballot| (ballot, false)).collect();
         ballots.sort_by_key(|(ballot, _)| ballot.validator);
-        Self(ballots)
+        Self { ballots, whole: 0 }
     }
 
     /// Adds the records of a quorum for one payment, unless it has none in this bundle alone.
-    fn add_quorum(&mut self, index: usize, needed: usize, records: &mut BTreeSet<Address>) -> bool {
-        if self.0.iter().filter(|(ballot, _)| ballot.covers(index)).count() < needed {
+    fn add_quorum(&mut self, index: usize, needed: usize, records: &mut HashSet<Address>) -> bool {
+        if self.whole >= needed {
+            return true;
+        }
+        if self.ballots.iter().filter(|(ballot, _)| ballot.covers(index)).count() < needed {
             return false;
         }
-        for (ballot, added) in self.0.iter_mut().filter(|(ballot, _)| ballot.covers(index)).take(needed) {
+        for (ballot, added) in self.ballots.iter_mut().filter(|(ballot, _)| ballot.covers(index)).take(needed)
+        {
             if !std::mem::replace(added, true) {
                 records.insert(ballot.source);
+                self.whole += usize::from(ballot.exclusions.is_empty());
             }
         }
         true

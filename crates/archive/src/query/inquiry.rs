@@ -38,9 +38,20 @@ pub(crate) struct Inquiry<'a> {
 }
 
 /// A bundle's payments, or an imported receipt's one.
-pub(crate) struct Parcel {
-    pub payments: Vec<Payment>,
-    pub receipt: Option<Receipt>,
+pub(crate) enum Parcel {
+    Recent(Arc<Bundle>),
+    Read(Vec<Payment>),
+    Imported(Box<Receipt>),
+}
+
+impl Parcel {
+    pub fn payments(&self) -> &[Payment] {
+        match self {
+            Self::Recent(bundle) => bundle.payments(),
+            Self::Read(payments) => payments,
+            Self::Imported(receipt) => std::slice::from_ref(receipt.payment()),
+        }
+    }
 }
 
 /// Copies of the payer's payments that bear on one of them.
@@ -67,12 +78,14 @@ impl<T> Cache<T> {
 
 impl Holdings {
     pub fn parcel(&self, address: Address) -> Result<Parcel> {
-        let damaged = Error::DamagedJournal(address.0);
+        if let Some(bundle) = self.recent.read().get(address) {
+            return Ok(Parcel::Recent(bundle));
+        }
         match self.journal.read(address)? {
-            Entry::Bundle(body) => Ok(Parcel { payments: body.payments().or(Err(damaged))?, receipt: None }),
-            Entry::Receipt(receipt) => {
-                Ok(Parcel { payments: vec![*receipt.payment()], receipt: Some(receipt.into_owned()) })
+            Entry::Bundle(body) => {
+                body.payments().map(Parcel::Read).or(Err(Error::DamagedJournal(address.0)))
             }
+            Entry::Receipt(receipt) => Ok(Parcel::Imported(Box::new(receipt.into_owned()))),
             _ => Err(Error::DamagedIndex),
         }
     }
@@ -107,7 +120,7 @@ impl<'a> Inquiry<'a> {
     }
 
     pub fn payment(&mut self, spot: Spot) -> Result<Payment> {
-        self.parcel(spot.address())?.payments.get(spot.index()).copied().ok_or(Error::DamagedIndex)
+        self.parcel(spot.address())?.payments().get(spot.index()).copied().ok_or(Error::DamagedIndex)
     }
 
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.

@@ -7,3 +7,4 @@ mod log;
 mod proof;
 
 pub(crate) use inquiry::Inquiry;
+use inquiry::Parcel;

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, DeathProof, Endorsement, Part, PaymentVote, ProofFile, Receipt, Vote};
+use tallyline_protocol::{
+    Bundle, DeathProof, Endorsement, Part, PaymentVote, ProofFile, Receipt, Vote, wire,
+};
 use tallyline_service::api::archive::{State, VoteEntry};
 use tallyline_service::api::text::Base64;
 
-use super::Inquiry;
+use super::{Inquiry, Parcel};
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::dossier::{Cast, Dossier};
@@ -14,6 +16,9 @@ use crate::error::{Error, Result};
 
 impl Inquiry<'_> {
     pub fn bundle(&mut self, address: Address) -> Result<Arc<Bundle>> {
+        if let Some(bundle) = self.holdings.recent.read().get(address) {
+            return Ok(bundle);
+        }
         self.bundles.get(address, || {
             let Entry::Bundle(body) = self.holdings.journal.read(address)? else {
                 return Err(Error::DamagedIndex);
@@ -31,7 +36,7 @@ impl Inquiry<'_> {
         }
     }
 
-    /// The receipt of a confirmed payment, with no more votes than it needs.
+    /// The receipt of a confirmed payment, with the shortest votes that make a quorum.
     pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
         let receipt = Receipt(self.endorsement(dossier, self.quorum.size())?);
         Ok(Base64(ProofFile::Receipt(receipt).encode(&self.holdings.network)))
@@ -61,9 +66,12 @@ impl Inquiry<'_> {
     }
 
     fn endorsement(&mut self, dossier: &Dossier, most_votes: usize) -> Result<Endorsement> {
+        let casts = dossier.first_votes(self.quorum).into_iter().flatten();
+        let mut singles: Vec<_> = casts.map(|cast| self.part(cast)).collect::<Result<_>>()?;
+        // A validator that had fallen behind seals many stamps at once, and so has a long path.
+        singles.sort_by_cached_key(|single| wire::encode(&single.votes).len());
         let mut parts: Vec<Part> = Vec::new();
-        for cast in dossier.first_votes(self.quorum).into_iter().flatten().take(most_votes) {
-            let single = self.part(cast)?;
+        for single in singles.into_iter().take(most_votes) {
             match parts.iter_mut().find(|part| part.place == single.place) {
                 Some(part) => part.votes.extend(single.votes),
                 None => parts.push(single),
@@ -74,12 +82,12 @@ impl Inquiry<'_> {
 
     /// One vote and the place that it was cast on.
     fn part(&mut self, Cast { spot, ballot }: Cast) -> Result<Part> {
-        if let Some(Receipt(imported)) = &self.parcel(spot.address())?.receipt {
+        if let Parcel::Imported(imported) = &*self.parcel(spot.address())? {
             let single = |part: &Part| {
                 let vote: &Vote = part.votes.iter().find(|vote| vote.validator == ballot.validator)?;
                 Some(Part { place: part.place.clone(), votes: vec![vote.clone()] })
             };
-            return imported.parts.iter().find_map(single).ok_or(Error::DamagedIndex);
+            return imported.0.parts.iter().find_map(single).ok_or(Error::DamagedIndex);
         }
         let (bundle, record) = (self.bundle(spot.address())?, self.holdings.record(ballot.source)?);
         let stamp = (record.stamps.iter())

@@ -115,7 +115,7 @@ impl Examination<'_> {
         let bundle = self.outcome.bundle;
         let (parcel, tally) = (self.inquiry.parcel(bundle)?, self.inquiry.tally(bundle)?);
         if !tally.is_vouched_for(self.inquiry.quorum) {
-            self.outcome.invalid = self.find_invalid(&tally.open().collect(), &parcel.payments);
+            self.outcome.invalid = self.find_invalid(&tally.open().collect(), parcel.payments());
         }
         let mut seen = BTreeSet::new();
         for index in tally.open() {
@@ -125,7 +125,7 @@ impl Examination<'_> {
                 }
                 continue;
             }
-            let dossier = self.inquiry.dossier_of(parcel.payments[index])?;
+            let dossier = self.inquiry.dossier_of(parcel.payments()[index])?;
             // Liars can stamp a bundle that has one payment twice.
             if seen.insert(dossier.id) {
                 self.decide(index, &dossier)?;

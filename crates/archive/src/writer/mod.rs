@@ -23,11 +23,12 @@ use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, Spot};
 use crate::disk::{Appender, Checkpoint, Entry, Outcome};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
+use crate::splits::Splits;
 use crate::tally::{Ballot, Tally};
 
 /// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
@@ -43,6 +44,7 @@ pub(crate) struct Writer {
 struct Indexer {
     holdings: Arc<Holdings>,
     docket: Docket,
+    splits: Splits,
     /// Bundles whose tally has changed since the docket was last told.
     touched: BTreeSet<Address>,
     folder: PathBuf,
@@ -54,27 +56,25 @@ struct Indexer {
 impl Writer {
     /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
     pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
-        let (mut appended, mut roots) = (Vec::with_capacity(batch.len()), BTreeSet::new());
+        let (mut bundles, mut records, mut roots) = (Vec::new(), Vec::new(), BTreeSet::new());
         for followed in batch {
-            let entry = match followed {
+            match followed {
                 Followed::Bundle(bundle)
                     if self.holdings.index.bundle(&bundle.root())?.is_none()
                         && roots.insert(bundle.root()) =>
                 {
-                    Entry::Bundle(bundle.body().clone())
+                    bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
                 }
-                Followed::Record(record) => Entry::Record(Cow::Borrowed(record)),
-                _ => continue,
-            };
-            appended.push((followed, self.appender.append(&entry), entry, self.appender.end()));
-        }
-        self.appender.write()?;
-        for (followed, address, entry, end) in appended {
-            match followed {
-                Followed::Bundle(bundle) => self.indexer.apply_bundle(address, bundle, end),
-                _ => self.indexer.apply(address, &entry, end)?,
+                Followed::Record(record) => {
+                    records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
+                }
+                _ => {}
             }
         }
+        self.appender.write()?;
+        bundles.into_iter().for_each(|(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()));
+        self.indexer.apply_records(&records)?;
+        self.holdings.summary.write().end = self.appender.end();
         for followed in batch {
             if let Followed::Evidence(evidence) = followed {
                 self.accuse(evidence)?;
@@ -140,14 +140,14 @@ impl Indexer {
             Entry::Opened { run, .. } => self.holdings.summary.write().runs.begin(*run, address),
             Entry::Bundle(body) => {
                 let bundle = Bundle::decode(&self.holdings.network, body.clone());
-                self.apply_bundle(address, &bundle.or(Err(Error::DamagedJournal(address.0)))?, end);
+                self.apply_bundle(address, Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?));
             }
-            Entry::Record(record) => self.apply_record(address, record)?,
+            Entry::Record(record) => self.apply_records(&[(address, record)])?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Outcome(outcome) => {
-                let payments = self.holdings.parcel(outcome.bundle)?.payments;
-                paid = self.holdings.index.add_outcome(address, outcome, &payments)?;
-                self.holdings.summary.write().add_outcome(outcome, &payments);
+                let parcel = self.holdings.parcel(outcome.bundle)?;
+                paid = self.holdings.index.add_outcome(address, outcome, parcel.payments())?;
+                self.holdings.summary.write().add_outcome(outcome, parcel.payments());
                 self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
             }
             Entry::Evidence(evidence) => self.holdings.summary.write().add_evidence(address, evidence),
@@ -157,29 +157,29 @@ impl Indexer {
         Ok(())
     }
 
-    fn apply_bundle(&mut self, address: Address, bundle: &Bundle, end: Address) {
-        let index = &self.holdings.index;
-        index.add_payments(address, bundle.payments(), bundle.ids(), Tally::new(bundle.ids().len()));
+    fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) {
+        let (index, tally) =
+            (&self.holdings.index, Tally::new(bundle.ids().len(), self.holdings.network.quorum()));
+        index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
-        self.holdings.summary.write().end = end;
+        self.splits.handle_bundle(address, bundle.ids());
+        self.holdings.recent.write().push(address, bundle);
     }
 
-    fn apply_record(&mut self, address: Address, record: &Record) -> Result<()> {
-        let (index, header) = (&self.holdings.index, &record.seal.header);
-        let next = self.holdings.summary.read().validators[header.validator.as_usize()].next();
-        assert!(header.sequence >= next, "the follower never goes back in a log");
-        let bundles =
-            record.stamps.iter().map(|stamp| index.bundle(&stamp.bundle)?.ok_or(Error::DamagedIndex));
-        let bundles: Vec<_> = bundles.collect::<Result<_>>()?;
-        index.add_record(address, record, &bundles)?;
-        self.touched.extend(bundles);
-        self.holdings.summary.write().add_seal(&record.seal);
+    fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
+        self.touched.extend(self.holdings.index.add_records(records)?);
+        let mut summary = self.holdings.summary.write();
+        for (_, Record { seal, .. }) in records {
+            let next = summary.validators[seal.header.validator.as_usize()].next();
+            assert!(seal.header.sequence >= next, "the follower never goes back in a log");
+            summary.add_seal(seal);
+        }
         Ok(())
     }
 
     /// It goes straight to the docket, since it is never the only copy of its payment.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
-        let mut tally = Tally::new(1);
+        let mut tally = Tally::new(1, self.holdings.network.quorum());
         for vote in receipt.0.votes() {
             let exclusions = Bitmap::default();
             tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
@@ -193,9 +193,29 @@ impl Indexer {
         for bundle in std::mem::take(&mut self.touched) {
             if self.holdings.index.tally(bundle, |tally| tally.open().next().is_some())? {
                 self.docket.handle_stamp(bundle, now);
+                self.hurry_splits(bundle)?;
             } else {
                 self.docket.close(bundle);
             }
+        }
+        Ok(())
+    }
+
+    /// Has a bundle examined at once if it shares a quorum for a payment with another.
+    fn hurry_splits(&mut self, bundle: Address) -> Result<()> {
+        let votes_if_open = |spot: Spot| {
+            let count =
+                |tally: &Tally| tally.is_open(spot.index()).then(|| tally.votes(spot.index()).count());
+            self.holdings.index.tally(spot.address(), count)
+        };
+        for (here, there) in self.splits.of(bundle) {
+            if let Some((some, others)) = votes_if_open(here)?.zip(votes_if_open(there)?) {
+                if some + others < self.holdings.network.quorum().size() {
+                    continue;
+                }
+                self.docket.hurry(bundle);
+            }
+            self.splits.forget((here, there));
         }
         Ok(())
     }

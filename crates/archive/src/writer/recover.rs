@@ -15,6 +15,7 @@ use crate::disk::{Checkpoint, Entry, Index, Journal};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
+use crate::splits::Splits;
 use crate::summary::Summary;
 
 const JOURNAL_FILE_BYTES: u64 = 1 << 30;
@@ -30,6 +31,7 @@ impl Writer {
         let mut indexer = Indexer {
             holdings: holdings.clone(),
             docket: Docket::new(tuning.open_bundles),
+            splits: Splits::default(),
             touched: BTreeSet::new(),
             folder: folder.to_owned(),
             checkpoint_bytes: tuning.checkpoint_kib.max(1) << 10,
