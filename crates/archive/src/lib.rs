@@ -17,6 +17,8 @@ mod desk;
 mod disk;
 mod docket;
 mod dossier;
+#[cfg(any(test, feature = "drill"))]
+pub mod drill;
 mod error;
 mod follow;
 mod holdings;

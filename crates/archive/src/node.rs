@@ -18,8 +18,8 @@ use crate::{Config, http, links};
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
 
-/// A batch is a few milliseconds of the logs, or a few megabytes while catching up.
-const QUEUED_BATCHES: usize = 8;
+/// A batch is a few milliseconds of the logs, or tens of megabytes while catching up.
+const QUEUED_BATCHES: usize = 4;
 const QUEUED_RESENDS: usize = 128;
 
 /// Runs an archive until `shutdown`. The runtime must be of the multi-threaded kind.

@@ -164,7 +164,7 @@ fn name(start: u64) -> String {
     format!("{start:016x}{SUFFIX}")
 }
 
-fn header_of(address: Address, entry: &[u8]) -> [u8; HEADER_BYTES] {
+pub(crate) fn header_of(address: Address, entry: &[u8]) -> [u8; HEADER_BYTES] {
     let mut checksum = crc32fast::Hasher::new();
     checksum.update(&address.0.to_le_bytes());
     checksum.update(entry);

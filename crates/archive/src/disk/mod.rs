@@ -18,5 +18,7 @@ mod tests;
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome};
 pub(crate) use index::{Index, account_tag};
+#[cfg(any(test, feature = "drill"))]
+pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
 pub(crate) use table::Direction;

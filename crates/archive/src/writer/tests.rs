@@ -1,34 +1,24 @@
 //! The writer against a plain count of votes, through power losses that tear the journal and checkpoints that stop
 //! half way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, Bundle, Payment, PaymentId, Record, Sequence, Stamp, Timestamp};
+use tallyline_protocol::{BankIndex, Bundle, PaymentId, Record, Stamp};
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
 use super::Writer;
 use crate::config::Tuning;
 use crate::cursor::Cursor;
+use crate::drill::script::{VALIDATORS, examine, feed, script};
 use crate::error::Error;
 use crate::query::Inquiry;
-
-const VALIDATORS: u16 = 6;
-const PAYERS: u64 = 40;
-
-/// What honest validators log when each payer races two payments, and gateways bundle and deliver at random.
-struct Script {
-    steps: Vec<(Arc<Bundle>, Record)>,
-    confirmed: BTreeSet<PaymentId>,
-    dead: BTreeSet<PaymentId>,
-}
 
 /// A bank that keeps its cursor whatever happens to the archive.
 #[derive(Default)]
@@ -36,39 +26,6 @@ struct Bank {
     cursor: Cursor,
     confirmed: Vec<PaymentId>,
     dead: Vec<PaymentId>,
-}
-
-fn script(sample: &Sample, rng: &mut StdRng) -> Script {
-    let (network, quorum) = (&sample.network, sample.network.quorum());
-    let pairs: Vec<[Payment; 2]> =
-        (0..PAYERS).map(|payer| [1, 2].map(|amount| sample.payment(3 * payer, 999, 0, amount))).collect();
-    let (mut steps, mut seen, mut chosen) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
-    let mut last: Vec<Option<Record>> = vec![None; VALIDATORS.into()];
-    for time in 0..60 {
-        let payments: Vec<_> = pairs.sample(rng, 4).collect();
-        let payments = payments.into_iter().map(|pair| pair[usize::from(rng.random_ratio(1, 4))]).collect();
-        let bundle = Arc::new(Bundle::new(network, payments));
-        for validator in (0..VALIDATORS).filter(|_| rng.random_ratio(3, 5)) {
-            let mut stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
-            for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
-                seen.insert((payment.terms.payer, *id));
-                if chosen.contains_key(&(payment.terms.payer, validator)) {
-                    stamp.exclusions.insert(index);
-                }
-                chosen.entry((payment.terms.payer, validator)).or_insert(*id);
-            }
-            let last = &mut last[usize::from(validator)];
-            let record = sample.record(validator, last.as_ref(), Timestamp(time), vec![stamp]);
-            steps.push((bundle.clone(), last.insert(record).clone()));
-        }
-    }
-    let with = |needed, in_favour| {
-        let votes = |payer, id| {
-            chosen.range((payer, 0)..(payer, VALIDATORS)).filter(|vote| (*vote.1 == id) == in_favour).count()
-        };
-        seen.iter().filter(|&&(payer, id)| votes(payer, id) >= needed).map(|&(_, id)| id).collect()
-    };
-    Script { steps, confirmed: with(quorum.size(), true), dead: with(quorum.fatal(), false) }
 }
 
 fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
@@ -83,29 +40,6 @@ fn open_with_room(
 ) -> Result<Writer, Error> {
     let tuning = Tuning { checkpoint_kib: 24, cache_mib: 1, open_bundles };
     Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
-}
-
-/// Gives the writer up to `most` of the records that it lacks, with a second between each.
-fn feed(writer: &mut Writer, script: &Script, most: usize) {
-    let next: Vec<Sequence> = writer.holdings.summary.read().validators.iter().map(|it| it.next()).collect();
-    let lacks = |(_, Record { seal, .. }): &&(_, Record)| {
-        seal.header.sequence >= next[seal.header.validator.as_usize()]
-    };
-    for (second, (bundle, record)) in (0..).zip(script.steps.iter().filter(lacks).take(most)) {
-        let record = Arc::new(record.clone().verify(&writer.holdings.network).unwrap());
-        let now = Duration::from_secs(second);
-        writer.take(&[Followed::Bundle(bundle.clone()), Followed::Record(record)], now).unwrap();
-        // In every other life the docket falls behind, so that stamps overtake examinations.
-        examine(writer, now, if most.is_multiple_of(2) { usize::MAX } else { 1 });
-        writer.checkpoint_if_due().unwrap();
-    }
-}
-
-fn examine(writer: &mut Writer, now: Duration, most: usize) {
-    for _ in 0..most {
-        let Some(bundle) = writer.poll_due(now).unwrap() else { break };
-        writer.examine(bundle).unwrap();
-    }
 }
 
 impl Bank {
@@ -132,7 +66,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
         for _ in 0..6 {
             let mut writer = open(&sample, &disk, folder.path()).unwrap();
             let older = std::fs::read(&checkpoint).ok().filter(|_| rng.random());
-            feed(&mut writer, &script, rng.random_range(10..80));
+            feed(&mut writer, &script, rng.random_range(10..80)).unwrap();
             bank.read(&writer);
             drop(writer);
             disk.crash(rng.random());
@@ -140,8 +74,8 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
             older.into_iter().for_each(|older| std::fs::write(&checkpoint, older).unwrap());
         }
         let mut writer = open(&sample, &disk, folder.path()).unwrap();
-        feed(&mut writer, &script, usize::MAX);
-        examine(&mut writer, Duration::from_secs(3600), usize::MAX);
+        feed(&mut writer, &script, usize::MAX).unwrap();
+        examine(&mut writer, Duration::from_secs(3600), usize::MAX).unwrap();
         bank.read(&writer);
         assert_eq!(BTreeSet::from_iter(bank.confirmed), script.confirmed, "seed {seed}");
         assert_eq!(BTreeSet::from_iter(bank.dead), script.dead, "seed {seed}");
@@ -180,7 +114,7 @@ fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
     };
     stamp(&mut writer, &minor, 5);
     (0..4).for_each(|validator| stamp(&mut writer, &major, validator));
-    examine(&mut writer, Duration::from_secs(1), 1);
+    examine(&mut writer, Duration::from_secs(1), 1).unwrap();
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
     stamp(&mut writer, &major, 4);
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
@@ -203,7 +137,7 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
     };
     let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
     seal(&mut writer, 5, 0, Some(&loser));
-    (1..10).for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX));
+    (1..10).for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     assert_eq!(writer.indexer.docket.len(), 0);
     writer.close().unwrap();
 
@@ -212,7 +146,7 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
     let parked = writer.poll_due(Duration::from_secs(10)).unwrap().unwrap();
     assert_eq!(writer.examine(parked).unwrap().unwrap().bundle.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
-    [12, 70].into_iter().for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX));
+    [12, 70].into_iter().for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     let mut bank = Bank::default();
     bank.read(&writer);
     assert_eq!(bank.dead, loser.ids());

@@ -1,0 +1,122 @@
+//! Opening an archive whose files were damaged. Fuzz targets choose the damage, and tests replay what they found.
+//!
+//! After any *rot* the archive either reports an error or tells the truth. A *forgery* is damage under a checksum that
+//! holds, so no truth can be asked of it, but it too must end in an error or an answer, and not in a panic.
+
+mod damage;
+pub(crate) mod script;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{BankIndex, PaymentId, ProofFile, Sequence};
+use tallyline_service::api::archive::State;
+use tallyline_store::MemoryDisk;
+
+pub use self::damage::Damage;
+use self::damage::Files;
+use self::script::{Script, VALIDATORS, examine, feed, script};
+use crate::config::Tuning;
+use crate::error::Result;
+use crate::holdings::Holdings;
+use crate::query::Inquiry;
+use crate::writer::Writer;
+
+/// An archive's files just after a `kill -9`, with a checkpoint and a tail to replay, and what it had been told.
+pub struct Drill {
+    sample: Sample,
+    script: Script,
+    files: Files,
+}
+
+impl Drill {
+    /// Here and below, `folder` is scratch space, and is emptied.
+    pub fn new(folder: &Path) -> Self {
+        let (sample, disk) = (Sample::new(1, VALIDATORS.into()), MemoryDisk::new());
+        let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0)), Files::default());
+        let mut drill = Self { sample, script, files };
+        drill.files.lay_out(folder);
+        let life = |records| {
+            let mut writer = drill.open(&disk, folder).unwrap();
+            feed(&mut writer, &drill.script, records).unwrap();
+            writer
+        };
+        life(drill.script.steps.len() - 30).close().unwrap();
+        drop(life(20));
+        drill.files = Files::gather(&disk, folder);
+        drill
+    }
+
+    /// Panics if the archive does, or if it gives a wrong answer. Returns the first error that it reported.
+    pub fn rot(&self, folder: &Path, damage: &[Damage]) -> Result<()> {
+        let mut files = self.files.clone();
+        damage.iter().for_each(|damage| files.rot(damage));
+        self.recover(&files.lay_out(folder), folder, true)
+    }
+
+    /// Panics if the archive does. Returns the first error that it reported.
+    pub fn forge(&self, folder: &Path, damage: &[Damage]) -> Result<()> {
+        self.recover(&self.files.lay_out_forged(folder, damage), folder, false)
+    }
+
+    fn open(&self, disk: &MemoryDisk, folder: &Path) -> Result<Writer> {
+        let tuning = Tuning { cache_mib: 1, ..Tuning::default() };
+        Writer::open(Arc::new(self.sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
+    }
+
+    /// The archive starts, is told whatever it lacks, and is asked everything.
+    fn recover(&self, disk: &MemoryDisk, folder: &Path, is_truthful: bool) -> Result<()> {
+        let mut writer = self.open(disk, folder)?;
+        feed(&mut writer, &self.script, usize::MAX - 1)?;
+        examine(&mut writer, Duration::from_secs(3600), 1000)?;
+        let (holdings, bundles) = (&*writer.holdings, self.script.steps.iter().map(|(bundle, _)| bundle));
+        let payments: BTreeMap<_, _> = bundles.flat_map(|it| it.ids().iter().zip(it.payments())).collect();
+        let fates = payments.keys().map(|&&id| self.ask_fate(holdings, id, is_truthful));
+        // One error does not end the questions, as it does not end a real archive's.
+        let answers: Vec<_> = fates.chain([self.ask_lists(holdings, is_truthful)]).collect();
+        answers.into_iter().collect()
+    }
+
+    fn ask_fate(&self, holdings: &Holdings, id: PaymentId, is_truthful: bool) -> Result<()> {
+        let (mut inquiry, Script { confirmed, dead, .. }) = (Inquiry::new(holdings), &self.script);
+        let Some(dossier) = inquiry.dossier(id)? else {
+            assert!(!is_truthful, "a payment was forgotten");
+            return Ok(());
+        };
+        let (state, opposition) = inquiry.judge(&dossier)?;
+        let state = inquiry.status(&dossier, state).state;
+        let fate = (state == State::Confirmed, state == State::Dead);
+        assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
+        inquiry.votes(&dossier)?;
+        if let Some(proof) = inquiry.proof(&dossier, state, &opposition.rivals)?.filter(|_| is_truthful) {
+            ProofFile::decode(&holdings.network, &proof.0).unwrap().verify(&holdings.network).unwrap();
+        }
+        Ok(())
+    }
+
+    fn ask_lists(&self, holdings: &Holdings, is_truthful: bool) -> Result<()> {
+        let (mut inquiry, Script { confirmed, dead, steps }) = (Inquiry::new(holdings), &self.script);
+        let (payee, mut records) = (self.sample.account(999), 0);
+        let history = inquiry.incoming(&payee, Default::default(), 500)?;
+        let (page, _) = inquiry.feed(BankIndex(0), Default::default())?;
+        inquiry.stream(&payee, Default::default())?;
+        inquiry.outgoing(&self.sample.account(0), Default::default(), 500)?;
+        holdings.accusations()?;
+        for (validator, _) in holdings.network.validators() {
+            records += holdings.records(validator, Sequence(0), usize::MAX)?.len();
+        }
+        if is_truthful {
+            assert_eq!(&history.payments.iter().map(|it| it.id).collect::<BTreeSet<_>>(), confirmed);
+            let feed = page.verify(&holdings.network).unwrap();
+            assert_eq!((feed.confirmed.len(), feed.dead.len(), records), (confirmed.len(), dead.len(), steps.len()));
+        }
+        Ok(())
+    }
+}
