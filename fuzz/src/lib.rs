@@ -4,8 +4,10 @@
 //! check more than "no panic": whatever verifies must be true of the history. `examples/seeds.rs` writes it
 //! out in every format, as the corpus to start from.
 
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
+use tallyline_archive::drill::Drill;
 use tallyline_audit::{Fault, Records, Source, Wanted};
 use tallyline_chain::Chain;
 use tallyline_protocol::sample::Sample;
@@ -48,6 +50,12 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let logs = (0..6).map(log).collect();
     let fork = sample.record(LIAR, None, Timestamp(300), vec![stamp(&bundle, None), stamp(&rejected, None)]);
     History { sample, bundle, rejected, logs, fork }
+});
+
+/// An archive's files, and a folder to damage them in. It is much quicker with `TMPDIR` in memory.
+pub static ARCHIVE: LazyLock<(Drill, PathBuf)> = LazyLock::new(|| {
+    let folder = std::env::temp_dir().join(format!("tallyline-archive-drill-{}", std::process::id()));
+    (Drill::new(&folder), folder)
 });
 
 /// The history's network.

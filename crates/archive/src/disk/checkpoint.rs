@@ -20,6 +20,8 @@ pub(crate) struct Checkpoint {
     pub summary: Summary,
     /// The bundles on the docket.
     pub open: Vec<Address>,
+    /// One key of each table, by which to notice its loss.
+    pub last_keys: Vec<Vec<u8>>,
 }
 
 impl Checkpoint {

@@ -164,9 +164,17 @@ impl Index {
         self.tables().into_iter().for_each(Layered::freeze);
     }
 
-    /// See [`Layered::ingest`].
-    pub fn ingest(&self) -> Result<()> {
-        self.tables().into_iter().try_for_each(Layered::ingest)
+    /// See [`Layered::ingest`]. Returns each table's last key.
+    pub fn ingest(&self) -> Result<Vec<Vec<u8>>> {
+        self.tables().into_iter().map(|table| table.ingest().and_then(|()| table.last_key())).collect()
+    }
+
+    /// Whether no table has been lost since [`Self::ingest`] gave these. fjall opens a lost one as empty.
+    pub fn has_keys(&self, last_keys: &[Vec<u8>]) -> Result<bool> {
+        self.tables()
+            .into_iter()
+            .zip(last_keys)
+            .try_fold(true, |all, (table, key)| Ok(all && table.has_key(key)?))
     }
 
     fn tables(&self) -> [&dyn Layered; 8] {

@@ -43,12 +43,16 @@ pub(crate) enum Direction {
     Descending,
 }
 
-/// The two steps of a checkpoint.
+/// What a checkpoint needs of a table.
 pub(crate) trait Layered {
     /// Sets aside the rows in memory. The last [`Self::ingest`] must have finished.
     fn freeze(&self);
     /// Makes the rows that were set aside durable, and frees their memory.
     fn ingest(&self) -> Result<()>;
+    /// The highest key on disk, or no bytes if there is none.
+    fn last_key(&self) -> Result<Vec<u8>>;
+    /// Whether the disk still has what [`Self::last_key`] once gave.
+    fn has_key(&self, key: &[u8]) -> Result<bool>;
 }
 
 impl<const N: usize, V: Value> Table<N, V> {
@@ -161,6 +165,19 @@ impl<const N: usize, V: Value> Layered for Table<N, V> {
         drop(layers);
         drop((frozen, superseded));
         Ok(())
+    }
+
+    fn last_key(&self) -> Result<Vec<u8>> {
+        Ok(self
+            .keyspace
+            .last_key_value()
+            .map(|row| row.key())
+            .transpose()?
+            .map_or(Vec::new(), |key| key.to_vec()))
+    }
+
+    fn has_key(&self, key: &[u8]) -> Result<bool> {
+        Ok(key.is_empty() || self.keyspace.contains_key(key)?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The journal across its files, and a table across its layers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::NetworkId;
@@ -78,4 +79,26 @@ fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
     assert_eq!(scan(Direction::Ascending, 3), [([1], 'd'), ([2], 'f'), ([3], 'o')]);
     assert_eq!(scan(Direction::Descending, 2), [([256], 'd'), ([4], 'f')]);
     assert_eq!([1, 2, 3, 5].map(|key| table.get([key]).unwrap()), [Some('d'), Some('f'), Some('o'), None]);
+}
+
+#[test]
+fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
+    let folder = tempfile::tempdir().unwrap();
+    let database = fjall::Database::builder(folder.path()).open().unwrap();
+    let table: Table<2, ()> = Table::open(&database, "scattered", false).unwrap();
+    let (mut truth, busy) = (BTreeSet::new(), 1 << 63);
+    for step in [Layered::freeze as fn(&_), |table| Layered::ingest(table).unwrap(), |_| ()] {
+        let tag =
+            |row: u64| if row % 3 == 0 { row.wrapping_mul(0x9e37_79b9_7f4a_7c15) } else { busy + row % 3 };
+        let rows: Vec<_> =
+            (truth.len() as u64..).take(2000).map(|row| [tag(row), row * 7919 % 10_007]).collect();
+        table.scatter(rows.iter().chain(&rows[..50]).map(|&key| (key, ())));
+        truth.extend(rows);
+        step(&table);
+        let scan =
+            |range, direction, limit| table.scan(range, direction, limit).unwrap().into_iter().map(|it| it.0);
+        assert!(scan([0, 0]..=[u64::MAX; 2], Direction::Ascending, usize::MAX).eq(truth.iter().copied()));
+        let some = [busy + 1, 100]..=[busy + 1, 9000];
+        assert!(scan(some.clone(), Direction::Descending, 9).eq(truth.range(some).rev().take(9).copied()));
+    }
 }

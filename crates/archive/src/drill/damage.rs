@@ -26,11 +26,13 @@ pub(super) struct Files {
 
 impl Files {
     pub fn gather(disk: &MemoryDisk, folder: &Path) -> Self {
-        let (mut files, mut unread) = (Self { journal: disk.snapshot(), ..Self::default() }, vec![PathBuf::new()]);
+        let (mut files, mut unread) =
+            (Self { journal: disk.snapshot(), ..Self::default() }, vec![PathBuf::new()]);
         while let Some(path) = unread.pop() {
             let whole = folder.join(&path);
             if whole.is_dir() {
-                unread.extend(fs::read_dir(whole).unwrap().map(|entry| path.join(entry.unwrap().file_name())));
+                unread
+                    .extend(fs::read_dir(whole).unwrap().map(|entry| path.join(entry.unwrap().file_name())));
                 files.folders.push(path);
             } else {
                 let is_small = whole.metadata().unwrap().len() <= MAX_FILE_BYTES;
@@ -52,7 +54,11 @@ impl Files {
 
     /// Overwrites, cuts short or removes a file of the journal or of the index.
     pub fn rot(&mut self, damage: &Damage) {
-        if damage.0.is_multiple_of(4) { rot_one(&mut self.journal, damage) } else { rot_one(&mut self.index, damage) }
+        if damage.0.is_multiple_of(4) {
+            rot_one(&mut self.journal, damage)
+        } else {
+            rot_one(&mut self.index, damage)
+        }
     }
 
     /// Overwrites part of a journal entry, the checkpoint or an index row, with checksums to match.
@@ -60,7 +66,8 @@ impl Files {
         let (mut files, of_kind) = (self.clone(), |kind| damage.iter().filter(move |it| it.0 % 3 == kind));
         of_kind(0).for_each(|damage| forge_entry(files.journal.values_mut().next().unwrap(), damage));
         for damage in of_kind(1) {
-            let (sum, rest) = files.index.get_mut(Path::new("checkpoint")).unwrap().split_first_chunk_mut().unwrap();
+            let (sum, rest) =
+                files.index.get_mut(Path::new("checkpoint")).unwrap().split_first_chunk_mut().unwrap();
             overwrite(rest, damage);
             *sum = crc32fast::hash(rest).to_le_bytes();
         }

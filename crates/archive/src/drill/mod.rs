@@ -115,7 +115,10 @@ impl Drill {
         if is_truthful {
             assert_eq!(&history.payments.iter().map(|it| it.id).collect::<BTreeSet<_>>(), confirmed);
             let feed = page.verify(&holdings.network).unwrap();
-            assert_eq!((feed.confirmed.len(), feed.dead.len(), records), (confirmed.len(), dead.len(), steps.len()));
+            assert_eq!(
+                (feed.confirmed.len(), feed.dead.len(), records),
+                (confirmed.len(), dead.len(), steps.len())
+            );
         }
         Ok(())
     }

@@ -81,4 +81,3 @@ pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     }
     Ok(())
 }
-

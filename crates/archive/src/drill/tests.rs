@@ -17,7 +17,6 @@ fn undamaged_files_give_every_answer() {
 fn no_file_of_the_index_can_go_missing_unnoticed() {
     let (drill, folder) = drill();
     for file in 0..drill.files.index.len() {
-        eprintln!("{:?}", drill.files.index.keys().nth(file));
-        _ = dbg!(drill.rot(folder.path(), &[(1, file as u16, 0, Vec::new())]));
+        _ = drill.rot(folder.path(), &[(1, file as u16, 0, Vec::new())]);
     }
 }

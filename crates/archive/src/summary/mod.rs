@@ -66,6 +66,12 @@ impl Summary {
         }
     }
 
+    /// Whether it can be the summary of part of a journal of this network and length.
+    pub fn fits(&self, network: &Network, journal_bytes: u64) -> bool {
+        let shape = (network.quorum().validators(), network.file().banks.len());
+        self.end.0 <= journal_bytes && (self.validators.len(), self.banks.len()) == shape
+    }
+
     pub fn head(&self, validator: ValidatorIndex) -> Option<Seal> {
         self.validators.get(validator.as_usize())?.head
     }

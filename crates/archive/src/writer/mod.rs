@@ -238,14 +238,14 @@ impl Indexer {
         let (holdings, folder) = (self.holdings.clone(), self.folder.clone());
         let summary = holdings.summary.read().clone();
         self.checkpointed = summary.end;
-        let checkpoint = Checkpoint { network: holdings.network.id(), summary, open: self.docket.bundles() };
+        let open = self.docket.bundles();
         holdings.index.freeze();
         let save = move || {
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             holdings.journal.sync()?;
             // A crash from here on leaves tables that are ahead of the checkpoint file. Replay writes them again.
-            holdings.index.ingest()?;
-            checkpoint.save(&folder)
+            let last_keys = holdings.index.ingest()?;
+            Checkpoint { network: holdings.network.id(), summary, open, last_keys }.save(&folder)
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);
         Ok(())

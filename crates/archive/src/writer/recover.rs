@@ -10,6 +10,7 @@ use tallyline_protocol::Network;
 use tallyline_store::Disk;
 
 use super::{Indexer, Writer};
+use crate::address::Address;
 use crate::config::Tuning;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
 use crate::docket::Docket;
@@ -24,9 +25,8 @@ impl Writer {
     /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
     pub fn open(network: Arc<Network>, disk: Arc<dyn Disk>, folder: &Path, tuning: Tuning) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
-        let Checkpoint { summary, open, .. } = usable_checkpoint(&network, &journal, folder)?;
+        let (index, summary, open) = open_index(&network, &journal, folder, tuning.cache_mib << 20)?;
         let mut end = summary.end;
-        let index = Index::open(&folder.join("tables"), tuning.cache_mib << 20)?;
         let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
             holdings: holdings.clone(),
@@ -57,24 +57,31 @@ impl Writer {
     }
 }
 
-/// Without a checkpoint that fits the journal, nothing in the index can be believed, and it is built afresh.
-fn usable_checkpoint(network: &Network, journal: &Journal, folder: &Path) -> Result<Checkpoint> {
+/// Returns the index with its summary and docket. Unless a checkpoint fits both the journal and the tables, nothing in
+/// the index can be believed, and it is built afresh.
+fn open_index(
+    network: &Network,
+    journal: &Journal,
+    folder: &Path,
+    cache_bytes: u64,
+) -> Result<(Index, Summary, Vec<Address>)> {
+    let tables = folder.join("tables");
     match Checkpoint::load(folder)? {
         Some(checkpoint) if checkpoint.network != network.id() => {
-            Err(Error::WrongNetwork(checkpoint.network))
+            return Err(Error::WrongNetwork(checkpoint.network));
         }
-        Some(checkpoint)
-            if checkpoint.summary.end.0 <= journal.length()? && folder.join("tables").is_dir() =>
-        {
-            Ok(checkpoint)
+        Some(Checkpoint { summary, open, last_keys, .. }) if summary.fits(network, journal.length()?) => {
+            let index = Index::open(&tables, cache_bytes)?;
+            if index.has_keys(&last_keys)? {
+                return Ok((index, summary, open));
+            }
         }
-        _ => {
-            tracing::info!(journal_bytes = journal.length()?, "building the index from the journal");
-            std::fs::remove_dir_all(folder).or_else(unless_missing)?;
-            std::fs::create_dir_all(folder)?;
-            Ok(Checkpoint { network: network.id(), summary: Summary::new(network), open: Vec::new() })
-        }
+        _ => {}
     }
+    tracing::info!(journal_bytes = journal.length()?, "building the index from the journal");
+    std::fs::remove_dir_all(folder).or_else(unless_missing)?;
+    std::fs::create_dir_all(folder)?;
+    Ok((Index::open(&tables, cache_bytes)?, Summary::new(network), Vec::new()))
 }
 
 fn unless_missing(error: std::io::Error) -> std::io::Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, Bundle, PaymentId, Record, Stamp};
+use tallyline_protocol::{BankIndex, Bundle, PaymentId, ProofFile, Record, Stamp};
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
@@ -105,18 +105,11 @@ fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
     let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
     let [minor, major] =
         [vec![payment, other], vec![payment]].map(|all| Arc::new(Bundle::new(&sample.network, all)));
-    let stamp = |writer: &mut Writer, bundle: &Arc<Bundle>, validator| {
-        let stamps = vec![Stamp { bundle: bundle.root(), exclusions: Default::default() }];
-        let record = sample.record(validator, None, Sample::EPOCH, stamps).verify(&sample.network).unwrap();
-        writer
-            .take(&[Followed::Bundle(bundle.clone()), Followed::Record(Arc::new(record))], Duration::ZERO)
-            .unwrap();
-    };
-    stamp(&mut writer, &minor, 5);
-    (0..4).for_each(|validator| stamp(&mut writer, &major, validator));
+    stamp_first(&mut writer, &sample, 5, &[&minor]);
+    (0..4).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&major]));
     examine(&mut writer, Duration::from_secs(1), 1).unwrap();
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
-    stamp(&mut writer, &major, 4);
+    stamp_first(&mut writer, &sample, 4, &[&major]);
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
 }
 
@@ -146,8 +139,55 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
     let parked = writer.poll_due(Duration::from_secs(10)).unwrap().unwrap();
     assert_eq!(writer.examine(parked).unwrap().unwrap().bundle.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
-    [12, 70].into_iter().for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
+    [12, 70]
+        .into_iter()
+        .for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     let mut bank = Bank::default();
     bank.read(&writer);
     assert_eq!(bank.dead, loser.ids());
+}
+
+/// Gives the writer a validator's first record, at time zero.
+fn stamp_first(writer: &mut Writer, sample: &Sample, validator: u16, bundles: &[&Arc<Bundle>]) {
+    let stamps =
+        bundles.iter().map(|it| Stamp { bundle: it.root(), exclusions: Default::default() }).collect();
+    let record = sample.record(validator, None, Sample::EPOCH, stamps).verify(&sample.network).unwrap();
+    let bundles = bundles.iter().map(|&bundle| Followed::Bundle(bundle.clone()));
+    writer
+        .take(&Vec::from_iter(bundles.chain([Followed::Record(Arc::new(record))])), Duration::ZERO)
+        .unwrap();
+}
+
+#[test]
+fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let halves = [2, 3].map(|payer| {
+        Arc::new(Bundle::new(
+            &sample.network,
+            vec![sample.payment(0, 1, 0, 1), sample.payment(payer, 1, 0, 1)],
+        ))
+    });
+    for validator in 0..5 {
+        assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
+        stamp_first(&mut writer, &sample, validator, &[&halves[usize::from(validator % 2)]]);
+    }
+    examine(&mut writer, Duration::ZERO, 1).unwrap();
+    assert_eq!(writer.holdings.summary.read().confirmed, 1);
+    assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
+}
+
+#[test]
+fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let [ours, other] =
+        [0, 2].map(|payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)])));
+    stamp_first(&mut writer, &sample, 0, &[&ours, &other]);
+    (1..6).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&ours]));
+    let mut inquiry = Inquiry::new(&writer.holdings);
+    let dossier = inquiry.dossier(ours.ids()[0]).unwrap().unwrap();
+    let proof = ProofFile::decode(&sample.network, &inquiry.receipt(&dossier).unwrap().0);
+    let Ok(ProofFile::Receipt(receipt)) = proof else { panic!("not a receipt") };
+    assert!(receipt.0.votes().map(|vote| vote.validator.0).eq(1..6));
 }
