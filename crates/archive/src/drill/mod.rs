@@ -29,6 +29,9 @@ use crate::holdings::Holdings;
 use crate::query::Inquiry;
 use crate::writer::Writer;
 
+/// Few, so that a fuzzer gets through many drills.
+const PAYERS: u64 = 6;
+
 /// An archive's files just after a `kill -9`, with a checkpoint and a tail to replay, and what it had been told.
 pub struct Drill {
     sample: Sample,
@@ -40,7 +43,8 @@ impl Drill {
     /// Here and below, `folder` is scratch space, and is emptied.
     pub fn new(folder: &Path) -> Self {
         let (sample, disk) = (Sample::new(1, VALIDATORS.into()), MemoryDisk::new());
-        let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0)), Files::default());
+        let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0), PAYERS), Files::default());
+        assert!(!script.confirmed.is_empty() && !script.dead.is_empty(), "the script tests too little");
         let mut drill = Self { sample, script, files };
         drill.files.lay_out(folder);
         let life = |records| {
@@ -48,8 +52,9 @@ impl Drill {
             feed(&mut writer, &drill.script, records).unwrap();
             writer
         };
-        life(drill.script.steps.len() - 30).close().unwrap();
-        drop(life(20));
+        // Two checkpoints, so that newer rows hide older ones.
+        (0..2).for_each(|_| life(drill.script.steps.len() / 4).close().unwrap());
+        drop(life(drill.script.steps.len() / 3));
         drill.files = Files::gather(&disk, folder);
         drill
     }

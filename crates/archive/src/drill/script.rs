@@ -15,7 +15,6 @@ use crate::error::Result;
 use crate::writer::Writer;
 
 pub const VALIDATORS: u16 = 6;
-const PAYERS: u64 = 40;
 
 /// What honest validators log when each payer races two payments, and gateways bundle and deliver at random.
 pub struct Script {
@@ -24,13 +23,13 @@ pub struct Script {
     pub dead: BTreeSet<PaymentId>,
 }
 
-pub fn script(sample: &Sample, rng: &mut StdRng) -> Script {
+pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
     let (network, quorum) = (&sample.network, sample.network.quorum());
     let pairs: Vec<[Payment; 2]> =
-        (0..PAYERS).map(|payer| [1, 2].map(|amount| sample.payment(3 * payer, 999, 0, amount))).collect();
+        (0..payers).map(|payer| [1, 2].map(|amount| sample.payment(3 * payer, 999, 0, amount))).collect();
     let (mut steps, mut seen, mut chosen) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
     let mut last: Vec<Option<Record>> = vec![None; VALIDATORS.into()];
-    for time in 0..60 {
+    for time in 0..payers * 3 / 2 {
         let payments: Vec<_> = pairs.sample(rng, 4).collect();
         let payments = payments.into_iter().map(|pair| pair[usize::from(rng.random_ratio(1, 4))]).collect();
         let bundle = Arc::new(Bundle::new(network, payments));

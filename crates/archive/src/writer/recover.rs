@@ -12,7 +12,7 @@ use tallyline_store::Disk;
 use super::{Indexer, Writer};
 use crate::address::Address;
 use crate::config::Tuning;
-use crate::disk::{Checkpoint, Entry, Index, Journal};
+use crate::disk::{Checkpoint, Entry, Index, Journal, has_whole_manifests};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
@@ -70,7 +70,9 @@ fn open_index(
         Some(checkpoint) if checkpoint.network != network.id() => {
             return Err(Error::WrongNetwork(checkpoint.network));
         }
-        Some(Checkpoint { summary, open, last_keys, .. }) if summary.fits(network, journal.length()?) => {
+        Some(Checkpoint { summary, open, last_keys, .. })
+            if summary.fits(network, journal.length()?) && has_whole_manifests(&tables)? =>
+        {
             let index = Index::open(&tables, cache_bytes)?;
             if index.has_keys(&last_keys)? {
                 return Ok((index, summary, open));
