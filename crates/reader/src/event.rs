@@ -64,16 +64,6 @@ impl Seen {
     pub fn payment(&self) -> &Payment {
         &self.bundle.payments()[self.index]
     }
-
-    /// The bundle. For a payment known only from a receipt, it is one that the reader made itself.
-    pub fn bundle(&self) -> &Arc<Bundle> {
-        &self.bundle
-    }
-
-    /// The payment's position in [`Self::bundle`].
-    pub fn index(&self) -> usize {
-        self.index
-    }
 }
 
 impl fmt::Debug for Seen {

@@ -29,7 +29,6 @@ mod event;
 mod follow;
 mod line;
 mod options;
-mod sharded;
 mod shell;
 mod view;
 

@@ -10,8 +10,8 @@ pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8
 
 pub const SCENARIOS: [Scenario; 11] = [
     Scenario::new("ordinary", &[]),
-    // 800 payments a second each, in the bursts that couriers send. The relay's tests show 18 bundles a second.
-    Scenario { bundle_payments: 44, ..Scenario::new("150-gateways", &[]) },
+    // 800 payments a second each. A relay cuts 15 bundles a second of an even stream, and 18 to 24 of bursts.
+    Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("29-skewed", &[Skewed]),

@@ -9,18 +9,16 @@
 //! its own log.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{Bundle, BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
 
+use super::held::Held;
 use super::source::Source;
-use crate::sharded::Sharded;
 
-/// How many fetched roots are remembered: seven minutes at peak.
-const MAX_HELD: usize = 900_000;
 /// How long a bundle first shown by a slow validator waits for a quicker one to show it.
 const BETTER_OFFER: Duration = Duration::from_millis(10);
 /// The longest wait between two tries, and the patience shown to everyone while catching up.
@@ -36,8 +34,7 @@ pub(super) struct Bodies {
     /// Bounded by each chain's lookahead.
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
-    held: Sharded<BundleRoot, ()>,
-    held_order: VecDeque<BundleRoot>,
+    held: Held,
     /// A round trip that β + 1 validators match, so that liars cannot shorten it on their own.
     near: Duration,
     catching_up: bool,
@@ -60,8 +57,7 @@ impl Bodies {
             sources: (0..quorum.validators()).map(|_| Source::new(lone_bytes_per_s)).collect(),
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
-            held: Sharded::default(),
-            held_order: VecDeque::new(),
+            held: Held::new(),
             near: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
@@ -73,7 +69,7 @@ impl Bodies {
     }
 
     pub(super) fn holds(&self, root: &BundleRoot) -> bool {
-        self.held.of(root).contains_key(root)
+        self.held.contains(root)
     }
 
     pub(super) fn is_lone(&self, root: &BundleRoot) -> bool {
@@ -82,21 +78,12 @@ impl Bodies {
 
     /// Notes that the consumer has this body, and says whether that is news.
     pub(super) fn hold(&mut self, root: BundleRoot) -> bool {
-        if self.held.of_mut(&root).insert(root, ()).is_some() {
-            return false;
-        }
         self.wanted.remove(&root);
-        if self.held_order.len() == MAX_HELD
-            && let Some(oldest) = self.held_order.pop_front()
-        {
-            self.release(&oldest);
-        }
-        self.held_order.push_back(root);
-        true
+        self.held.insert(root)
     }
 
     pub(super) fn release(&mut self, root: &BundleRoot) {
-        self.held.of_mut(root).remove(root);
+        self.held.remove(root);
     }
 
     /// Notes that `validator`'s seal `sequence` stamps `root`.

@@ -70,11 +70,6 @@ impl Links {
         self.started.1 + self.started.0.elapsed()
     }
 
-    /// The bytes received in frames from all validators so far.
-    pub fn bytes_received(&self) -> u64 {
-        self.arrivals.bytes.load(Ordering::Relaxed)
-    }
-
     /// Sends what `follower` has to send, waits until there is input or a tick has passed, and gives it the
     /// input. Returns the time for the `handle_timeout` that must come next. Cancel-safe.
     pub async fn turn(&mut self, follower: &mut Follower) -> Timestamp {

@@ -44,7 +44,7 @@ impl Reader {
         self.batches.recv().await.expect("the task lives as long as the reader")
     }
 
-    /// See [`Links::bytes_received`].
+    /// The bytes received in frames from all validators so far.
     pub fn bytes_received(&self) -> u64 {
         self.arrivals.bytes.load(Ordering::Relaxed)
     }

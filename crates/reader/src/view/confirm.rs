@@ -27,9 +27,7 @@ impl View {
             if tally.stampers > 0 {
                 tally.stamped_at.get_or_insert(self.heads.clock());
             }
-            if !std::mem::replace(&mut tally.in_review, true) {
-                self.reviews.push_back((now + self.options.review_after, tally.root));
-            }
+            self.plan_review(key, now);
         }
     }
 

@@ -1,14 +1,16 @@
 //! What the logs say about each payment.
 //!
 //! Votes are kept by bundle (`tally`), and a payment's own record (`entry`) says which bundles carry it, and
-//! holds the few votes that fit none (`votes`). Each turn then goes through the same steps, whose order is what keeps the promises:
+//! holds the few votes that fit none (`ballots`). Each turn goes through the same steps, whose order is what keeps
+//! the promises:
 //!
 //! 1. `validity`: bundles that too few validators vouch for are checked.
 //! 2. `confirm`: every valid payment with a vote is listed, and those with a quorum are confirmed.
 //! 3. `heads`: only then is a past-perfect time reported, and never one above the minimum of a payment that
 //!    is still waiting for step 1.
-//! 4. `conflict`, `resend` and `forget`: the work that can wait.
+//! 4. `review`, `conflict`, `resend` and `forget`: the work that can wait.
 
+mod ballots;
 mod claims;
 mod confirm;
 mod conflict;
@@ -25,6 +27,7 @@ mod query;
 mod ranking;
 mod report;
 mod resend;
+mod review;
 mod tally;
 mod validity;
 mod votes;
@@ -44,10 +47,6 @@ use self::report::Report;
 use self::resend::Resending;
 use self::validity::Unchecked;
 use crate::{Begin, Event, Followed, Options};
-
-/// About 2 ms of work. When a stalled link comes back, thousands of bundles fall due together, and confirmations
-/// must not wait for them all.
-const REVIEWS_PER_TURN: usize = 24;
 
 /// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
 /// [`Self::handle_timeout`], which does the work in batches, then drain every `poll_*`.
@@ -149,25 +148,5 @@ impl View {
         if !std::mem::replace(&mut self.memory[key].changed, true) {
             self.changed.push(key);
         }
-    }
-
-    /// Looks at the bundles whose late votes have had time to gather.
-    fn review(&mut self, now: Timestamp) {
-        let mut disputed = Vec::new();
-        // The allowance grows with the traffic, so that long turns do not leave reviews behind.
-        let mut allowed = REVIEWS_PER_TURN + 2 * self.forgetting.arrived.len();
-        while let Some((_, root)) = self.reviews.pop_front_if(|(due, _)| *due <= now && allowed > 0) {
-            let Some(key) = self.memory.tally_of(&root) else { continue };
-            allowed -= 1;
-            self.narrow(key);
-            self.memory.collect_disputed(key, &mut disputed);
-            self.plan_resend(key, now);
-            self.memory[key].in_review = false;
-            self.pack_or_spare(key, now);
-        }
-        self.pack_spared(now);
-        disputed.sort_unstable();
-        disputed.dedup();
-        disputed.into_iter().for_each(|entry| self.judge_dispute(entry));
     }
 }

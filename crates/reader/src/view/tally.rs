@@ -1,5 +1,5 @@
 //! One bundle and each validator's first stamp on it. Taking a stamp costs the same whatever the bundle's
-//! size, which is how 18 million votes a second become 375,000 pieces of work.
+//! size, which is how 18 million votes a second become 280,000 pieces of work.
 
 use std::sync::{Arc, Mutex, Weak};
 
