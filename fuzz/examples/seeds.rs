@@ -1,25 +1,20 @@
 //! Writes the shared history in every format under `corpus/`, for the fuzzers to start from.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use tallyline_audit::{Cut, Progress, Statement, settle};
 use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
-use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace};
+use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, write};
 use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
+use tallyline_service::Problem;
 use tallyline_service::api::archive::FeedPage;
+use tallyline_service::api::bank::Standing;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
-
-fn write(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
-    std::fs::create_dir_all(&folder).unwrap();
-    for (number, seed) in seeds.into_iter().enumerate() {
-        std::fs::write(folder.join(format!("seed-{number}")), seed).unwrap();
-    }
-}
+use tallyline_wallet as purse;
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
 fn votes() -> Vec<Vote> {
@@ -111,6 +106,45 @@ fn statements() -> Vec<Statement> {
     statements
 }
 
+/// What a wallet reads from archives, its bank and its own disk.
+fn write_wallet() {
+    let History { bundle, rejected, sample, .. } = &*HISTORY;
+    let proof = |index| Base64(ProofFile::Receipt(Receipt(endorsement(index))).encode(network()));
+    let event = |index: usize| {
+        let data = json!({ "id": bundle.ids()[index], "cursor": "1", "proof": proof(index) });
+        format!("id: 1\ndata: {data}\n\n: still here\n\n")
+    };
+    write("event_stream", [event(0) + &event(1), event(2)]);
+
+    let (payment, id) = (bundle.payments()[0], bundle.ids()[0]);
+    let Allowance { limit, signature } = payment.terms.allowance;
+    let account = sample.account(0);
+    let standing = Standing { account, deposited: 1, received: 2, refunded: 3, limit: limit.0, signature };
+    let status = |index: usize| {
+        json!({
+            "id": bundle.ids()[index], "state": "confirmed", "payment": Base64(encode(&bundle.payments()[index])),
+            "proof": proof(index), "payer": account.to_string(), "payee": account.to_string(),
+            "offset": "0", "amount": "10", "votes": 6, "timestamp": 2, "min": 1, "max": 3, "caught_up_to": 4,
+        })
+    };
+    let page = json!({ "payments": [status(1), status(2)], "next": "1", "caught_up_to": 1 });
+    serde_json::from_value::<tallyline_service::api::archive::History>(page.clone()).unwrap();
+    let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
+    write("answers", [json!(standing), status(0), page, problem].map(|answer| answer.to_string()));
+
+    let (rival, voters) = (rejected.payments()[0], (0..6).map(ValidatorIndex));
+    let entries = [
+        purse::Entry::Whole(true),
+        purse::Entry::Allowed(payment.terms.allowance),
+        purse::Entry::Added(payment.into()),
+        purse::Entry::Added(rival.into()),
+        purse::Entry::Contested(id, Timestamp(1)),
+        purse::Entry::Confirmed(id, Timestamp(2)),
+        purse::Entry::Dead(rejected.ids()[0], Timestamp(3), vec![Stamped::new(id, &payment.terms, voters)]),
+    ];
+    write("purse_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
+}
+
 fn main() {
     let History { bundle, rejected, logs, fork, .. } = &*HISTORY;
     let records: Vec<_> = logs.iter().map(|[first, _]| first.clone()).chain([fork.clone()]).collect();
@@ -140,6 +174,7 @@ fn main() {
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);
     write_witness_link();
+    write_wallet();
     let page = |(index, proof): (usize, &ProofFile)| FeedPage {
         cursor: String::new(),
         more: false,

@@ -4,6 +4,9 @@
 //! check more than "no panic": whatever verifies must be true of the history. `examples/seeds.rs` writes it
 //! out in every format, as the corpus to start from.
 
+pub mod folder;
+pub mod nodes;
+
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
@@ -77,6 +80,15 @@ where
     let value = wire::decode(bytes).ok()?;
     assert_eq!(wire::decode::<T>(&wire::encode(&value)).as_ref(), Ok(&value));
     Some(value)
+}
+
+/// Adds to the corpus that a target starts from.
+pub fn write(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    std::fs::create_dir_all(&folder).unwrap();
+    for (number, seed) in seeds.into_iter().enumerate() {
+        std::fs::write(folder.join(format!("seed-{number}")), seed).unwrap();
+    }
 }
 
 /// A new copy of validator 0's log.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
-use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
 
 use crate::link::Stream;
 use crate::{Error, Result, Seat, farewell};
@@ -19,8 +19,8 @@ const FIRST_ALLOCATION_BYTES: usize = 64 << 10;
 
 /// The incoming half of a link.
 #[derive(Debug)]
-pub struct Receiver {
-    stream: ReadHalf<Stream>,
+pub struct Receiver<S = ReadHalf<Stream>> {
+    stream: S,
     max_frame: usize,
     // The frame in progress lives here and not in a future, which is what makes reading cancel-safe.
     prefix: [u8; 4],
@@ -29,8 +29,9 @@ pub struct Receiver {
     pub(crate) seat: Option<Arc<Seat>>,
 }
 
-impl Receiver {
-    pub(crate) fn new(stream: ReadHalf<Stream>, max_frame: usize) -> Self {
+impl<S: AsyncRead + Unpin> Receiver<S> {
+    /// Reads frames of up to `max_frame` bytes from any stream. A [`crate::Link`] makes its own.
+    pub fn new(stream: S, max_frame: usize) -> Self {
         Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), seat: None }
     }
 

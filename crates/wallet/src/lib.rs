@@ -22,6 +22,6 @@ pub use courier::{
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
-pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Paid, Purse, State};
-pub use till::{Taking, Till};
+pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Misfit, Paid, Purse, State};
+pub use till::{Events, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

@@ -226,7 +226,7 @@ fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
 
     for kept in 0..=entries.len() {
         let mut purse = empty_purse(&bench.sample);
-        entries[..kept].iter().for_each(|entry| purse.replay(entry));
+        entries[..kept].iter().for_each(|entry| purse.replay(entry).unwrap());
         if kept == entries.len() {
             assert_eq!((purse.payments(), purse.balance()), (bench.purse.payments(), balance(30, 0, 10)));
         }
@@ -237,5 +237,22 @@ fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
         let terms = purse.held(id).unwrap().payment.terms;
         let clashes = |entry: &Entry| matches!(entry, Entry::Added(saved) if saved.terms.overlaps(&terms));
         assert!(!entries[..kept].iter().any(clashes), "after {kept} entries");
+    }
+}
+
+#[test]
+fn an_entry_that_cannot_follow_the_others_is_refused() {
+    let sample = Sample::new(1, 6);
+    let (own, foreign) = (sample.payment(0, 1, 0, 10), sample.payment(1, 2, 0, 10));
+    let mut unfunded = sample.payment(0, 1, 10, 10);
+    unfunded.terms.allowance.limit = Offset(19);
+    let confirmed = Entry::Confirmed(own.id(&sample.network), Sample::EPOCH);
+    let mut purse = empty_purse(&sample);
+    assert!(purse.replay(&confirmed).is_err());
+    assert!(purse.replay(&Entry::Added(foreign.into())).is_err());
+    assert!(purse.replay(&Entry::Added(unfunded.into())).is_err());
+    for entry in [Entry::Added(own.into()), confirmed] {
+        assert!(purse.replay(&entry).is_ok());
+        assert!(purse.replay(&entry).is_err());
     }
 }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 pub use entry::{Balance, Entry, Fate, Held, Paid, State};
 use floor::Floor;
+pub use replay::Misfit;
 pub use spending::Declined;
 use tallyline_protocol::{
     Account, Allowance, DeathProof, MAX_REFUND_PAYMENTS, Network, Offset, Payment, PaymentId, Range,
@@ -173,7 +174,7 @@ impl Purse {
     }
 
     fn record(&mut self, entry: Entry, fate: Option<Fate>) {
-        self.replay(&entry);
+        self.apply(&entry);
         self.unsaved.push((entry, fate));
     }
 

@@ -8,9 +8,27 @@ use tallyline_protocol::{
     Allowance, MAX_REFUND_PAYMENTS, Offset, Payment, PaymentId, Range, Stamped, Terms, Timestamp, refundable,
 };
 
+/// An entry that cannot have followed those before it: the log is damaged, or is another account's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Misfit;
+
 impl Purse {
     /// Takes the next entry that was saved earlier.
-    pub fn replay(&mut self, entry: &Entry) {
+    pub fn replay(&mut self, entry: &Entry) -> Result<(), Misfit> {
+        let fits = match entry {
+            Entry::Whole(_) | Entry::Allowed(_) => true,
+            Entry::Added(payment) => {
+                let terms = &payment.terms;
+                terms.payer == self.account()
+                    && terms.offset.0.checked_add(terms.amount.0).is_some_and(|end| end <= terms.allowance.limit.0)
+                    && !self.held.contains_key(&payment.id(&self.network))
+            }
+            Entry::Contested(id, _) | Entry::Confirmed(id, _) | Entry::Dead(id, ..) => self.open.contains_key(id),
+        };
+        fits.then(|| self.apply(entry)).ok_or(Misfit)
+    }
+
+    pub(super) fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Whole(whole) => self.whole = *whole,
             Entry::Allowed(allowance) => self.allow(*allowance),

@@ -5,12 +5,14 @@
 //! taking, its id and the cursor that moves past it are one atomic write, durable before it is reported.
 
 mod drawer;
+mod events;
 mod stream;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use drawer::Drawer;
+pub use events::Events;
 use stream::{Arrival, Stream};
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Backoff;
-use tallyline_protocol::{Account, Network, ProofFile};
-use tallyline_service::api::archive::{CursorQuery, Incoming};
+use tallyline_protocol::{Account, Network};
+use tallyline_service::api::archive::CursorQuery;
 use tallyline_service::api::client::{self, CallError};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::{Fate, Paid};
+use super::Events;
+use crate::Paid;
 
 /// An archive sends a comment more often than this, so a longer silence is a dead connection.
 const PATIENCE: Duration = Duration::from_secs(40);
-const MAX_LINE_BYTES: usize = 4 << 20;
 
 /// A verified payment to the account, and where its archive's stream resumes after it.
 #[derive(Debug)]
@@ -56,37 +56,16 @@ impl Stream {
         let request = self.http.get(format!("{}/v1/accounts/{}/incoming", self.archive, self.account));
         let request = request.query(&CursorQuery { cursor: self.cursor.clone() });
         let Ok(opened) = timeout(PATIENCE, client::open(request)).await else { return Ok(()) };
-        let (mut response, mut unread) = (opened?, Vec::new());
+        let (mut response, mut events) = (opened?, Events::new(self.network.clone(), self.account));
         while let Some(chunk) = timeout(PATIENCE, response.chunk()).await.unwrap_or(Ok(None))? {
-            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
-                unread.extend_from_slice(piece);
-                if unread.len() > MAX_LINE_BYTES {
-                    return Err(CallError::Malformed("an event is too long".to_owned()));
-                }
-                if piece.ends_with(b"\n") {
-                    // Each event's data is one line of JSON, which repeats the event's id.
-                    if let Some(data) = std::mem::take(&mut unread).strip_prefix(b"data:") {
-                        self.take(data).await?;
-                        backoff.reset();
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    async fn take(&mut self, data: &[u8]) -> Result<(), CallError> {
-        let Incoming { id, cursor, proof } =
-            serde_json::from_slice(data).map_err(|error| CallError::Malformed(error.to_string()))?;
-        let proof = ProofFile::decode(&self.network, &proof.0).ok();
-        match proof.and_then(|proof| Fate::verify(&self.network, id, proof)) {
-            Some(Fate::Paid(paid)) if paid.receipt.payment().terms.payee == self.account => {
+            for event in events.handle_bytes(&chunk) {
+                let (cursor, paid) = event?;
                 self.cursor = Some(cursor.clone());
                 let _the_till_has_closed =
                     self.arrivals.send(Arrival { archive: self.archive.clone(), cursor, paid }).await;
-                Ok(())
+                backoff.reset();
             }
-            _ => Err(CallError::Malformed(format!("it has no receipt that shows {id} paid to this account"))),
         }
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
 
-use crate::{Entry, Error, Fate, Purse};
+use crate::{Entry, Error, Fate, Misfit, Purse};
 
 const FOLDER: &str = "purse";
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -36,7 +36,7 @@ pub(super) fn replay(log: &LogReader, network: &Network, purse: &mut Purse) -> R
         {
             return Err(Error::WrongNetwork);
         }
-        purse.replay(&entry);
+        purse.replay(&entry).map_err(|Misfit| StoreError::Corrupt { number })?;
     }
     Ok(())
 }

@@ -1,0 +1,56 @@
+//! A bank whose data folder is damaged, and whose mirror is not, refuses to start or has every deposit, once.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use tallyline_bank::Config;
+use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
+use tallyline_fuzz::folder::{Damage, Snapshot};
+use tallyline_fuzz::nodes::{RUNTIME, get, lay_out};
+use tallyline_service::api::bank::Standing;
+use tallyline_service::{Shutdown, config};
+
+static BANK: LazyLock<(Devnet, Config, [Snapshot; 2])> = LazyLock::new(|| {
+    let devnet = lay_out(0);
+    let file = &devnet.node(Role::Bank.node(0)).unwrap().config;
+    let mut config: Config = config::load(file).unwrap();
+    config.resolve_paths(file);
+    assert!(check(&devnet, &config));
+    // From here the deposit is known only from the bank's files.
+    config.opening_deposits.clear();
+    let folders = [&config.data, &config.mirror].map(|folder| Snapshot::take(folder));
+    (devnet, config, folders)
+});
+
+/// Says whether the bank started.
+fn check(devnet: &Devnet, config: &Config) -> bool {
+    let (node, stop) = (devnet.node(Role::Bank.node(0)).unwrap(), Shutdown::new());
+    let path = format!("/v1/accounts/{}", devnet.customers().unwrap()[0].account);
+    let ask = async {
+        while get(node, "/ready").await.is_none() {
+            tokio::task::yield_now().await;
+        }
+        // Only an unreadable disk may keep the answer back, and that stops the bank.
+        let standing: Standing = loop {
+            let Some(answer) = get(node, &path).await else { continue };
+            break serde_json::from_slice(&answer).unwrap();
+        };
+        assert_eq!(standing.limit, OPENING_DEPOSIT.0);
+        stop.trigger();
+        std::future::pending().await
+    };
+    RUNTIME.block_on(async {
+        tokio::select! {
+            biased;
+            outcome = tallyline_bank::run(config.clone(), stop.clone()) => outcome.is_ok(),
+            never = ask => never,
+        }
+    })
+}
+
+libfuzzer_sys::fuzz_target!(|damage: Vec<Damage>| {
+    let (devnet, config, [data, mirror]) = &*BANK;
+    data.restore(&damage);
+    mirror.restore(&[]);
+    check(devnet, config);
+});

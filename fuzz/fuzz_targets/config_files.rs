@@ -1,0 +1,30 @@
+//! Every file that an operator writes is read or refused, and no refusal of a key file quotes it.
+#![no_main]
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use tallyline_service::{NodeKeys, config::load, write_private};
+use tallyline_wallet::Identity;
+
+static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
+    let path = tempfile::tempdir().unwrap().keep().join("key.toml");
+    write_private(&path, "").map(|()| path).unwrap()
+});
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let file = &*FILE;
+    std::fs::write(file, bytes).unwrap();
+    let _ = load::<tallyline_validator::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = load::<tallyline_witness::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = load::<tallyline_gateway::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = load::<tallyline_archive::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = load::<tallyline_bank::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = serde_json::from_slice::<tallyline_devnet::Plan>(bytes);
+    let _ = serde_json::from_slice::<tallyline_devnet::Manifest>(bytes);
+    for refusal in [NodeKeys::load(file).err(), Identity::load(file.parent().unwrap()).err()].iter().flatten()
+    {
+        let reason = refusal.reason.to_string();
+        assert!(reason.contains("64 hex digits") || reason.contains("UTF-8"), "{reason}");
+    }
+});

@@ -1,0 +1,17 @@
+//! Any request to a gateway gets a problem document or an answer, and any receipt in an answer holds.
+#![no_main]
+
+use tallyline_devnet::Role;
+use tallyline_fuzz::nodes::{DEVNET, call};
+use tallyline_protocol::ProofFile;
+use tallyline_service::api::gateway::Confirmed;
+
+libfuzzer_sys::fuzz_target!(|request: &[u8]| {
+    let Some(answer) = call(Role::Gateway, request) else { return };
+    if let Ok(Confirmed { id, receipt }) = serde_json::from_slice(&answer) {
+        let Ok(ProofFile::Receipt(receipt)) = ProofFile::decode(DEVNET.network(), &receipt.0) else {
+            panic!()
+        };
+        assert_eq!(receipt.verify(DEVNET.network()).unwrap().id(), id);
+    }
+});
