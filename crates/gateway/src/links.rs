@@ -21,6 +21,14 @@ pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
 const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 /// What links without credit may submit together during a flood. Finding as many forgeries takes a sixth of a core.
 const DOUBTED_PAYMENTS_PER_S: u32 = 2000;
+/// The same for links that have been blamed. It is enough to keep the alarm raised while they go on.
+const BLAMED_PAYMENTS_PER_S: u32 = 1000;
+
+#[derive(Clone)]
+struct Tolls {
+    doubted: Toll,
+    blamed: Toll,
+}
 
 struct Wallet {
     alarm: Arc<Mutex<Alarm>>,
@@ -30,13 +38,15 @@ struct Wallet {
 /// Serves links until it is dropped.
 pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) {
     let open = monitor.gauge("gateway_client_links", "Wallets' links that are open");
-    let (alarm, toll) = (Arc::new(Mutex::new(Alarm::new(Instant::now()))), Toll::new(DOUBTED_PAYMENTS_PER_S));
+    let alarm = Arc::new(Mutex::new(Alarm::new(Instant::now())));
+    let tolls =
+        Tolls { doubted: Toll::new(DOUBTED_PAYMENTS_PER_S), blamed: Toll::new(BLAMED_PAYMENTS_PER_S) };
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
             link = listener.accept() => {
                 let wallet = Wallet { alarm: alarm.clone(), credit: Mutex::default() };
-                links.spawn(wallet.serve(link, relay.session(), toll.clone()));
+                links.spawn(wallet.serve(link, relay.session(), tolls.clone()));
             }
             Some(_ended) = links.join_next() => {}
         }
@@ -45,11 +55,11 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
 }
 
 impl Wallet {
-    async fn serve(self, link: Link, (submitter, replies): (Submitter, Replies), toll: Toll) {
+    async fn serve(self, link: Link, (submitter, replies): (Submitter, Replies), tolls: Tolls) {
         let (client, unseated) = (link.peer_address(), link.unseated());
         let (mut receiver, mut sender) = link.split();
         let error = tokio::select! {
-            Err(error) = self.read(&mut receiver, submitter, toll) => error,
+            Err(error) = self.read(&mut receiver, submitter, tolls) => error,
             Err(error) = self.write(&mut sender, replies) => error,
             error = unseated => error,
         };
@@ -57,13 +67,14 @@ impl Wallet {
         sender.hang_up(&error).await;
     }
 
-    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, toll: Toll) -> Result<(), Error> {
+    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, tolls: Tolls) -> Result<(), Error> {
         loop {
             let payments = arrived(receiver).await?;
             let mut rest = &payments[..];
             while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
                 let covered = self.credit.lock().spend(rest.len());
                 if covered == 0 {
+                    let toll = if self.credit.lock().is_blamed() { &tolls.blamed } else { &tolls.doubted };
                     toll.pay(1).await;
                 }
                 let admitted;

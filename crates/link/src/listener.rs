@@ -25,6 +25,10 @@ use crate::link::{HANDSHAKE_TIMEOUT, prepare};
 use crate::{Error, Link, Result, Seats, tcp, tls};
 
 const MAX_STRANGERS: usize = 4096;
+/// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
+const STRANGER_WINDOW_BYTES: usize = 64 << 10;
+/// The same where nobody is listed, and so the heavy senders are strangers too.
+const OPEN_WINDOW_BYTES: usize = 512 << 10;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
 const LINKS_A_LISTED_KEY: usize = 8;
@@ -55,6 +59,7 @@ struct Door {
     max_frame: usize,
     listed: HashMap<PublicKey, Seats>,
     strangers: Seats,
+    window_bytes: usize,
     /// The runtime that will use the links, and so should be the one to watch their sockets.
     home: Handle,
     links: mpsc::Sender<Link>,
@@ -75,12 +80,14 @@ impl Listener {
         max_frame: usize,
     ) -> Result<Self> {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
+        let is_for_anyone = guests.listed.is_empty();
         let own_seats = |key| (key, Seats::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
         let door = Arc::new(Door {
             acceptor: tls::server(identity).into(),
             max_frame,
             listed: guests.listed.into_iter().map(own_seats).collect(),
             strangers: Seats::new(guests.strangers),
+            window_bytes: if is_for_anyone { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES },
             home: Handle::current(),
             links,
         });
@@ -161,7 +168,7 @@ impl Door {
             // The seats are the key's, wherever it calls from.
             Some(seats) => seats.take(Ipv4Addr::LOCALHOST.into()),
             None => {
-                tcp::hold_little(socket.get_ref())?;
+                tcp::hold_little(socket.get_ref(), self.window_bytes)?;
                 self.strangers.take(address.ip())
             }
         };

@@ -8,6 +8,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 const BACKLOG: u32 = 4096;
+const UNSENT_BYTES: u32 = 128 << 10;
 
 /// How long to stop accepting after an error such as running out of descriptors, which would otherwise spin.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -22,11 +23,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
-/// Keeps the kernel from holding megabytes for a peer that does not read. Bytes on their way are not limited.
-pub(crate) fn hold_little(stream: &TcpStream) -> io::Result<()> {
+/// Keeps the kernel from holding megabytes for a peer that does not read, or that sends more than is read.
+///
+/// Bytes on their way to the peer are not limited. The peer can send about `window_bytes` in a round trip.
+pub fn hold_little(stream: &TcpStream, window_bytes: usize) -> io::Result<()> {
+    let socket = SockRef::from(stream);
     #[cfg(target_os = "linux")]
-    SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
-    Ok(())
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    socket.set_recv_buffer_size(window_bytes)
 }
 
 /// Sends without delay, and fails the connection once the peer's machine has been silent for `patience`.

@@ -4,6 +4,8 @@
 //! A replay is dearer still, since its votes are on a bundle of its own, and anyone can copy one out of the log.
 //! So while such waste is pouring in, a link must have earned its speed with new receipts, and all others share a
 //! small toll. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
+//!
+//! Links that are known to bring waste have a toll of their own, so a new link does not wait its turn among them.
 
 #[cfg(test)]
 mod tests;
@@ -35,7 +37,11 @@ pub(crate) struct Alarm {
 
 /// How many payments one link may submit without paying the toll.
 #[derive(Default)]
-pub(crate) struct Credit(usize);
+pub(crate) struct Credit {
+    payments: usize,
+    /// Whether the link has brought waste, and nothing new since.
+    blamed: bool,
+}
 
 impl Alarm {
     pub(crate) fn new(now: Instant) -> Self {
@@ -80,18 +86,24 @@ fn vote_times<'a>(batch: &'a ReceiptBatch, entry: &'a BatchEntry) -> impl Iterat
 }
 
 impl Credit {
-    pub(crate) fn handle_receipts(&mut self, count: usize) {
-        self.0 = (self.0 + EARNED_BY_RECEIPT * count).min(MAX_CREDIT);
+    pub(crate) fn handle_receipts(&mut self, new: usize) {
+        self.payments = (self.payments + EARNED_BY_RECEIPT * new).min(MAX_CREDIT);
+        self.blamed = new == 0;
     }
 
     pub(crate) fn handle_invalid(&mut self, count: usize) {
-        self.0 = self.0.saturating_sub(LOST_BY_INVALID * count);
+        self.payments = self.payments.saturating_sub(LOST_BY_INVALID * count);
+        self.blamed |= count > 0;
     }
 
     /// How many of `wanted` payments it covers.
     pub(crate) fn spend(&mut self, wanted: usize) -> usize {
-        let covered = wanted.min(self.0);
-        self.0 -= covered;
+        let covered = wanted.min(self.payments);
+        self.payments -= covered;
         covered
+    }
+
+    pub(crate) fn is_blamed(&self) -> bool {
+        self.blamed
     }
 }

@@ -44,3 +44,18 @@ fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
     assert!(!is_new([9; 5]));
     assert!(is_new([1, 1, 1, 1, 10]), "its last vote came after an outage");
 }
+
+#[test]
+fn a_forgery_or_a_replay_is_blamed_on_its_link_until_it_brings_something_new() {
+    let mut credit = Credit::default();
+    credit.handle_invalid(0);
+    assert!(!credit.is_blamed());
+    for waste in
+        [|credit: &mut Credit| credit.handle_invalid(1), |credit: &mut Credit| credit.handle_receipts(0)]
+    {
+        waste(&mut credit);
+        assert!(credit.is_blamed());
+        credit.handle_receipts(1);
+        assert!(!credit.is_blamed());
+    }
+}

@@ -97,6 +97,7 @@ struct Connection {
 impl Connection {
     async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         tcp::tune(&socket, PATIENCE)?;
+        tcp::hold_little(&socket, MAX_BUFFER_BYTES)?;
         match tls {
             Some(tls) => self.answer(timeout(PATIENCE, tls.accept(socket)).await??).await,
             None => self.answer(socket).await,

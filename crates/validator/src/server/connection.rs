@@ -16,6 +16,8 @@ use super::pruning::Pruning;
 use crate::rules::{Client, Sender, Submission};
 
 const OUTBOX_BYTES: usize = 1 << 20;
+/// All of it is read, copied and held for nothing if the stranger never reads.
+const STRANGER_OUTBOX_BYTES: usize = 128 << 10;
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The shortest frame is as much work for the thread that makes seals as receiving this many bytes.
@@ -25,7 +27,7 @@ const LEAST_FRAME_BYTES: usize = 4 << 10;
 const FOLLOW_BYTES: usize = 64 << 10;
 
 /// Requests for bodies that may wait on one link before it is no longer read.
-const BODY_REQUESTS: usize = 16;
+const BODY_REQUESTS: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct Shared {
@@ -47,7 +49,8 @@ struct Connection {
 pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: Toll, link: Link) {
     let (peer, address, unseated) = (link.peer(), link.peer_address(), link.unseated());
     let (mut receiver, mut writer) = link.split();
-    let (outbox, drain) = outbox(OUTBOX_BYTES);
+    let (outbox, drain) =
+        outbox(if let Sender::Listed(_) = sender { OUTBOX_BYTES } else { STRANGER_OUTBOX_BYTES });
     let connection = Connection { shared, client, sender, peer, outbox };
     let mut joined = false;
     let converse = async {

@@ -5,15 +5,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, History};
 use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Record, Sequence, Utterance};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 
-use super::blocking;
 use super::mending::Damage;
 use crate::rules::{Amnesia, Identity, check_shown};
 
@@ -22,6 +22,12 @@ const TAIL_ENTRIES: usize = 1024;
 
 /// How many records one read returns.
 const RUN: u64 = 128;
+
+/// After a stranger's read, the next waits this many times as long as it took. So strangers get a quarter of one
+/// thread's time at the disk, and the busier that payments keep the machine, the fewer reads that is.
+const STRANGERS_REST: u32 = 3;
+/// A read that took very long was stalled, not dear.
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// Reads from disk are rationed, so that strangers cannot take the archives' share or the writer's.
 #[derive(Clone, Copy)]
@@ -156,12 +162,19 @@ impl Feed {
         work: impl FnOnce(&History) -> T + Send + 'static,
     ) -> T {
         let turn = self.reads[standing as usize].clone().acquire_owned().await;
-        let history = self.history.clone();
-        blocking(move || {
+        let (history, (reply, outcome)) = (self.history.clone(), oneshot::channel());
+        tokio::task::spawn_blocking(move || {
             // The turn goes with the thread, since a client that asks for something else does not stop the read.
-            let _turn = turn;
-            work(&history)
-        })
-        .await
+            let (_turn, began) = (turn, Instant::now());
+            let _client_has_moved_on = reply.send(work(&history));
+            if let Standing::Stranger = standing {
+                std::thread::sleep(began.elapsed().saturating_mul(STRANGERS_REST).min(LONGEST_REST));
+            }
+        });
+        match outcome.await {
+            Ok(value) => value,
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
