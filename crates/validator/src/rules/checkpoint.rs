@@ -31,6 +31,8 @@ pub(super) struct Checkpoint {
     /// Log bytes written and not yet paid for with a slice. Negative after a slice.
     owed_bytes: i64,
     least_spacing: u64,
+    /// Whether a slice was replayed that another version had sharded differently.
+    resharded: bool,
 }
 
 impl Slices {
@@ -44,7 +46,13 @@ impl Slices {
 impl Checkpoint {
     pub(super) fn new(shards: usize, cycle_bytes: u64) -> Self {
         let least_spacing = cycle_bytes / shards as u64;
-        Self { written_at: vec![Sequence(0); shards], cursor: 0, owed_bytes: 0, least_spacing }
+        Self {
+            written_at: vec![Sequence(0); shards],
+            cursor: 0,
+            owed_bytes: 0,
+            least_spacing,
+            resharded: false,
+        }
     }
 
     pub(super) fn replay_from(&self) -> Sequence {
@@ -71,8 +79,19 @@ impl Checkpoint {
 
     pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Slices) {
         for (shard, saved) in slices.0 {
+            self.resharded |= !ranges.is_of_shard(&saved, usize::from(shard));
             ranges.restore_shard(saved);
             self.mark(usize::from(shard), sequence);
+        }
+    }
+
+    /// Ends a replay of a log whose checkpoint starts at `replay_from`.
+    ///
+    /// Some old slices and some new ones do not cover every account between them. So after a change of shards
+    /// nothing more may be pruned until a whole cycle has been written afresh.
+    pub(super) fn finish_replay(&mut self, replay_from: Sequence) {
+        if self.resharded {
+            self.written_at.fill(replay_from);
         }
     }
 

@@ -63,6 +63,7 @@ impl Memory {
             let digested = digest(identity, pace, memory.salt, &entry, sequence >= recent_from);
             memory.restore(digested.ok_or(Error::Foreign(sequence))?);
         }
+        memory.checkpoint.finish_replay(newest.replay_from);
         Ok(memory)
     }
 

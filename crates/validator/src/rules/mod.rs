@@ -70,7 +70,7 @@ pub struct Pace {
     pub recent_payments: usize,
     /// A checkpoint of few accounts is still spread over this much log.
     pub checkpoint_cycle_bytes: u64,
-    /// The range table has `1 << shard_bits` shards. It must never change for an existing log.
+    /// The range table has `1 << shard_bits` shards. It must never fall for an existing log.
     pub shard_bits: u8,
 }
 

@@ -107,6 +107,13 @@ impl Ranges {
         }
     }
 
+    /// Whether a slice's accounts all belong in the shard that it is said to be of.
+    pub(super) fn is_of_shard(&self, saved: &SavedShard, shard: usize) -> bool {
+        let mut keys =
+            saved.compact.iter().map(|(key, _)| key).chain(saved.scattered.iter().map(|(key, _)| key));
+        keys.all(|&key| self.index(key) == shard)
+    }
+
     /// Takes everything in a checkpoint's slice.
     pub(super) fn restore_shard(&mut self, saved: SavedShard) {
         if let Some(&(key, _)) = saved.compact.first() {
@@ -126,15 +133,19 @@ impl Ranges {
         }
     }
 
+    fn shard(&mut self, key: AccountKey) -> &mut Shard {
+        let index = self.index(key);
+        &mut self.shards[index]
+    }
+
     /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same
     /// few seconds, on every validator at once.
-    fn shard(&mut self, key: AccountKey) -> &mut Shard {
+    fn index(&self, key: AccountKey) -> usize {
         let uniform =
             f64::from(u32::from_le_bytes(*key.0.first_chunk().expect("16 bytes hold 4"))) / TWO_TO_THE_32;
         // IEEE 754 fixes every bit of a square root, so an account's shard is the same on any machine.
         let sloped = (1.0 + 3.0 * uniform).sqrt() - 1.0;
-        let index = (sloped * self.shards.len() as f64) as usize;
-        &mut self.shards[index]
+        (sloped * self.shards.len() as f64) as usize
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A timestamp can never be taken back, so one wrong reading of the wall clock could put a validator in the
 //! future for years. Small steps are followed. A leap is followed only if the witness's clock has made it too;
-//! until then time runs on from the last believed reading, and an alarm is raised.
+//! until then time runs on from the last believed reading, and an alarm is raised. Steps that the witness has not
+//! made add up, so a clock that runs away in small ones is caught as a leap too.
 
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use super::Moment;
 
 /// Two clocks that differ by more than this do not agree.
 const LEAP: Duration = Duration::from_secs(5);
+
+/// A clock may gain or lose one part in this many for ever. That is twice the most that NTP slews by.
+const DRIFT: u32 = 1000;
 
 /// A time that was believed at some uptime, and so can be carried forward.
 #[derive(Clone, Copy)]
@@ -52,7 +56,10 @@ impl Timekeeper {
         self.alarm = !agrees(expected) && !agrees(witness);
         // In doubt, it is at least as late as both clocks say.
         let time = if self.alarm { expected.max(now.wall.min(witness)) } else { now.wall };
-        self.believed = Anchor { time, uptime: now.uptime };
+        let drift = now.uptime.saturating_sub(self.believed.uptime) / DRIFT;
+        let is_unconfirmed = !self.alarm && !agrees(witness);
+        let believed = if is_unconfirmed { time.clamp(expected - drift, expected + drift) } else { time };
+        self.believed = Anchor { time: believed, uptime: now.uptime };
         time
     }
 

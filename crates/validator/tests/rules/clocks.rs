@@ -45,6 +45,18 @@ fn a_leap_is_followed_only_once_the_witness_agrees() {
 }
 
 #[test]
+fn small_steps_that_add_up_to_a_leap_are_not_followed() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    for _ in 0..100 {
+        site.now.wall = site.now.wall + Duration::from_secs(2);
+        let sealed = site.heartbeat(&mut running).seal.header.timestamp;
+        assert!(sealed.since(site.witness_clock) < Duration::from_secs(11));
+    }
+    assert!(running.stamper.clock_alarm());
+}
+
+#[test]
 fn a_wrong_witness_clock_is_ignored() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();

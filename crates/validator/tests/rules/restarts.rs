@@ -288,3 +288,21 @@ fn mending_never_replaces_an_entry_with_another() {
     history.mend(&entry).unwrap();
     assert_eq!(history.entry(entry.sequence()).unwrap(), entry);
 }
+
+#[test]
+fn a_change_of_shards_loses_no_account_however_soon_the_log_is_pruned() {
+    for (earlier, later) in [(0, 3), (2, 5), (3, 9), (5, 6), (8, 20)] {
+        let (mut site, mut running) = busy_site();
+        (0..earlier).for_each(|_| _ = site.heartbeat(&mut running));
+        let mut last = site.commit(&mut running, &[]);
+        site.pace.shard_bits += 1;
+        running = site.start().unwrap();
+        for _ in 0..later {
+            let next = site.commit(&mut running, &[]);
+            assert!(next.entry.head.replay_from >= last.entry.head.replay_from);
+            last = next;
+        }
+        running.chain.pruner().prune(last.entry.head.replay_from.0).unwrap();
+        assert_remembers(&mut site, last.record);
+    }
+}

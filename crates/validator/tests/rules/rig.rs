@@ -29,6 +29,7 @@ pub struct Site {
     pub disk: MemoryDisk,
     pub witness_disk: MemoryDisk,
     pub witness: Witness,
+    pub pace: Pace,
     pub now: Moment,
     pub witness_clock: Timestamp,
     sessions: u64,
@@ -56,7 +57,17 @@ impl Site {
         open(&identity, &witness_disk).create().unwrap();
         let witness = Witness::new(open(&identity, &witness_disk), 0);
         let now = Moment { wall: Sample::EPOCH, uptime: Duration::ZERO };
-        Self { sample, identity, disk, witness_disk, witness, now, witness_clock: Sample::EPOCH, sessions: 0 }
+        Self {
+            sample,
+            identity,
+            disk,
+            witness_disk,
+            witness,
+            pace: PACE,
+            now,
+            witness_clock: Sample::EPOCH,
+            sessions: 0,
+        }
     }
 
     pub fn wait(&mut self, time: Duration) {
@@ -72,8 +83,8 @@ impl Site {
     pub fn start(&mut self) -> Result<Running, ReconcileError> {
         let mut chain = open(&self.identity, &self.disk);
         let (session, status) = self.reconcile(Phase::Starting, &mut chain, usize::MAX)?.unwrap();
-        let memory = Memory::replay(&self.identity, &PACE, chain.history()).unwrap();
-        let mut stamper = Stamper::new(self.identity.clone(), PACE, memory, status, self.now.uptime);
+        let memory = Memory::replay(&self.identity, &self.pace, chain.history()).unwrap();
+        let mut stamper = Stamper::new(self.identity.clone(), self.pace, memory, status, self.now.uptime);
         stamper.handle_receiving(true);
         Ok(Running { chain, stamper, session })
     }
