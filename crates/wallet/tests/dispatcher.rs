@@ -312,3 +312,18 @@ fn each_submission_gets_its_own_outcome_and_a_forged_twin_spoils_nothing() {
     told.sort_unstable();
     assert_eq!(told, [(1, false), (2, true), (3, true), (4, false)]);
 }
+
+#[test]
+fn retries_that_can_go_nowhere_do_not_shut_out_the_others() {
+    let mut bench = Bench::new(2);
+    bench.flood(0, 8192 + 200);
+    let stuck = bench.sent().remove(&0).unwrap();
+    // Route 1 takes a window of them, and answers none.
+    bench.fail(0, &stuck, Failure::Early);
+    assert_eq!(bench.sent()[&1].len(), 8192);
+    bench.pass(1);
+    let payment = bench.pay(1);
+    bench.sent();
+    bench.fail(1, &[payment], Failure::Early);
+    assert_eq!(bench.sent(), [(0, vec![payment])].into());
+}

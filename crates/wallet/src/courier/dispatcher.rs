@@ -8,7 +8,7 @@
 //! by earlier prompt receipts. A retry waits for room in a window that halves whenever its route is busy or late.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +29,6 @@ const HEDGE_PRICE: u32 = 2;
 const MAX_HEDGE_CREDIT: u32 = 16_384 * HEDGE_PRICE;
 /// How often hedges and retries look for a route, if no answer makes them.
 const RETRY_TICK: Duration = Duration::from_millis(10);
-/// How many retries in a row may find no route before the rest are left for later.
-const MAX_PASSED_OVER: usize = 64;
 
 /// What became of a copy that brought no receipt.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -325,11 +323,8 @@ impl Dispatcher {
 
     fn send_retries(&mut self, now: Timestamp) {
         self.retried_at = now;
-        // A retry shuns the route that it failed on, so the next in line may find room where it found none.
-        let mut passed_over = Vec::new();
-        while passed_over.len() < MAX_PASSED_OVER
-            && let Some(id) = self.retries.pop()
-        {
+        let mut passed_over = BTreeSet::new();
+        while let Some(id) = self.retries.pop(&passed_over) {
             let Some(flight) = self.flights.get(&id).filter(|flight| flight.wait == Wait::ForRoute) else {
                 continue;
             };
@@ -340,10 +335,9 @@ impl Dispatcher {
                     self.routes.note_retry_sent(route);
                     self.send(now, id, route, true);
                 }
-                None => passed_over.push(id),
+                None => _ = passed_over.insert(self.retries.push(id, flight)),
             }
         }
-        passed_over.into_iter().for_each(|id| self.retries.push(id, &self.flights[&id]));
     }
 
     fn send(&mut self, now: Timestamp, id: PaymentId, route: usize, is_retry: bool) {
