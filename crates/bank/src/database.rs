@@ -11,6 +11,7 @@ use crate::Error;
 use crate::ledger::{Books, Changes, Credit, Dispute, Totals};
 
 const CACHE_BYTES: u64 = 128 << 20;
+const KEYSPACES: [&str; 5] = ["totals", "deposits", "credits", "disputes", "positions"];
 const ORDERS_KEY: &[u8] = b"orders";
 
 /// How far into one of its sources a write brings the books.
@@ -38,15 +39,11 @@ impl Database {
         let database = fjall::Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES).open()?;
         // What a killed predecessor wrote may not have reached the disk, and is about to be signed for.
         database.persist(PersistMode::SyncAll)?;
-        let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        let books = Self {
-            totals: keyspace("totals")?,
-            deposits: keyspace("deposits")?,
-            credits: keyspace("credits")?,
-            disputes: keyspace("disputes")?,
-            positions: keyspace("positions")?,
-            database,
-        };
+        check_none_lost(&database)?;
+        let [totals, deposits, credits, disputes, positions] =
+            KEYSPACES.map(|name| database.keyspace(name, KeyspaceCreateOptions::default));
+        let (totals, deposits, credits) = (totals?, deposits?, credits?);
+        let books = Self { totals, deposits, credits, disputes: disputes?, positions: positions?, database };
         // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
         Ok(sync_folders(folder).map(|()| books)?)
     }
@@ -121,6 +118,18 @@ impl Books for Database {
         }
         Ok(overlapping)
     }
+}
+
+/// fjall drops a keyspace that lacks one of its files, and would make it again empty. Sums without the names of what
+/// they count would count it all twice. Only a first start that was cut short may leave some missing.
+fn check_none_lost(database: &fjall::Database) -> Result<(), Error> {
+    let found: Vec<_> = KEYSPACES.into_iter().filter(|name| database.keyspace_exists(name)).collect();
+    for name in found.iter().filter(|_| found.len() < KEYSPACES.len()) {
+        if !database.keyspace(name, KeyspaceCreateOptions::default)?.is_empty()? {
+            return Err(Error::Inconsistent("part of the books is gone; remove `books` to rebuild them"));
+        }
+    }
+    Ok(())
 }
 
 fn deposit_key(account: &PublicKey, name: &str) -> Vec<u8> {

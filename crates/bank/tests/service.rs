@@ -196,6 +196,29 @@ async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk
 }
 
 #[tokio::test]
+async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_rebuilt() {
+    let mut rig = Rig::start().await;
+    (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
+    let before = rig.until(0, |standing| standing.received == 30).await;
+    let books = rig.config.data.join("books");
+    for keyspace in 0..5 {
+        rig.stop().await;
+        let folders = std::fs::read_dir(books.join("keyspaces")).unwrap().map(|entry| entry.unwrap().path());
+        // The first is the store's own.
+        let mut folders: Vec<_> = folders.filter(|folder| !folder.ends_with("0")).collect();
+        folders.sort();
+        std::fs::remove_file(folders[keyspace].join("current")).unwrap();
+        for _ in 0..2 {
+            let started =
+                tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new()));
+            assert!(matches!(started.await, Ok(Err(Error::Inconsistent(_)))), "keyspace {keyspace}");
+        }
+        rig.restart_without(&[&books]).await;
+        assert_eq!(rig.standing(0).await.unwrap(), before);
+    }
+}
+
+#[tokio::test]
 async fn a_bank_refuses_another_banks_disk() {
     let mut rig = Rig::start().await;
     rig.stop().await;

@@ -163,6 +163,22 @@ async fn a_till_starts_again_when_its_cursor_is_refused() {
 }
 
 #[tokio::test]
+async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let mut file = sample.network.file().clone();
+    file.archives.push(archive(&sample, &[(sample.payment(0, 1, 0, 1), QUORUM)]).await);
+    let network = Arc::new(Network::new(file).unwrap());
+    let mut till = Till::open(&folder, network.clone(), sample.account(1), 0).unwrap();
+    timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+    till.close().await;
+
+    let drawer = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_file(drawer.join("keyspaces/2/current")).unwrap();
+    let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
+    assert!(refusal.to_string().contains("ids are gone"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_wallet_fills_the_holes_it_is_told_of_and_outlasts_a_false_overlap() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let (own, mut seen) = (sample.clone(), Vec::<Payment>::new());

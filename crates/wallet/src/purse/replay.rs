@@ -20,10 +20,16 @@ impl Purse {
             Entry::Added(payment) => {
                 let terms = &payment.terms;
                 terms.payer == self.account()
-                    && terms.offset.0.checked_add(terms.amount.0).is_some_and(|end| end <= terms.allowance.limit.0)
+                    && terms
+                        .offset
+                        .0
+                        .checked_add(terms.amount.0)
+                        .is_some_and(|end| end <= terms.allowance.limit.0)
                     && !self.held.contains_key(&payment.id(&self.network))
             }
-            Entry::Contested(id, _) | Entry::Confirmed(id, _) | Entry::Dead(id, ..) => self.open.contains_key(id),
+            Entry::Contested(id, _) | Entry::Confirmed(id, _) | Entry::Dead(id, ..) => {
+                self.open.contains_key(id)
+            }
         };
         fits.then(|| self.apply(entry)).ok_or(Misfit)
     }

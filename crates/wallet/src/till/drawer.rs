@@ -26,6 +26,14 @@ impl Drawer {
         // What a killed predecessor wrote may not have reached the disk.
         database.persist(PersistMode::SyncAll)?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        // fjall drops a keyspace that lacks one of its files. Without its ids, a till would take every payment again.
+        let (found, lost): (Vec<_>, Vec<_>) =
+            ["takings", "ids"].into_iter().partition(|name| database.keyspace_exists(name));
+        if let ([found], [lost]) = (&found[..], &lost[..])
+            && !keyspace(found)?.is_empty()?
+        {
+            return Err(std::io::Error::other(format!("the till's {lost} are gone")).into());
+        }
         let drawer = Self {
             network,
             takings: keyspace("takings")?,

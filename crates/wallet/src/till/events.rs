@@ -43,7 +43,9 @@ impl Events {
             serde_json::from_slice(data).map_err(|error| CallError::Malformed(error.to_string()))?;
         let proof = ProofFile::decode(&self.network, &proof.0).ok();
         match proof.and_then(|proof| Fate::verify(&self.network, id, proof)) {
-            Some(Fate::Paid(paid)) if paid.receipt.payment().terms.payee == self.account => Ok((cursor, paid)),
+            Some(Fate::Paid(paid)) if paid.receipt.payment().terms.payee == self.account => {
+                Ok((cursor, paid))
+            }
             _ => Err(CallError::Malformed(format!("it has no receipt that shows {id} paid to this account"))),
         }
     }
