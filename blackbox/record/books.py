@@ -20,7 +20,13 @@ async def settle_meanwhile(session: Session) -> None:
 
 
 async def close(session: Session) -> None:
+    """The last statement's cut is the log that every vote is looked for in, so no payment may be sent after it.
+
+    Even an old one can earn a new vote, from a validator that missed it the first time.
+    """
     run, folder = session.command, session.folder
+    await _spoil_receipts(session)
+    session.closed = True
     await run("settle", "--statements", "books", step="settle")
     statements = sorted(folder.glob("books/statement-*.json"))
     if not statements:
@@ -33,7 +39,6 @@ async def close(session: Session) -> None:
         *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
         run("settle", "--statements", "books", "--check", step="recheck"),
         _spoil_books(session),
-        _spoil_receipts(session),
     )
 
 

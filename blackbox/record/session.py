@@ -26,6 +26,7 @@ class Session:
         self.confirmed: list[Payment] = []
         self.sent: list[Payment] = []
         self.until = 0
+        self.closed = False
 
     def running(self) -> bool:
         return now() < self.until
@@ -44,6 +45,7 @@ class Session:
         self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now())
 
     async def submit(self, payment: Payment, gateway: int) -> Answer:
+        assert not self.closed, "its votes could lie beyond the last cut"
         gateway %= len(self.network.gateways)
         answer = await call("POST", f"{self.network.gateways[gateway]}/v1/payments", {"payment": encoded(payment)})
         if answer.status:

@@ -16,6 +16,7 @@ from ..check import CHECKS, SLOW, History
 from ..journal import SECOND
 from ..local.scenarios import SMALLEST
 from ..protocol.log import Stamp
+from ..protocol.proof import Endorsement, Vote
 
 SPOILERS = []
 
@@ -179,6 +180,22 @@ def a_validator_rewrites_its_log(h):
     for log in h.export.logs[:2]:
         for record in log:
             record.stamps.clear()
+
+
+def last_vote(h: History) -> tuple[int, Vote]:
+    return max(h.proofs(Endorsement), key=lambda r: max(v.timestamp for v in r.votes.values())).votes.copy().popitem()
+
+
+@caught_by("every_vote_given_out_is_in_the_log")
+def a_log_ends_just_before_a_vote(h):
+    validator, vote = last_vote(h)
+    del h.export.logs[validator][vote.sequence :]
+
+
+@caught_by("every_vote_given_out_is_in_the_log")
+def one_vote_is_left_out_of_its_record(h):
+    validator, vote = last_vote(h)
+    h.export.logs[validator][vote.sequence].stamps.remove(vote.stamp)
 
 
 @caught_by("honest_validators_stamp_by_the_rules")
