@@ -12,12 +12,19 @@ from pathlib import Path
 from . import local
 from .check import judge
 from .local.scenarios import SCENARIOS
-from .record import record
+from .record import Recording, new_session
+from .watch import watch
 
 
 def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
-    asyncio.run(record(options.network, keys, options.out, tallyline, options.seconds, options.rate, options.seed))
+    session = new_session(options.network, keys, options.out, tallyline, options.seed)
+    asyncio.run(Recording(session).run(options.seconds, options.rate))
+    return True
+
+
+def _watch(options) -> bool:
+    asyncio.run(watch(options.network, options.faults, options.out, options.start_at, options.seconds))
     return True
 
 
@@ -52,7 +59,9 @@ def main() -> int:
     command.set_defaults(run=_local)
     command.add_argument("--out", type=path, help="the folder to make for the records")
     command.add_argument("--only", action="append", choices=SCENARIOS)
-    command.add_argument("--at-once", type=int, default=2 if os.cpu_count() >= 16 else 1, help="scenarios side by side")
+    command.add_argument(
+        "--at-once", type=int, default=min(3, max(1, os.cpu_count() // 8)), help="scenarios side by side"
+    )
 
     command = commands.add_parser("record", parents=[shared], help="use a running network, and write down what happens")
     command.set_defaults(run=_record)
@@ -63,6 +72,14 @@ def main() -> int:
     command.add_argument("--out", type=path, required=True)
     command.add_argument("--seconds", type=float, required=True)
     command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
+
+    command = commands.add_parser("watch", help="write down when faults that someone else carries out begin and end")
+    command.set_defaults(run=_watch)
+    command.add_argument("--network", type=path, required=True)
+    command.add_argument("--faults", type=path, required=True, help="the faults to expect: see the README")
+    command.add_argument("--start-at", type=float, required=True, help="the Unix time from which they count")
+    command.add_argument("--out", type=path, required=True)
+    command.add_argument("--seconds", type=float, required=True)
 
     command = commands.add_parser("check", help="judge records")
     command.set_defaults(run=_check)

@@ -66,3 +66,5 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Power cuts](power-cuts.md): the same for wallets, tills and banks.
 - [Schemathesis](schemathesis.md): the HTTP APIs against their own documents.
 - [A devnet's processes](devnet-processes.md): ports, and ending with the parent.
+- [Votes beyond the cut](votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
+- [Overload, from outside](overload-from-outside.md): giving a network a capacity small enough to check in full.

@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from . import auditing, finality, liveness, money, validators  # noqa: F401 (they register their checks)
+from . import auditing, clocks, finality, latecomers, liveness, money, overload, validators  # noqa: F401 (their checks)
 from .history import History
 from .registry import CHECKS, SLOW, STUCK, WRONG
 
@@ -43,6 +43,7 @@ def _figures(h: History) -> dict:
         "seals": sum(map(len, h.export.logs)),
         "statements": len(h.statements),
         "accused": sorted(validators.accused(h)),
+        "shed": sum(answer["body"].get("code") == "busy" for answer in h.events["answer"]),
         "timed": len(timed),
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
         "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,

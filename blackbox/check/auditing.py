@@ -45,6 +45,24 @@ def every_source_can_be_audited(h: History):
                 yield f"{' '.join(command['arguments'])}: {command['error']}"
 
 
+@check("P2")
+def the_audit_orders_payments_by_their_ranges(h: History):
+    for command in h.commands("order"):
+        if all(id in h.ledger.confirmed for id in command["ids"]):
+            one, other = map(h.ledger.timing, command["ids"])
+            expected = "before" if one.max < other.min else "after" if other.max < one.min else "concurrent"
+            if [line.get("order") for line in command["lines"]] != [expected]:
+                yield f"{command['ids']} should be {expected}, and the audit says {command['lines']} {command['error']}"
+
+
+@check("P7")
+def true_receipts_are_accepted(h: History):
+    """Otherwise refusing the spoiled ones would show nothing."""
+    if not h.commands("unspoiled"):
+        yield "no receipt was verified"
+    yield from (f"a true receipt was refused: {c['error']}" for c in h.commands("unspoiled") if c["code"])
+
+
 @check("P7")
 def spoiled_files_are_refused(h: History):
     for command in h.commands("spoiled"):

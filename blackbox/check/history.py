@@ -30,6 +30,7 @@ class Fault:
     nodes: list[str]
     start: int
     end: float
+    offset: int = 0  # of a clock
 
 
 def indexes(nodes: list[str], *roles: str) -> set[int]:
@@ -47,8 +48,9 @@ class History:
             self.events[event["event"]].append(event)
         self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         self.till = journal.read(folder / "till.jsonl")
+        self.stall = journal.read(folder / "stall.jsonl")
         self.audit = journal.read(folder / "audit.jsonl")
-        self.background = journal.read(folder / "background.json")
+        self.background = [r for file in sorted(folder.glob("background*.json")) for r in journal.read(file) or [None]]
         self.statements = [json.loads(file.read_text()) for file in sorted(folder.glob("books/statement-*.json"))]
         self.export = Export([[] for _ in range(self.quorum.n)], {})
         if self.statements:
@@ -99,13 +101,18 @@ class History:
 
     @cached_property
     def faults(self) -> list[Fault]:
-        faults = [Fault(e["kind"], e["nodes"], e["start"], e["end"] or math.inf) for e in self.events["fault"]]
+        faults = [
+            Fault(e["kind"], e["nodes"], e["start"], e["end"] or math.inf, e.get("offset_ms", 0) * 1000)
+            for e in self.events["fault"]
+        ]
         for schedule in self.events["schedule"]:
             for fault in schedule["faults"]:
                 start = schedule["zero"] + fault["at_s"] * SECOND
                 seconds = fault["for_s"] + (RESTART_S if fault["kind"] in RESTARTS else 0)
                 nodes = [f"validator-{index}" for index in fault["validators"]]
-                faults.append(Fault(fault["kind"], nodes, start, start + seconds * SECOND))
+                faults.append(
+                    Fault(fault["kind"], nodes, start, start + seconds * SECOND, fault.get("offset_ms", 0) * 1000)
+                )
         return faults
 
     def validators_in(self, *kinds: str) -> set[int]:

@@ -9,10 +9,11 @@ from .registry import SLOW, STUCK, check
 
 LIMIT = SECOND
 RECOVERY = 5 * SECOND
+VOTES_AGAIN = 10 * SECOND
 
 
 def outages(h: History) -> list[tuple[int, float]]:
-    """The times with more than f validators faulty, or no sound gateway, each with the time allowed to recover."""
+    """The times with more than f validators faulty, no sound gateway or too much load, and the time to recover."""
     edges = sorted({edge for fault in h.faults for edge in (fault.start, fault.end)})
     found = []
     for start, end in zip(edges, edges[1:]):
@@ -20,16 +21,16 @@ def outages(h: History) -> list[tuple[int, float]]:
         too_many = len(indexes(nodes, "validator", "witness")) > h.quorum.beta
         if too_many or len(indexes(nodes, "gateway")) == len(h.network.gateways):
             found.append((start, end + RECOVERY))
-    return found
+    return sorted(found + [(fault.start, fault.end + RECOVERY) for fault in h.faults if fault.kind == "overload"])
 
 
-def latencies(h: History) -> list[tuple[dict, float]]:
+def latencies(h: History, kind: str = "honest") -> list[tuple[dict, float]]:
     """Each honest payment, and how long after it was due a receipt came that proved good."""
     first: dict[str, int] = {}
     for answer in h.answers:
         if answer["event"] == "answer" and isinstance(answer.get("proof"), Endorsement):
             first.setdefault(answer["proof"].payment.id, answer["at"])
-    honest = [sent for sent in h.events["sent"] if sent["kind"] == "honest"]
+    honest = [sent for sent in h.events["sent"] if sent["kind"] == kind]
     return [(sent, first.get(sent["payment"].id, math.inf) - sent["due"]) for sent in honest]
 
 
@@ -45,15 +46,20 @@ def _circumstances(h: History, time: int) -> str:
 
 @check("P4", STUCK)
 def every_honest_payment_confirms(h: History):
-    yield from (f"{sent['payment'].id} has no receipt" for sent, latency in latencies(h) if latency == math.inf)
+    for sent, latency in latencies(h) + latencies(h, "early"):
+        if latency == math.inf:
+            yield f"{sent['payment'].id} has no receipt"
     for report in h.background:
-        if report["honest_confirmed"] != report["honest"]:
+        if not report:
+            yield "a background load made no report"
+        elif report["honest_confirmed"] != report["honest"]:
             yield f"the background load has {report['honest_confirmed']} receipts for {report['honest']} payments"
 
 
 @check("P4", STUCK)
 def everything_comes_back_and_the_recording_ends(h: History):
     yield from (f"{event['nodes']} not ready after {event['kind']}" for event in h.events["not back"])
+    yield from (f"{event['kind']} was not seen to hit {event['nodes']}" for event in h.events["not seen"])
     yield from (f"{event['name']} quit with {event['code']}" for event in h.events["quit"])
     if h.events["out of patience"] or not h.events["finished"]:
         yield "some client never finished"
@@ -72,6 +78,28 @@ def honest_payments_take_a_second_at_most(h: History):
                 deadline = max(deadline, end + LIMIT)
         if deadline < sent["due"] + latency < math.inf:
             yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {_circumstances(h, sent['due'])}"
+
+
+@check("P4", SLOW)
+def a_returning_validator_votes_again(h: History):
+    """Otherwise the others could hide that it never came back. Not claimed if it meets another fault meanwhile."""
+    for fault in h.faults:
+        deadline = fault.end + VOTES_AGAIN
+        for v in indexes(fault.nodes, "validator", "witness") - h.liars:
+            own = [(f.start, f.end) for f in h.faults if v in indexes(f.nodes, "validator", "witness")]
+            disturbed = any(start < deadline and fault.end < end for start, end in own)
+            voted = any(stamps and fault.end < seal.timestamp <= deadline for seal, stamps in h.export.logs[v])
+            if not (voted or disturbed or deadline > h.events["started"][0]["until"]):
+                yield f"validator {v} did not vote after {fault.kind}, which ended {_circumstances(h, fault.end)}"
+
+
+@check("P1", STUCK)
+def readers_finish_what_a_payer_abandons(h: History):
+    """A payment with an honest vote and no rival is sent on by the readers until it is confirmed."""
+    hopeless = {sent["payment"].id for sent in h.events["sent"] if sent["kind"] == "hopeless"}
+    for id in h.ledger.payments.keys() - h.confirmed.keys() - h.timings.keys() - hopeless:
+        if h.ledger.votes[id].keys() - h.liars and not h.ledger.against[id]:
+            yield f"{id} was left with the votes of {sorted(h.ledger.votes[id])}"
 
 
 @check("bank", SLOW)

@@ -16,7 +16,7 @@ def no_money_is_confirmed_twice(h: History):
     known = h.ledger.payments | {sent["payment"].id: sent["payment"] for sent in h.events["sent"]}
     called_confirmed = {id: known[id] for id in h.timings if id in known} | h.confirmed
     yield from (f"{one.id} and {other.id} overlap" for one, other in rival_pairs(called_confirmed.values()))
-    yield from (f"the background load saw {r['check']['examples']}" for r in h.background if r["violations"])
+    yield from (f"the background load saw {r['check']['examples']}" for r in h.background if r and r["violations"])
 
 
 @check("P8")
@@ -169,3 +169,25 @@ def a_till_misses_nothing_and_a_restored_wallet_pays(h: History):
     yield from (f"the till lacks {id}" for id in {bill.id for bill in bills} - {line["id"] for line in h.till})
     if not any(bill.reference == b"after-restore" for bill in bills):
         yield "the restored wallet could not pay"
+
+
+@check("wallet")
+def a_till_that_was_offline_gets_what_it_missed_and_no_more(h: History):
+    shown = Counter(line["id"] for line in [line for c in h.commands("stall") for line in c["lines"]] + h.stall)
+    due = Counter(bill.id for bill in _bills(h))
+    yield from (f"it showed {id} {shown[id]} times" for id in (shown - due) + (due - shown))
+
+
+@check("archive")
+def an_accounts_history_has_each_payment_once(h: History):
+    for history in h.events["history"]:
+        party = "payer" if history["direction"] == "outgoing" else "payee"
+        own = {id: p for id, p in h.confirmed.items() if str(getattr(p, party)) == history["account"]}
+        name = f"archive-{history['archive']}'s {history['direction']} history of {history['account']}"
+        listed = {id for id, state in history["rows"] if state == "confirmed"}
+        counts = Counter(id for id, _ in history["rows"])
+        yield from (f"{name} has {id} {count} times" for id, count in counts.items() if count > 1)
+        yield from (f"{name} has another's or an unconfirmed {id}" for id in listed - own.keys())
+        for id in own.keys() - listed:
+            if h.must_converge(id) and (party == "payer" or own[id].payer != own[id].payee):
+                yield f"{name} lacks {id}"

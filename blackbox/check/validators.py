@@ -1,16 +1,17 @@
 """P5 and P6: what honest validators sign, whatever was done to them."""
 
+import itertools
 import math
 from collections import Counter
 
 from ..journal import SECOND
+from ..protocol.payment import Account
 from ..protocol.proof import Death, Endorsement
 from .history import History, indexes
 from .ledger import rival_pairs, stamped
 from .registry import STUCK, check
 
 MOST_AHEAD = 30 * SECOND
-MOST_LEAP = 5 * SECOND
 CRASHES = ("kill", "power_loss")
 
 
@@ -55,12 +56,17 @@ def honest_validators_stamp_by_the_rules(h: History):
             yield f"validator {validator} stamped the rivals {one.id} and {other.id}"
 
 
-@check("P5")
-def no_clock_leap_is_followed_alone(h: History):
-    for finished in h.events["finished"]:
-        for validator in h.honest:
-            if h.ledger.heads[validator] > finished["at"] + MOST_LEAP:
-                yield f"validator {validator} signed the future time {h.ledger.heads[validator]}"
+@check("P8")
+def nothing_is_stamped_below_a_floor(h: History):
+    for validator in h.honest:
+        floors: dict[Account, int] = {}
+        for _, votes in itertools.groupby(stamped(h.export, validator), key=lambda vote: vote[0].sequence):
+            payments = [payment for _, payment in votes]
+            for payment in payments:
+                if payment.offset < floors.get(payment.payer, 0):
+                    yield f"validator {validator} stamped {payment.id} below the floor {floors[payment.payer]}"
+            for payment in payments:
+                floors[payment.payer] = max(payment.floor, floors.get(payment.payer, 0))
 
 
 def accused(h: History) -> set[int]:

@@ -1,5 +1,6 @@
-"""Faults made with signals, files and config alone. Each returns once its nodes are back."""
+"""Faults made with signals, files, config and load alone. Each returns once its nodes are back."""
 
+import asyncio
 import signal
 import socket
 import time
@@ -8,7 +9,9 @@ from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from ..journal import now
+from ..journal import SECOND, now
+from ..protocol.signatures import SecretKey
+from ..record.http import gauge
 from .lying_archive import lying_archive
 from .rig import Node, Rig, free_ports, wait_until
 
@@ -118,3 +121,47 @@ def lie_to_bank(rig: Rig, bank: Node, archive: Node) -> None:
     with rig.fault("lying archive", [bank]):
         bank.argv[-1] = str(rig.edited_config(bank, {}, {archive.http: lying_archive(archive.http)}))
         _restart(rig, bank)
+
+
+def ration(rig: Rig, capacity: int, memory_s: int) -> None:
+    """Gives validators the same small capacity on any machine: they take the gateways for strangers, who have a quota.
+
+    Each then sheds different bundles, as validators that are short of CPU do. Bundles are made seldom, because
+    the quota charges for each, and would otherwise go on bundles of one payment.
+    """
+    gateways = tomllib.loads(rig.network.read_text())["gateways"]
+    unknown = {gateway["link_key"]: SecretKey().public.hex() for gateway in gateways}
+    tuning = {"stranger_payments_per_s": capacity, "recent_payments": capacity * memory_s}
+    rig.reconfigure("validator", "tuning", tuning, network_edits=unknown)
+    rig.reconfigure(
+        "gateway", "relay", dict.fromkeys(("shortest_interval_ms", "longest_interval_ms", "max_wait_ms"), 100)
+    )
+    rig.journal.write("short memory")
+
+
+def overload(rig: Rig, capacity: int, seconds: int) -> None:
+    """A crowd asks for twice the capacity. The fault lasts until the last of them is answered or gives up.
+
+    First comes half of the capacity, which excuses nothing, and so shows that the capacity is there.
+    """
+    rig.load("background-half", "--network", rig.network, "--rate", capacity // 2, "--seconds", 4, "--seed", 3).wait()
+    start = int(time.time()) + 2
+    # Patient enough for all to be served at half of the capacity, the least that the check accepts.
+    options = ["--rate", 2 * capacity, "--seconds", seconds, "--start-at", start, "--patience-s", 3 * seconds]
+    rig.load("background-crowd", "--network", rig.network, *options, "--seed", 2).wait()
+    start *= SECOND
+    rig.journal.write("overload", capacity=capacity, start=start, end=start + seconds * SECOND)
+    rig.journal.write("fault", kind="overload", nodes=[], start=start, end=now())
+
+
+def make_forgetful(rig: Rig) -> None:
+    """Validators remember their votes, and keep their logs, for only a few seconds."""
+    tuning = {"recent_payments": 1500, "segment_kib": 128, "checkpoint_cycle_kib": 256}
+    rig.reconfigure("validator", "tuning", tuning, edits={"retention_s = 60": "retention_s = 5"})
+    rig.journal.write("short memory")
+
+
+def note_what_is_pruned(rig: Rig) -> None:
+    for node in rig.named("validator"):
+        first = asyncio.run(gauge(node.http, "tallyline_validator_first_sequence"))
+        rig.journal.write("pruned", validator=node.index, first=first or 0)

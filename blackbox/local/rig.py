@@ -99,6 +99,11 @@ class Rig:
             self._children.append(subprocess.Popen(list(map(str, argv)), **({"stdout": log, "stderr": log} | streams)))
         return self._children[-1]
 
+    def load(self, name: str, *options) -> subprocess.Popen:
+        """Starts the lab's load, whose report becomes part of the record."""
+        with (self.folder.parent / f"{name}.json").open("w") as report:
+            return self.spawn(name, [self.lab, "load", *options, "--json"], stdout=report)
+
     def start_devnet(self, validators: int) -> None:
         self.spawn("devnet", [self.tallyline, "devnet", "--dir", self.folder, "--validators", validators])
         manifest = self.folder / "devnet.json"
@@ -167,6 +172,19 @@ class Rig:
         _copy_edited(self.network, network, network_edits or {})
         _copy_edited(Path(node.argv[-1]), config, edits | {"network.toml": network.name})
         return config
+
+    def reconfigure(self, role: str, table: str, settings: dict[str, int], edits=None, network_edits=None) -> None:
+        """Starts every node of a role again, and from now on, with one more table and some edits in its config."""
+        nodes = self.named(role)
+        self.kill(nodes)
+        for node in nodes:
+            config = self.edited_config(node, edits or {}, network_edits)
+            with config.open("a") as file:
+                file.write(f"\n[{table}]\n" + "".join(f"{key} = {value}\n" for key, value in settings.items()))
+            node.argv[-1] = str(config)
+        self.start(nodes)
+        if not wait_until(lambda: all(node.is_ready() for node in self.nodes.values())):
+            raise RuntimeError(f"a {role} did not take {settings}: see {self.folder}/logs")
 
     def note_who_is_not_ready(self) -> None:
         missing = [name for name, node in self.nodes.items() if name not in self.retired and not node.is_ready()]

@@ -1,4 +1,4 @@
-"""The local runs. All but the smallest have 11 validators, so f = 2 and 9 make a quorum."""
+"""The local runs. With 11 validators f = 2 and 9 make a quorum; with 6, f = 1 and 5 do."""
 
 import json
 import subprocess
@@ -11,9 +11,12 @@ from . import faults
 from .rig import Rig, free_ports
 
 VALIDATORS = 11
+FEW = 6
 # After more than f were down, the promise of 1 s holds again 5 s after their return. This leaves time to see it.
 RECOVER_S = 7
 HOST_HEAD_START_S = 10
+# Payments a second in `overload`, and for how long validators remember their votes: as long as they do at the peak.
+CAPACITY, MEMORY_S = 800, 20
 
 
 @dataclass
@@ -21,6 +24,7 @@ class Scenario:
     seconds: int
     faults: Callable[[Rig], None]
     start: Callable[[Rig], None] = lambda rig: rig.start_devnet(VALIDATORS)
+    background_rate: int = 300
 
 
 def crashes(rig: Rig) -> None:
@@ -60,17 +64,46 @@ def disks(rig: Rig) -> None:
     faults.kill(rig, named("validator", 9), 2)
 
 
+def start_rationed(rig: Rig) -> None:
+    rig.start_devnet(FEW)
+    faults.ration(rig, CAPACITY, MEMORY_S)
+
+
+def overload(rig: Rig) -> None:
+    faults.overload(rig, CAPACITY, 20)
+
+
+def start_forgetful(rig: Rig) -> None:
+    """The last validator misses the first payments, and so is the only one that can stamp them when they come again."""
+    rig.start_devnet(FEW)
+    faults.make_forgetful(rig)
+    rig.kill(rig.named("validator", FEW - 1))
+
+
+def forgetting(rig: Rig) -> None:
+    named = rig.named
+    faults.kill(rig, named("validator", FEW - 1), 3)
+    time.sleep(12)
+    faults.wipe(rig, named("validator", 0) + named("archive", 0))
+    time.sleep(2)
+    faults.wipe(rig, named("witness", 1) + named("bank", 1))
+    time.sleep(2)
+    faults.kill(rig, named("validator") + named("gateway"), 1, "kill more than f")
+    time.sleep(RECOVER_S)
+    faults.note_what_is_pruned(rig)
+
+
 def one_crash(rig: Rig) -> None:
     time.sleep(1)
     faults.kill(rig, rig.named("validator", 0), 2)
 
 
-def hosted(seconds: int, *schedule: dict) -> Scenario:
+def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS) -> Scenario:
     """Faults that need `tallyline-lab host`: wrong clocks, cuts, power loss and liars."""
 
     def start(rig: Rig) -> None:
         places = [f"--on={role}=127.0.0.1" for role in ("validator", "gateway", "archive", "bank")]
-        plan = [f"--validators={VALIDATORS}", "--archives=2", "--banks=2", f"--base-port={free_ports(100)}"]
+        plan = [f"--validators={validators}", "--archives=2", "--banks=2", f"--base-port={free_ports(100)}"]
         subprocess.run([rig.lab, "plan", "--dir", rig.folder, *plan, *places], check=True, capture_output=True)
         (rig.folder / "faults.json").write_text(json.dumps(schedule))
         zero = int(time.time()) + HOST_HEAD_START_S
@@ -89,8 +122,9 @@ def _at(at_s: int, for_s: int, kind: str, *validators: int, **details) -> dict:
 
 
 SCENARIOS = {
-    "crashes": Scenario(56, crashes),
     "disks": Scenario(64, disks),
+    "overload": Scenario(96, overload, start_rationed, background_rate=30),
+    "crashes": Scenario(56, crashes),
     "clocks-and-cuts": hosted(
         50,
         _at(2, 4, "skew", 0, offset_ms=2000),
@@ -111,7 +145,18 @@ SCENARIOS = {
         _at(18, 14, "equivocate", 3, 7),
         _at(26, 2, "kill", 0, 1),
     ),
+    "clock-steps": hosted(
+        44,
+        _at(2, 3, "skew", 0, offset_ms=4000),
+        _at(11, 3, "skew", 1, offset_ms=20_000),
+        _at(16, 3, "skew", 2, offset_ms=-40_000),
+        _at(21, 8, "skew", 3, offset_ms=86_400_000),
+        _at(23, 1, "kill", 3),
+        _at(32, 3, "skew", *range(FEW), offset_ms=-3000),
+        validators=FEW,
+    ),
+    "forgetting": Scenario(36, forgetting, start_forgetful),
 }
 
 # What the self-tests spoil.
-SMALLEST = Scenario(9, one_crash, lambda rig: rig.start_devnet(6))
+SMALLEST = Scenario(9, one_crash, lambda rig: rig.start_devnet(FEW))

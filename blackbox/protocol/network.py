@@ -16,6 +16,7 @@ class Network:
     validator_keys: list[bytes]
     bank_keys: list[bytes]
     # The base URLs of their HTTP APIs.
+    validators: list[str | None]
     banks: list[str | None]
     gateways: list[str]
     archives: list[str]
@@ -24,7 +25,8 @@ class Network:
     def load(path: Path) -> "Network":
         file = tomllib.loads(path.read_text())
         keys = [[bytes.fromhex(member["key"]) for member in file[role]] for role in ("validators", "banks")]
-        urls = [[member.get("http") for member in file.get(role, [])] for role in ("banks", "gateways", "archives")]
+        roles = ("validators", "banks", "gateways", "archives")
+        urls = [[member.get("http") for member in file.get(role, [])] for role in roles]
         quorum = Quorum(len(keys[0]), file["byzantine"], file["omission"])
         content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)

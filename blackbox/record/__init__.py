@@ -7,6 +7,7 @@ from pathlib import Path
 from ..journal import SECOND, now
 from . import books
 from .customer import ask_bank
+from .latecomers import Latecomers
 from .observers import Observers
 from .session import Session
 from .stories import Stories
@@ -18,55 +19,73 @@ CONVERGE_S = 5
 LOOKUPS_AT_ONCE = 16
 
 
-async def record(network: Path, keys: Path, folder: Path, tallyline: str, seconds: float, rate: float, seed: int):
+def new_session(network: Path, keys: Path, folder: Path, tallyline: str, seed: int) -> Session:
     folder.mkdir(parents=True, exist_ok=True)
     shutil.copy(network, folder / "network.toml")
     tokens = {int(file.stem.split("-")[1]): file.read_text().strip() for file in keys.glob("bank-*.token")}
-    session = Session(folder.resolve(), tallyline, tokens, seed)
-    stories, wallets, observers = Stories(session), Wallets(session), Observers(session)
-    try:
-        async with asyncio.timeout(PATIENCE_S):
-            await asyncio.gather(stories.open(), wallets.open())
-        await observers.reader("first", "oldest")
-        await observers.reader("second", "oldest")
-        await observers.follow("till", "wallet", "watch", "--wallet", "shop")
-        await _use(session, stories, wallets, observers, seconds, rate)
-        await asyncio.sleep(CONVERGE_S)
-        await wallets.restore()
-        await asyncio.sleep(CONVERGE_S)
-        await _ask_about_everything(session, observers)
-        await books.close(session)
-        await observers.stop()
-        await books.verify_evidence(session)
-        session.journal.write("finished")
-    finally:
-        await observers.stop()
+    return Session(folder.resolve(), tallyline, tokens, seed)
 
 
-async def _use(session: Session, stories: Stories, wallets: Wallets, observers: Observers, seconds: float, rate: float):
-    session.until = now() + int(seconds * SECOND)
-    session.journal.write("started", until=session.until)
-    print("recording", flush=True)
-    try:
-        async with asyncio.timeout(seconds + PATIENCE_S):
-            await asyncio.gather(
-                stories.run(rate),
-                wallets.run(),
-                books.settle_meanwhile(session),
-                observers.reader("late", "now", after_s=seconds / 2),
-                session.every(0.1, observers.ask_archives),
-                session.every(0.2, observers.ask_status),
-                session.every(0.1, observers.ask_banks),
-                session.every(0.1, observers.note_load),
-            )
-    except TimeoutError:
-        session.journal.write("out of patience")
+class Recording:
+    def __init__(self, session: Session):
+        self.session = session
+        self.stories, self.wallets = Stories(session), Wallets(session)
+        self.observers, self.latecomers = Observers(session), Latecomers(session)
 
+    async def run(self, seconds: float, rate: float) -> None:
+        session, wallets, observers = self.session, self.wallets, self.observers
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                await asyncio.gather(self.stories.open(), wallets.open())
+            await observers.reader("first", "oldest")
+            await observers.reader("second", "oldest")
+            await observers.follow("till", "wallet", "watch", "--wallet", "shop")
+            await self._use(seconds, rate)
+            await asyncio.sleep(CONVERGE_S)
+            await asyncio.gather(wallets.restore(), self.latecomers.wake())
+            await observers.follow("stall", "wallet", "watch", "--wallet", "stall", "--start", wallets.shown_by_stall)
+            await asyncio.sleep(CONVERGE_S)
+            await self._ask_about_everything()
+            await books.close(session)
+            await observers.stop()
+            await books.verify_evidence(session)
+            session.journal.write("finished")
+        finally:
+            await observers.stop()
 
-async def _ask_about_everything(session: Session, observers: Observers) -> None:
-    archives = range(len(session.network.archives))
-    for start in range(0, len(session.sent), LOOKUPS_AT_ONCE):
-        payments = session.sent[start : start + LOOKUPS_AT_ONCE]
-        await asyncio.gather(*(observers.look_up(payment, i, last=True) for payment in payments for i in archives))
-    for account in {str(payment.payer) for payment in session.sent}:
-        await ask_bank(session, account, last=True)
+    async def _use(self, seconds: float, rate: float) -> None:
+        session, observers = self.session, self.observers
+        session.until = now() + int(seconds * SECOND)
+        session.journal.write("started", until=session.until)
+        print("recording", flush=True)
+        try:
+            async with asyncio.timeout(seconds + PATIENCE_S):
+                await asyncio.gather(
+                    self.stories.run(rate),
+                    self.wallets.run(),
+                    self.wallets.open_the_stall(2),
+                    self.latecomers.fall_asleep(),
+                    books.settle_meanwhile(session),
+                    observers.reader("late", "now", after_s=seconds / 2),
+                    session.every(0.1, observers.ask_archives),
+                    session.every(0.2, observers.ask_status),
+                    session.every(0.1, observers.ask_banks),
+                    session.every(0.5, observers.ask_for_alarms),
+                    session.every(0.1, observers.note_load),
+                )
+        except TimeoutError:
+            session.journal.write("out of patience")
+
+    async def _ask_about_everything(self) -> None:
+        session = self.session
+        archives = range(len(session.network.archives))
+        for start in range(0, len(session.sent), LOOKUPS_AT_ONCE):
+            payments = session.sent[start : start + LOOKUPS_AT_ONCE]
+            await asyncio.gather(*(session.look_up(payment, i, last=True) for payment in payments for i in archives))
+        for account in {str(payment.payer) for payment in session.sent}:
+            await ask_bank(session, account, last=True)
+        for customer in self.stories.payers[:2] + self.stories.cheats[:2]:
+            for direction in ("outgoing", "incoming"):
+                await asyncio.gather(
+                    *(self.observers.read_history(str(customer.account), direction, i) for i in archives)
+                )

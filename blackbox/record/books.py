@@ -39,6 +39,7 @@ async def close(session: Session) -> None:
         *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
         run("settle", "--statements", "books", "--check", step="recheck"),
         _spoil_books(session),
+        _ask_for_order(session),
     )
 
 
@@ -51,6 +52,14 @@ async def verify_evidence(session: Session) -> None:
             (folder / f"archive-{index}-{number}.evidence").write_bytes(base64.b64decode(accusation["proof"]))
     for file in sorted(folder.rglob("*.evidence")):
         await session.command("verify", file, step="evidence")
+
+
+async def _ask_for_order(session: Session) -> None:
+    """Of two payments far apart, and of two that were confirmed one after the other."""
+    first, *_, last = session.confirmed
+    for pair in ((last, first), session.confirmed[:2]):
+        ids = [payment.id for payment in pair]
+        await session.command("audit", "--from", "books/log", "--order", *ids, step="order", ids=ids)
 
 
 def _flip_a_bit(session: Session, content: bytes) -> bytes:
@@ -78,7 +87,11 @@ async def _spoil_books(session: Session) -> None:
 async def _spoil_receipts(session: Session) -> None:
     for number, payment in enumerate(session.confirmed[:SPOILED_RECEIPTS]):
         answer = await session.submit(payment, number)
-        if answer.status == 200:
+        if answer.status != 200:
+            answer = await session.look_up(payment, 0)
+        if receipt := answer.body.get("receipt") or answer.body.get("proof"):
             file = session.folder / "spoiled.receipt"
-            file.write_bytes(_flip_a_bit(session, base64.b64decode(answer.body["receipt"])))
+            file.write_bytes(base64.b64decode(receipt))
+            await session.command("verify", file, step="unspoiled")
+            file.write_bytes(_flip_a_bit(session, file.read_bytes()))
             await session.command("verify", file, step="spoiled")

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
@@ -19,6 +20,16 @@ async def call(method: str, url: str, body=None, token: str | None = None, timeo
         return Answer(int(head.split()[1]), json.loads(content))
     except (OSError, ValueError, IndexError):
         return Answer(0, {})
+
+
+async def gauge(url: str, name: str) -> float | None:
+    """One figure from a node's metrics, if it answers."""
+    try:
+        raw = await asyncio.wait_for(_exchange("GET", f"{url}/metrics", None, None), 2)
+    except OSError:
+        return None
+    found = re.search(rf"^{name} (\S+)$", raw.decode(), re.MULTILINE)
+    return float(found[1]) if found else None
 
 
 async def _exchange(method: str, url: str, body, token: str | None) -> bytes:

@@ -3,10 +3,11 @@
 import asyncio
 import os
 
-from ..journal import now
 from .customer import ask_bank
-from .http import call
-from .session import Session, encoded
+from .http import call, gauge
+from .session import Session
+
+PAGE = 7
 
 
 class Observers:
@@ -32,20 +33,12 @@ class Observers:
                 self.session.journal.write("quit", name=name, code=process.returncode)
         self.followers.clear()
 
-    async def look_up(self, payment, archive: int, **notes) -> None:
-        url = f"{self.session.network.archives[archive]}/v1/payments/lookup"
-        asked = now()
-        answer = await call("POST", url, {"payment": encoded(payment)})
-        self.session.journal.write(
-            "lookup", payment=encoded(payment), archive=archive, asked=asked, **vars(answer), **notes
-        )
-
     async def ask_archives(self, _due: int) -> None:
         """About one of the last few payments, one of the first few again and again, or any."""
         sent, chance = self.session.sent, self.session.random
         if sent:
             payment = chance.choice(chance.choice([sent[-10:], sent[:10], sent]))
-            await asyncio.gather(*(self.look_up(payment, i) for i in range(len(self.session.network.archives))))
+            await asyncio.gather(*(self.session.look_up(payment, i) for i in range(len(self.session.network.archives))))
 
     async def ask_status(self, _due: int) -> None:
         for archive, url in enumerate(self.session.network.archives):
@@ -56,6 +49,24 @@ class Observers:
     async def ask_banks(self, _due: int) -> None:
         if self.session.sent:
             await ask_bank(self.session, str(self.session.random.choice(self.session.sent).payer))
+
+    async def ask_for_alarms(self, _due: int) -> None:
+        async def ask(index: int, url: str) -> None:
+            if await gauge(url, "tallyline_validator_clock_alarm"):
+                self.session.journal.write("alarm", validator=index)
+
+        await asyncio.gather(*(ask(index, url) for index, url in enumerate(self.session.network.validators) if url))
+
+    async def read_history(self, account: str, direction: str, archive: int) -> None:
+        url = f"{self.session.network.archives[archive]}/v1/accounts/{account}/payments"
+        rows, cursor = [], ""
+        while True:
+            answer = await call("GET", f"{url}?direction={direction}&limit={PAGE}{cursor}")
+            rows += [[row["id"], row["state"]] for row in answer.body.get("payments", [])]
+            if not answer.body.get("next"):
+                break
+            cursor = f"&cursor={answer.body['next']}"
+        self.session.journal.write("history", account=account, direction=direction, archive=archive, rows=rows)
 
     async def note_load(self, due: int) -> None:
         self.session.journal.write("load", average=os.getloadavg()[0], cores=os.cpu_count(), due=due)

@@ -47,9 +47,19 @@ class Session:
     async def submit(self, payment: Payment, gateway: int) -> Answer:
         assert not self.closed, "its votes could lie beyond the last cut"
         gateway %= len(self.network.gateways)
+        asked = now()
         answer = await call("POST", f"{self.network.gateways[gateway]}/v1/payments", {"payment": encoded(payment)})
         if answer.status:
-            self.journal.write("answer", payment=encoded(payment), gateway=gateway, **vars(answer))
+            self.journal.write("answer", payment=encoded(payment), gateway=gateway, asked=asked, **vars(answer))
+        else:
+            self.journal.write("silence", id=payment.id, gateway=gateway, asked=asked)
+        return answer
+
+    async def look_up(self, payment: Payment, archive: int, **notes) -> Answer:
+        asked = now()
+        url = f"{self.network.archives[archive]}/v1/payments/lookup"
+        answer = await call("POST", url, {"payment": encoded(payment)})
+        self.journal.write("lookup", payment=encoded(payment), archive=archive, asked=asked, **vars(answer), **notes)
         return answer
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
@@ -75,10 +85,11 @@ class Session:
             await asyncio.sleep(RETRY_AFTER_S)
         return answer
 
-    async def command(self, *arguments, timeout_s: float = 60, **notes) -> dict:
+    async def command(self, *arguments, timeout_s: float = 60, network: Path | None = None, **notes) -> dict:
         """Runs `tallyline` and records what it says. At the timeout it is killed with no warning."""
         arguments = [str(argument) for argument in arguments]
-        process = await self.start(*arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE)
+        pipe = asyncio.subprocess.PIPE
+        process = await self.start(*arguments, network=network, stdout=pipe, stderr=pipe)
         talk = asyncio.ensure_future(process.communicate())
         try:
             await asyncio.wait([talk], timeout=timeout_s)
@@ -90,10 +101,9 @@ class Session:
         self.journal.write("command", arguments=arguments, **result, **notes)
         return result
 
-    async def start(self, *arguments, **streams) -> asyncio.subprocess.Process:
-        return await asyncio.create_subprocess_exec(
-            self.tallyline, *map(str, arguments), "--network", self.network_file, "--json", cwd=self.folder, **streams
-        )
+    async def start(self, *arguments, network: Path | None = None, **streams) -> asyncio.subprocess.Process:
+        arguments = [*map(str, arguments), "--network", network or self.network_file, "--json"]
+        return await asyncio.create_subprocess_exec(self.tallyline, *arguments, cwd=self.folder, **streams)
 
 
 def encoded(payment: Payment) -> str:

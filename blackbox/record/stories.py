@@ -1,7 +1,8 @@
 """What customers try over HTTP, honest and not. Each payment is recorded with its kind:
 
-`honest` must confirm. `rival` shares money with another and may confirm. `hopeless` must never confirm, because it is
-invalid, its money is spent, or it is dated an hour ahead.
+`honest` must confirm, and `early` must once its time has come. `abandoned` is sent only once. `rival` shares money with
+another and may confirm. `hopeless` must never confirm, because it is invalid, its money is spent or below a floor, or
+it is dated an hour ahead.
 """
 
 import asyncio
@@ -38,14 +39,18 @@ class Stories:
             every(0.4, self.forge),
             every(1.0, self.spend_received_money),
             every(0.6, self.deposit_twice),
+            every(0.5, self.walk_away),
+            every(1.5, self.pay_by_a_wrong_clock),
+            every(3.0, self.pay_backwards),
+            every(2.0, self.raise_the_floor),
         )
 
     def _payee(self, payer: Customer):
         return self.random.choice([other.account for other in self.payers if other is not payer])
 
-    def _next_payment(self, payer: Customer) -> Payment:
+    def _next_payment(self, payer: Customer, **changes) -> Payment:
         amount = self.random.randint(2, 1000)
-        return payer.sign(self._payee(payer), payer.claim(amount), amount)
+        return payer.sign(self._payee(payer), payer.claim(amount), amount, **changes)
 
     async def _honestly(self, payment: Payment, due: int | None = None) -> None:
         self.session.announce(payment, "honest", due)
@@ -65,6 +70,31 @@ class Stories:
         elif chance < 0.4 and self.session.confirmed:
             sends.append(self.session.submit(self.random.choice(self.session.confirmed), self.random.randrange(100)))
         await asyncio.gather(*sends)
+
+    async def walk_away(self, _due: int) -> None:
+        """If only some validators get it, it is for the readers to finish."""
+        await self._once(self._next_payment(self.random.choice(self.payers)), "abandoned")
+
+    async def pay_by_a_wrong_clock(self, _due: int) -> None:
+        """Payments do not expire, and may be dated up to 30 s ahead. One dated further ahead has to wait."""
+        kind, ahead_s = self.random.choice([("honest", -400 * 86_400), ("honest", 20), ("early", 33)])
+        payment = self._next_payment(self.random.choice(self.payers), issued_at=now() + ahead_s * SECOND)
+        self.session.announce(payment, kind)
+        await self.session.deliver(payment)
+
+    async def pay_backwards(self, _due: int) -> None:
+        """Each leaves a hole below it, which the next fills."""
+        payer = self.random.choice(self.payers)
+        for payment in reversed([self._next_payment(payer) for _ in range(4)]):
+            await self._honestly(payment)
+
+    async def raise_the_floor(self, _due: int) -> None:
+        """A floor closes the hole below it, and nothing above it."""
+        payer = await Customer(self.session).open(300)
+        payee = self._payee(payer)
+        await self._honestly(payer.sign(payee, 200, 100, floor=100))
+        await self._once(payer.sign(payee, 99, 1), "hopeless")
+        await self._honestly(payer.sign(payee, 100, 100))
 
     async def _race(self, cheat: Customer, first: Payment, second: Payment) -> None:
         await asyncio.gather(self._once(first, "rival", 0), self._once(second, "rival", 1))

@@ -14,12 +14,14 @@ class Wallets:
     def __init__(self, session: Session):
         self.session = session
         self.bills: list[str] = []
+        self.shown_by_stall = 0
 
     async def open(self) -> None:
         banks = sorted(self.session.tokens)
         self.payer, self.shop = await self._create("payer", banks[0]), await self._create("shop", banks[-1])
         await deposit(self.session, self.payer, "opening", FUNDS)
         await insist(self.session, self.shop, "PUT")
+        shutil.copytree(self.session.folder / "shop", self.session.folder / "stall")
         self.session.journal.write("wallets", payer=self.payer, shop=self.shop, funds=FUNDS)
 
     async def _create(self, name: str, bank: int) -> str:
@@ -40,6 +42,11 @@ class Wallets:
             while not await self._pay("payer", bill, *route):
                 await asyncio.sleep(0.2)
             await asyncio.sleep(0.3)
+
+    async def open_the_stall(self, count: int) -> None:
+        """A second till of the shop, which takes that many payments and is then offline until the end."""
+        watch = ["wallet", "watch", "--wallet", "stall", "--count", count]
+        self.shown_by_stall = len((await self.session.command(*watch, timeout_s=20, step="stall"))["lines"])
 
     async def restore(self) -> None:
         """From the key alone. An old bill must not be paid again, and a new one must be."""
