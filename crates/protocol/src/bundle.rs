@@ -131,37 +131,61 @@ impl Bundle {
 
     /// Checks several bundles with one batch of signatures. A bad bundle does not change another's verdict.
     pub fn verify_each(network: &Network, bundles: Vec<Arc<Self>>) -> Vec<Result<ValidBundle, BundleError>> {
+        Self::verify_unknown(network, bundles, |_, _| false)
+    }
+
+    pub(crate) fn leaves(&self) -> &[Digest] {
+        self.tree.leaves()
+    }
+
+    /// `is_known` takes a bundle's position and a payment's, and answers for that payment being valid.
+    pub(crate) fn verify_unknown(
+        network: &Network,
+        bundles: Vec<Arc<Self>>,
+        is_known: impl Fn(usize, usize) -> bool,
+    ) -> Vec<Result<ValidBundle, BundleError>> {
         let mut claims = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
-        let spans: Vec<_> = bundles.iter().map(|bundle| bundle.append_claims(network, &mut claims)).collect();
+        let append = |(position, bundle): (usize, &Arc<Self>)| {
+            let start = claims.len();
+            let owners = bundle.append_claims(network, &mut claims, |index| is_known(position, index));
+            owners.inspect_err(|_| claims.truncate(start)).map(|owners| (start..claims.len(), owners))
+        };
+        let spans: Vec<_> = bundles.iter().enumerate().map(append).collect();
         let all_hold = Claim::all_hold(&claims);
-        let verdict = |(bundle, span): (Arc<Self>, Result<std::ops::Range<usize>, BundleError>)| {
-            let claims = &claims[span?];
-            match (!all_hold).then(|| first_failure(claims)).flatten() {
+        let verdicts = bundles.into_iter().zip(spans).map(|(bundle, span)| {
+            let (span, owners) = span?;
+            match (!all_hold).then(|| first_failure(&claims[span])).flatten() {
                 None => Ok(ValidBundle(bundle)),
                 Some(failed) => {
                     let reason = [Invalid::ForgedPayment, Invalid::ForgedAllowance][failed % 2];
-                    Err(BundleError::Invalid { index: (failed / 2) as u16, reason })
+                    Err(BundleError::Invalid { index: owners[failed / 2], reason })
                 }
             }
-        };
-        bundles.into_iter().zip(spans).map(verdict).collect()
+        });
+        verdicts.collect()
     }
 
+    /// Appends two claims for each payment that is not known, and returns those payments' positions.
     fn append_claims(
         &self,
         network: &Network,
         claims: &mut Vec<Claim>,
-    ) -> Result<std::ops::Range<usize>, BundleError> {
-        let start = claims.len();
+        is_known: impl Fn(usize) -> bool,
+    ) -> Result<Vec<u16>, BundleError> {
+        let mut owners = Vec::with_capacity(self.ids.len());
         let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
-        let outcome =
-            (0..).zip(self.payments.iter().zip(&self.ids)).try_for_each(|(index, (payment, id))| {
+        for (index, (payment, id)) in (0..).zip(self.payments.iter().zip(&self.ids)) {
+            if !is_known(usize::from(index)) {
                 claims.extend(
                     payment.claims(network, *id).map_err(|reason| BundleError::Invalid { index, reason })?,
                 );
-                if seen.insert(id) { Ok(()) } else { Err(BundleError::Repeated { index }) }
-            });
-        outcome.inspect_err(|_| claims.truncate(start)).map(|()| start..claims.len())
+                owners.push(index);
+            }
+            if !seen.insert(id) {
+                return Err(BundleError::Repeated { index });
+            }
+        }
+        Ok(owners)
     }
 }
 

@@ -21,6 +21,7 @@ mod extract;
 mod file;
 mod fixed;
 mod hash;
+mod known;
 pub mod merkle;
 mod network;
 mod payment;
@@ -43,6 +44,7 @@ pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
 pub use extract::Extract;
 pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, NetworkId, PaymentId, SealHash};
+pub use known::KnownValid;
 pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
 pub use payment::{
     Account, Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms,

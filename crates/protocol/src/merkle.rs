@@ -60,6 +60,10 @@ impl Tree {
         root(self.count, self.nodes.last().unwrap_or(&Digest([0; 32])))
     }
 
+    pub(crate) fn leaves(&self) -> &[Digest] {
+        &self.nodes[..self.count]
+    }
+
     /// The path of the leaf at `index`, which must exist.
     pub fn path(&self, index: usize) -> Path {
         assert!(index < self.count, "no such leaf");

@@ -54,7 +54,8 @@ pub struct WitnessAddress {
 pub struct Tuning {
     /// The most threads that check signatures at once.
     pub verify_threads: usize,
-    /// The least time between two batches of signatures, unless a full one is waiting.
+    /// The least time between two batches of signatures, unless a full one is waiting. It doubles with each
+    /// batch that is still being checked, up to eight times this.
     pub batch_interval_ms: u64,
     /// The least time between two seals. Each costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,

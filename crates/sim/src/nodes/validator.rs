@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_chain::{Chain, FromWitness, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::{FromValidator, Greeting, Rejection, Start, ToValidator};
-use tallyline_protocol::{Body, BundleRoot, Sequence, Utterance, ValidatorIndex};
+use tallyline_protocol::{Body, BundleRoot, KnownValid, Sequence, Utterance, ValidatorIndex};
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
     check_batch, check_shown, prunable,
@@ -29,6 +29,7 @@ pub(super) struct Validator {
     /// `None` until the first comparison is done.
     stamper: Option<Stamper>,
     intake: Intake,
+    known: KnownValid,
     at_the_door: Vec<(LinkId, Greeting)>,
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
@@ -87,6 +88,7 @@ impl Validator {
             reconciler: None,
             stamper: None,
             intake: Intake::new(Quotas::default()),
+            known: KnownValid::default(),
             at_the_door: Vec::new(),
             clients: BTreeMap::new(),
             sync_ends: None,
@@ -272,7 +274,8 @@ impl Validator {
 
     fn check_bundles(&mut self, context: &mut Context) {
         while let Some(batch) = self.intake.poll_batch(uptime(context)) {
-            for (sent, verdict) in batch.iter().zip(check_batch(&self.identity.network, &batch)) {
+            for (sent, verdict) in batch.iter().zip(check_batch(&self.identity.network, &self.known, &batch))
+            {
                 match verdict {
                     Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
                     Err(error) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyline_chain::{Chain, WitnessStatus};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromValidator, Rejection, ToValidator};
-use tallyline_protocol::{BundleRoot, Network, Sequence, ValidBundle, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, KnownValid, Network, Sequence, ValidBundle, ValidatorIndex};
 use tallyline_store::MemoryDisk;
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Pace, Quotas, Sender, Stamper, Submission, check_batch,
@@ -21,6 +21,7 @@ pub type Checked = BTreeMap<BundleRoot, ValidBundle>;
 pub struct Validator {
     network: Arc<Network>,
     intake: Intake,
+    known: KnownValid,
     stamper: Stamper,
     cost: Duration,
     checking: VecDeque<(Duration, Vec<Submission>)>,
@@ -42,6 +43,7 @@ impl Validator {
         Self {
             network,
             intake: Intake::new(quotas),
+            known: KnownValid::default(),
             stamper: Stamper::new(identity, pace, memory, status(Duration::ZERO), Duration::ZERO),
             cost: Duration::from_secs(1) / payments_per_s,
             checking: VecDeque::new(),
@@ -69,7 +71,9 @@ impl Validator {
     pub fn tick(&mut self, now: Duration, hears_witness: bool, checked: &mut Checked) {
         while let Some((_, batch)) = self.checking.pop_front_if(|(done, _)| *done <= now) {
             for sent in batch {
-                let check = || check_batch(&self.network, std::slice::from_ref(&sent)).remove(0).unwrap();
+                let check = || {
+                    check_batch(&self.network, &self.known, std::slice::from_ref(&sent)).remove(0).unwrap()
+                };
                 self.stamper
                     .handle_bundle(sent.client, checked.entry(sent.root).or_insert_with(check).clone());
             }

@@ -13,12 +13,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, Network, ValidBundle};
+use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Network, ValidBundle};
 
 use super::Client;
 
-/// A batch this large is as cheap for each signature as batches get, so it does not wait.
-const FULL_BATCH: usize = 384;
+/// How many payments fill a batch, by how many batches are being checked. A full one does not wait.
+const FULL_BATCH: [usize; 4] = [384, 768, 1536, 2000];
 
 /// Every bundle costs every reader a stamp, so it counts as at least this many payments.
 const LEAST_COST: usize = 16;
@@ -61,7 +61,7 @@ pub struct Submission {
 /// How much senders may ask.
 #[derive(Clone, Copy, Debug)]
 pub struct Quotas {
-    /// The least time between two batches that are not full.
+    /// The least time between two batches that are not full, while none is being checked.
     pub batch_interval: Duration,
     /// A listed sender's bundle that has waited this long is shed.
     pub patience: Duration,
@@ -98,6 +98,7 @@ pub struct Intake {
     spent_until: BTreeMap<Option<usize>, Duration>,
     refused_until: BTreeMap<Sender, Duration>,
     last_batch_at: Option<Duration>,
+    checking: usize,
     strangers_next: bool,
     shed: VecDeque<Submission>,
 }
@@ -125,10 +126,14 @@ impl Submission {
 }
 
 /// Decodes a batch and checks all its signatures. This is the slow step, for a worker thread.
-pub fn check_batch(network: &Network, batch: &[Submission]) -> Vec<Result<ValidBundle, BundleError>> {
+pub fn check_batch(
+    network: &Network,
+    known: &KnownValid,
+    batch: &[Submission],
+) -> Vec<Result<ValidBundle, BundleError>> {
     let decode = |sent: &Submission| Bundle::decode_as(network, sent.root, sent.body.clone()).map(Arc::new);
     let decoded: Vec<_> = batch.iter().map(decode).collect();
-    let mut verdicts = Bundle::verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
+    let mut verdicts = known.verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
     decoded
         .into_iter()
         .map(|bundle| bundle.and_then(|_| verdicts.next().expect("one for each bundle")))
@@ -145,6 +150,7 @@ impl Intake {
             spent_until: BTreeMap::new(),
             refused_until: BTreeMap::new(),
             last_batch_at: None,
+            checking: 0,
             strangers_next: false,
             shed: VecDeque::new(),
         }
@@ -190,6 +196,12 @@ impl Intake {
         }
     }
 
+    /// This many batches are being checked. The more there are, the shorter of CPU the validator is, and the longer
+    /// the next one gathers: a large batch costs a quarter less for each payment than a small one.
+    pub fn handle_checking(&mut self, batches: usize) {
+        self.checking = batches.min(FULL_BATCH.len() - 1);
+    }
+
     /// The uptime at which [`Self::poll_batch`] will next have a batch.
     pub fn deadline(&self) -> Option<Duration> {
         let (listed, strangers) = self.lane_deadlines();
@@ -205,7 +217,11 @@ impl Intake {
         if !for_strangers && !due(listed) {
             return None;
         }
-        let batch = if for_strangers { self.strangers.take_batch() } else { self.listed.take_batch() };
+        let batch = if for_strangers {
+            self.strangers.take_batch(FULL_BATCH[0])
+        } else {
+            self.listed.take_batch(FULL_BATCH[self.checking])
+        };
         if for_strangers {
             self.charge_strangers(batch.iter().map(Submission::cost).sum(), uptime);
         } else {
@@ -227,8 +243,9 @@ impl Intake {
     }
 
     fn lane_deadlines(&self) -> (Option<Duration>, Option<Duration>) {
-        let paced = self.last_batch_at.filter(|_| self.listed.cost < FULL_BATCH);
-        let listed = paced.map_or(Duration::ZERO, |last| last + self.quotas.batch_interval);
+        let paced = self.last_batch_at.filter(|_| self.listed.cost < FULL_BATCH[self.checking]);
+        let interval = self.quotas.batch_interval * (1 << self.checking);
+        let listed = paced.map_or(Duration::ZERO, |last| last + interval);
         ((self.listed.cost > 0).then_some(listed), (self.strangers.cost > 0).then(|| self.ready_at(None)))
     }
 
@@ -274,9 +291,9 @@ impl Lane {
         self.pop(longest)
     }
 
-    fn take_batch(&mut self) -> Vec<Submission> {
+    fn take_batch(&mut self, full: usize) -> Vec<Submission> {
         let (mut batch, mut cost) = (Vec::new(), 0);
-        while cost < FULL_BATCH {
+        while cost < full {
             let after = self.queues.range((self.served_last.map_or(Unbounded, Excluded), Unbounded));
             let Some((&sender, _)) = after.chain(&self.queues).next() else { break };
             self.served_last = Some(sender);

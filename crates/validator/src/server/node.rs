@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{FromWitness, ToWitness};
 use tallyline_link::Outbox;
 use tallyline_protocol::wire::{self, FromValidator, Rejection};
-use tallyline_protocol::{BundleError, Network, Sequence, ValidBundle};
+use tallyline_protocol::{BundleError, KnownValid, Network, Sequence, ValidBundle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -62,6 +62,7 @@ pub(super) struct Node {
     witness: Option<WitnessLink>,
     work: JoinSet<Finished>,
     checking: usize,
+    known: Arc<KnownValid>,
     is_pruning: bool,
     clients: HashMap<Client, (Outbox, bool)>,
     short_of_room: bool,
@@ -81,6 +82,7 @@ impl Node {
             witness: Some(witness),
             work: JoinSet::new(),
             checking: 0,
+            known: Arc::default(),
             is_pruning: false,
             clients: HashMap::default(),
             short_of_room: false,
@@ -153,10 +155,12 @@ impl Node {
 
     fn check(&mut self, batch: Vec<Submission>) {
         let (network, seconds) = (self.parts.network.clone(), self.parts.metrics.verify_seconds.clone());
+        let known = self.known.clone();
         self.checking += 1;
+        self.parts.intake.handle_checking(self.checking);
         self.work.spawn_blocking(move || {
             let started = Instant::now();
-            let verdicts = check_batch(&network, &batch);
+            let verdicts = check_batch(&network, &known, &batch);
             seconds.observe(started.elapsed().as_secs_f64());
             Finished::Checked(batch, verdicts)
         });
@@ -234,6 +238,7 @@ impl Node {
 
     fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<ValidBundle, BundleError>>) {
         self.checking -= 1;
+        self.parts.intake.handle_checking(self.checking);
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, BundleError, Invalid};
+use tallyline_protocol::{Bundle, BundleError, Invalid, KnownValid};
 use tallyline_validator::rules::{Client, Intake, Quotas, Sender, Submission, check_batch};
 
 const MS: Duration = Duration::from_millis(1);
@@ -27,7 +27,8 @@ fn a_bad_bundle_is_refused_whole_and_its_neighbours_pass() {
     let mut batch =
         vec![send(vec![good]), send(vec![good, forged]), send(vec![good, good]), send(vec![good])];
     batch.push(Submission { root: batch[1].root, ..batch[0].clone() });
-    let verdicts: Vec<_> = check_batch(&sample.network, &batch).into_iter().map(Result::err).collect();
+    let verdicts: Vec<_> =
+        check_batch(&sample.network, &KnownValid::default(), &batch).into_iter().map(Result::err).collect();
     let invalid = BundleError::Invalid { index: 1, reason: Invalid::ForgedPayment };
     let expected =
         [None, Some(invalid), Some(BundleError::Repeated { index: 1 }), None, Some(BundleError::WrongRoot)];
@@ -43,6 +44,20 @@ fn a_flooding_sender_loses_its_own_bundles_and_delays_nobody() {
     assert!(intake.poll_batch(MS).unwrap().iter().any(|sent| sent.sender == Sender::Listed(1)));
     let shed: Vec<_> = std::iter::from_fn(|| intake.poll_shed()).collect();
     assert!(shed.len() == 41 && shed.iter().all(|sent| sent.sender == Sender::Listed(0)));
+}
+
+#[test]
+fn batches_gather_for_longer_while_others_are_being_checked_but_a_full_one_never_waits() {
+    let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 200));
+    intake.handle_submission(sent.clone(), MS);
+    assert!(intake.poll_batch(MS).is_some());
+    intake.handle_submission(sent.clone(), MS);
+    for (checking, intervals) in [(0, 1), (1, 2), (3, 8), (64, 8)] {
+        intake.handle_checking(checking);
+        assert_eq!(intake.deadline(), Some(MS + Quotas::default().batch_interval * intervals));
+    }
+    (0..11).for_each(|_| intake.handle_submission(sent.clone(), MS));
+    assert_eq!(intake.poll_batch(MS).unwrap().len(), 10);
 }
 
 #[test]

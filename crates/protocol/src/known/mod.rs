@@ -1,0 +1,83 @@
+//! The payments whose signatures have lately been found to hold, so that a second copy is not checked again.
+//!
+//! Hedges and retries come just when validators are short of time. A payment is known by its Merkle leaf, which
+//! covers the network, all its terms and both signatures, and so everything that its validity depends on. Only
+//! verification adds a leaf, and forgetting one costs only the check.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::bundle::{Bundle, BundleError, ValidBundle};
+use crate::hash::Digest;
+use crate::network::Network;
+
+/// The ring holds `1 << RING_BITS` leaves: two seconds at the peak, in 8 MiB.
+const RING_BITS: u32 = 18;
+const POSITION: u32 = (1 << RING_BITS) - 1;
+const SLOTS: usize = 2 << RING_BITS;
+
+/// The valid payments of the last few seconds. Threads share one, and hold its lock for no signature check.
+#[derive(Debug, Default)]
+pub struct KnownValid(Mutex<Ring>);
+
+/// A hash set would cost every new payment several cache misses. This costs it one, in `slots`.
+#[derive(Debug)]
+struct Ring {
+    leaves: Vec<Digest>,
+    next: u32,
+    /// The newest leaf of each slot: its position in the low bits, and its tag above. It is only a hint.
+    slots: Vec<u32>,
+}
+
+impl KnownValid {
+    /// Gives the verdicts of [`Bundle::verify_each`], and remembers the payments of the valid bundles.
+    pub fn verify_each(
+        &self,
+        network: &Network,
+        bundles: Vec<Arc<Bundle>>,
+    ) -> Vec<Result<ValidBundle, BundleError>> {
+        let known: Vec<Vec<bool>> = {
+            let held = self.lock();
+            bundles.iter().map(|bundle| bundle.leaves().iter().map(|leaf| held.has(leaf)).collect()).collect()
+        };
+        let verdicts = Bundle::verify_unknown(network, bundles, |bundle, index| known[bundle][index]);
+        let mut held = self.lock();
+        verdicts.iter().flatten().flat_map(|valid| valid.leaves()).for_each(|leaf| held.add(leaf));
+        verdicts
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Ring> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Default for Ring {
+    fn default() -> Self {
+        Self { leaves: Vec::new(), next: 0, slots: vec![0; SLOTS] }
+    }
+}
+
+impl Ring {
+    fn has(&self, leaf: &Digest) -> bool {
+        let (slot, tag) = slot_and_tag(leaf);
+        let hint = self.slots[slot];
+        hint & !POSITION == tag && self.leaves.get((hint & POSITION) as usize) == Some(leaf)
+    }
+
+    fn add(&mut self, leaf: &Digest) {
+        let (slot, tag) = slot_and_tag(leaf);
+        self.slots[slot] = tag | self.next;
+        match self.leaves.get_mut(self.next as usize) {
+            Some(oldest) => *oldest = *leaf,
+            None => self.leaves.push(*leaf),
+        }
+        self.next = (self.next + 1) & POSITION;
+    }
+}
+
+fn slot_and_tag(leaf: &Digest) -> (usize, u32) {
+    let bits = u64::from_le_bytes(*leaf.0.first_chunk().expect("32 bytes hold 8"));
+    (bits as usize % SLOTS, (bits >> 32) as u32 & !POSITION)
+}
+
+#[cfg(test)]
+mod tests;
