@@ -28,11 +28,11 @@ def judge(run, programs):
         machines = {path.stem: json.loads(path.read_text()) for path in sorted(folder.glob("*.notes"))}
         scenario = [notes.pop("scenario") for notes in machines.values()][0]
         if f"--rival-after-s={RIVAL_AFTER_S}" in scenario["load"]:
-            report["late_rivals"] = late_rivals(folder, report["start"] + (AT_S - 1) * 10**6)
+            report["late_rivals"] = late_rivals(folder, report, scenario)
     # A reader or a machine whose results are missing would take what it saw with it.
     is_whole = not any(key.startswith("missing") for notes in machines.values() for key in notes)
     is_whole &= report["check"]["readers"] == len(report["readers"]) > 0
-    passed = merged.returncode == 0 and is_whole and not report.get("late_rivals", {}).get("stamped")
+    passed = merged.returncode == 0 and is_whole
     report.update(scenario=scenario, machines=machines, passed=passed)
     (run / "report.json").write_text(json.dumps(report, separators=(",", ":")) + "\n")
     return brief(run.name, report)
@@ -44,16 +44,19 @@ def lines(folder, pattern, event):
             yield from (json.loads(line) for line in file if f'"event":"{event}"' in line)
 
 
-def late_rivals(folder, before_us):
-    """Of the double spends that had a receipt before the fault, how many rivals were sent after it, and got any vote."""
+def late_rivals(folder, report, scenario):
+    """How much the checker had to go on: the rivals sent after the faults, of payments confirmed before them,
+    and how many of those payments every struck validator had stamped."""
+    before_us = report["start"] + AT_S * 10**6
     receipts = {line["id"] for line in lines(folder, "fleet-*.jsonl", "receipt") if line["at_us"] < before_us}
     pairs = defaultdict(set)
     for line in lines(folder, "fleet-*.jsonl", "sent"):
         if line["kind"] == "double_spend":
             pairs[line["payer"], line["offset"]].add(line["id"])
-    rivals = {rival for pair in pairs.values() if pair & receipts for rival in pair - receipts}
-    voted = {line["id"] for line in lines(folder, "reader-*.jsonl", "pending")}
-    return {"sent": len(rivals), "stamped": len(rivals & voted)}
+    firsts = {first for pair in pairs.values() if len(pair) == 2 for first in pair & receipts}
+    struck = {validator for fault in scenario["faults"] for validator in fault["validators"]}
+    stamped = {line["id"] for line in lines(folder, "reader-*.jsonl", "voters") if struck <= set(line["validators"])}
+    return {"sent": len(firsts), "first_stamped_by_all_struck": len(firsts & stamped)}
 
 
 def ms(*values):

@@ -3,7 +3,7 @@
 //!
 //! On another machine than the fleet's, the figures are off by the difference between the two clocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ const SAMPLE_LAG_EVERY: Duration = Duration::from_millis(10);
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// Time for late votes to narrow ranges, and for forks to be found.
 const SETTLING: Duration = Duration::from_secs(1);
+/// How long after a double spend's first vote its voters are recorded, and how often that is done.
+const POLL_AFTER: Duration = Duration::from_secs(3);
+const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Bounds the memory for rows: some ten hours at the peak.
 const MAX_ROWS: u64 = 1 << 32;
 
@@ -59,6 +62,8 @@ pub struct Payee {
     rows: Vec<u64>,
     /// The double spends that it has had a vote for.
     sighted: HashSet<PaymentId>,
+    /// Those whose voters are still to be recorded, and from when.
+    unpolled: VecDeque<(Timestamp, PaymentId)>,
     horizon: Timestamp,
     watched: Watched,
 }
@@ -86,6 +91,7 @@ impl Payee {
             rivals: HashSet::default(),
             rows: Vec::new(),
             sighted: HashSet::default(),
+            unpolled: VecDeque::new(),
             horizon: Timestamp::ZERO,
             watched: Watched::default(),
         }
@@ -104,7 +110,28 @@ impl Payee {
                 let lag = now.since(self.past_perfect.max(self.since));
                 self.watched.past_perfect_lag.entry(second_of(now)).or_default().record(lag);
                 self.watched.received_bytes.insert(second_of(now), self.reader.bytes_received());
+                if self.unpolled.front().is_some_and(|(from, _)| *from + POLL_EVERY <= now) {
+                    self.record_voters(now).await;
+                }
             }
+        }
+    }
+
+    /// Records who has voted for the double spends that are due for that by `time`. Cancel-safe.
+    async fn record_voters(&mut self, time: Timestamp) {
+        let due = self.unpolled.iter().take_while(|(from, _)| *from <= time);
+        let ids: Vec<_> = due.map(|&(_, id)| id).collect();
+        let lines = self.reader.ask(move |core| {
+            let line = |id| {
+                let votes = (0..).zip(core.view.votes(&id).unwrap_or_default());
+                let validators = votes.filter_map(|(validator, vote)| vote.and(Some(validator))).collect();
+                history::Event::Voters { id, validators }
+            };
+            ids.into_iter().map(line).collect::<Vec<_>>()
+        });
+        for line in lines.await {
+            self.unpolled.pop_front();
+            self.history.record(line);
         }
     }
 
@@ -174,6 +201,7 @@ impl Payee {
         while clock::now() < drained_at {
             self.turn().await;
         }
+        self.record_voters(clock::now() + POLL_AFTER).await;
         for head in heads {
             self.history
                 .record(history::Event::Head { validator: head.validator, timestamp: head.timestamp });
@@ -187,6 +215,7 @@ impl Payee {
         match &event {
             Event::Pending(seen) if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) => {
                 self.sighted.insert(seen.id());
+                self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
             Event::Confirmed(seen, timing) => self.count(now, seen, timing.historical),
             Event::Horizon(horizon) => self.horizon = *horizon,

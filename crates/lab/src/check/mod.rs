@@ -8,7 +8,7 @@
 //! | P1 | A range that widens, a timestamp outside a range, or a confirmed payment called pending or dead. |
 //! | P2 | One observer's timestamp outside another's range. If none is, all agree on the order. |
 //! | P3 | Past-perfect time going back, or passing a confirmed payment that the reader had not listed. |
-//! | P5 | Evidence against a validator that was not made to lie. |
+//! | P5 | Evidence against a validator that was not made to lie, or its votes for both sides of a double spend. |
 //! | P6 | An outage that the validator's log does not declare. |
 //! | P8 | Overlapping confirmed ranges, a confirmed forgery or overdraft, or a confirmed payment that nobody sent. |
 //!
@@ -95,6 +95,7 @@ fn check_files(
     findings.absorb(of_money);
     if let Some(manifest) = &manifest {
         validators::check(&observers, manifest, &mut findings);
+        validators::check_voters(&observers, &sent, manifest, &mut findings);
     }
     let (honest, honest_confirmed) = sent.count_honest(&observers);
     Ok(Verdict {

@@ -57,6 +57,7 @@ pub struct Observer {
     pub gaps: BTreeMap<u16, Vec<(u64, u64)>>,
     pub heads: BTreeMap<u16, u64>,
     pub accused: BTreeSet<u16>,
+    pub voters: Vec<(Id, Vec<u16>)>,
     pub census: Census,
     pub findings: Findings,
 }
@@ -102,6 +103,7 @@ impl Observer {
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
             accused: BTreeSet::new(),
+            voters: Vec::new(),
             census: Census::new(),
             findings: Findings::default(),
         };
@@ -142,6 +144,7 @@ impl Observer {
             "gap" => self.handle_gap(validator()?, field(line.from, "from")?, field(line.to, "to")?),
             "evidence" => drop(self.accused.insert(validator()?)),
             "head" => drop(self.heads.insert(validator()?, timestamp()?)),
+            "voters" => self.voters.push((id()?, field(line.validators.clone(), "validators")?)),
             "census" => {
                 let digest = Digest { count: field(line.count, "count")?, sum: field(line.sum, "sum")? };
                 let key = (field(line.stage, "stage")?, field(line.second, "second")?);

@@ -131,6 +131,17 @@ fn p5_evidence_against_an_honest_validator() {
 }
 
 #[test]
+fn p5_an_honest_validator_that_stamps_both_sides_of_a_double_spend() {
+    let rival = r#"{"event":"sent","id":"b2","payer":1,"offset":10,"amount":5,"kind":"double_spend","due_us":1000000}"#;
+    let with = |second: &str| {
+        let voters = |id, list| format!("{{\"event\":\"voters\",\"id\":\"{id}\",\"validators\":[{list}]}}\n");
+        broken(rival, &[READER, &voters("bb", "0,1,5"), &voters("b2", second)].concat())
+    };
+    assert_eq!(with("2,5"), [], "one had not seen the first, and the other is a liar");
+    assert_eq!(with("1"), [P5]);
+}
+
+#[test]
 fn p6_an_outage_that_is_not_declared() {
     assert_eq!(replacing(r#""from":3000000"#, r#""from":3500000"#), [P6]);
     assert_eq!(replacing(r#""event":"gap""#, r#""event":"other""#), [P6]);

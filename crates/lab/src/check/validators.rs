@@ -1,8 +1,9 @@
 //! P5 and P6: an honest validator gives no evidence against itself, and owns up to the time it was away.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::findings::{Findings, Promise};
+use super::money::Sent;
 use super::observer::Observer;
 use crate::history::{Manifest, Outage};
 
@@ -31,5 +32,20 @@ pub fn check(observers: &[Observer], manifest: &Manifest, findings: &mut Finding
                 findings.add(Promise::P6, what);
             }
         }
+    }
+}
+
+/// A reader that has forgotten a payment finds no evidence in a vote for its rival, but the history remembers.
+pub fn check_voters(observers: &[Observer], sent: &Sent, manifest: &Manifest, findings: &mut Findings) {
+    let mut ballots = BTreeMap::<_, BTreeSet<_>>::new();
+    for (id, validators) in observers.iter().flat_map(|observer| &observer.voters) {
+        let Some(claim) = sent.0.get(id) else { continue };
+        for validator in validators.iter().filter(|validator| !manifest.liars.contains(validator)) {
+            ballots.entry((validator, claim.payer, claim.offset)).or_default().insert(id);
+        }
+    }
+    for ((validator, payer, offset), _) in ballots.into_iter().filter(|(_, ids)| ids.len() > 1) {
+        let what = format_args!("validator {validator} stamped two payments of payer {payer} at {offset}");
+        findings.add(Promise::P5, what);
     }
 }

@@ -34,6 +34,11 @@ pub enum Event {
         validator: ValidatorIndex,
         timestamp: Timestamp,
     },
+    /// Whose votes a reader held for one payment of a double spend, a few seconds after the first of them.
+    Voters {
+        id: PaymentId,
+        validators: Vec<u16>,
+    },
     /// All the honest payments that were due in one second, where the history holds only a sample of them.
     Census {
         stage: Stage,
@@ -72,6 +77,7 @@ pub struct Line<'a> {
     pub validator: Option<u16>,
     pub from: Option<u64>,
     pub to: Option<u64>,
+    pub validators: Option<Vec<u16>>,
     pub stage: Option<Stage>,
     pub second: Option<u64>,
     pub count: Option<u64>,
