@@ -24,7 +24,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import judge
 import scenarios
 from layout import Layout, speed
 from meeting import Venue, Visitor
@@ -242,7 +241,9 @@ def run_all(args, layout):
             run.stop()
         seed = run.hand_in()
         if args.host == layout.readers[0]:
-            print(judge.judge(args.out / run.name, Path(run.scenario.programs or args.programs)), flush=True)
+            # In a process of its own, so that results which it cannot read do not end the runs that follow.
+            command = [sys.executable, Path(__file__).with_name("judge.py"), run.scenario.programs or args.programs]
+            subprocess.run([*command, args.out / run.name], check=False)
 
 
 def resume(args, layout):
@@ -278,6 +279,9 @@ def main():
         Venue(args.port, args.out)
     if args.host in layout.everyone:
         (resume if args.resume else run_all)(args, layout)
+    if args.host == layout.readers[0]:
+        # The others may not have heard yet that the last meeting is over.
+        time.sleep(1)
 
 
 if __name__ == "__main__":
