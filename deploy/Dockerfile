@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked --package tallyline
+RUN cargo build --profile dist --locked --package tallyline
 
 FROM debian:bookworm-slim
 RUN apt-get update \
@@ -10,7 +10,7 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 710 tallyline \
     && install --directory --owner tallyline --mode 700 /var/lib/tallyline /var/lib/tallyline/bank-mirror
-COPY --from=build /source/target/release/tallyline /usr/local/bin/
+COPY --from=build /source/target/dist/tallyline /usr/local/bin/
 USER 710
 ENTRYPOINT ["tallyline"]
 CMD ["demo"]
