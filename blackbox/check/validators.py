@@ -91,6 +91,13 @@ def a_second_copy_and_a_forgetful_validator_stop(h: History):
     yield from (f"{e['nodes']} ran on two old disks" for e in h.events["both disks"] if not e["stopped"])
 
 
+@check("P5")
+def a_failed_write_stops_the_node(h: History):
+    yield from (
+        f"{e['nodes']} ran on with a disk that took nothing" for e in h.events["failing disk"] if not e["stopped"]
+    )
+
+
 def _covered(gaps: list[tuple[int, int]], start: int, end: int) -> bool:
     for low, high in sorted(gaps):
         if low <= start:

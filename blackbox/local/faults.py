@@ -1,6 +1,7 @@
 """Faults made with signals, files, config and load alone. Each returns once its nodes are back."""
 
 import asyncio
+import resource
 import signal
 import socket
 import time
@@ -95,6 +96,18 @@ def roll_back_both(rig: Rig, validator: Node, witness: Node) -> None:
         )
         rig.kill([validator])
     rig.journal.write("fault", kind="both disks rolled back", nodes=[str(validator)], start=start, end=None)
+
+
+def fail_writes(rig: Rig, node: Node) -> None:
+    """Under load, its writes begin to fail. It must stop by itself, and lose no vote that it gave out."""
+    with rig.fault("failing disk", [node]):
+        rig.kill([node])
+        rig.start([node], restore_signals=False)  # It inherits Python's deafness to SIGXFSZ, and so sees the error.
+        wait_until(node.is_ready)
+        time.sleep(0.5)
+        resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (1, 1))
+        rig.journal.write("failing disk", nodes=[str(node)], stopped=wait_until(lambda: not node.is_alive(), 10))
+        _restart(rig, node)
 
 
 def watch_for_absences(rig: Rig, seconds: float) -> None:

@@ -142,9 +142,9 @@ class Rig:
         self.signal(nodes, signal.SIGKILL)
         wait_until(lambda: not any(node.is_alive() for node in nodes))
 
-    def start(self, nodes: list[Node], config: Path | None = None) -> None:
+    def start(self, nodes: list[Node], config: Path | None = None, **options) -> None:
         for node in nodes:
-            node.pid = self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv).pid
+            node.pid = self.spawn(str(node), node.argv[:-1] + [config] if config else node.argv, **options).pid
 
     def snapshot(self, nodes: list[Node]) -> None:
         """Copies their disks as they are at one instant."""

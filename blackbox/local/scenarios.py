@@ -83,7 +83,11 @@ def start_forgetful(rig: Rig) -> None:
 def forgetting(rig: Rig) -> None:
     named = rig.named
     faults.kill(rig, named("validator", FEW - 1), 3)
-    time.sleep(12)
+    time.sleep(2)
+    faults.fail_writes(rig, *named("validator", 2))
+    time.sleep(2)
+    faults.fail_writes(rig, *named("witness", 3))
+    time.sleep(5)
     faults.wipe(rig, named("validator", 0) + named("archive", 0))
     time.sleep(2)
     faults.wipe(rig, named("witness", 1) + named("bank", 1))
@@ -155,7 +159,7 @@ SCENARIOS = {
         _at(32, 3, "skew", *range(FEW), offset_ms=-3000),
         validators=FEW,
     ),
-    "forgetting": Scenario(36, forgetting, start_forgetful),
+    "forgetting": Scenario(40, forgetting, start_forgetful),
 }
 
 # What the self-tests spoil.

@@ -504,3 +504,8 @@ def a_woken_wallet_gives_up(h):
 @caught_by("validators_really_pruned")
 def nothing_was_pruned(h):
     h.events["pruned"].append({"validator": 1, "first": 0})
+
+
+@caught_by("a_failed_write_stops_the_node")
+def a_node_ignores_its_disk(h):
+    h.events["failing disk"].append({"nodes": ["validator-1"], "stopped": False})
