@@ -223,10 +223,13 @@ def run_all(args, layout):
     if not remembered.exists():
         remembered.write_text(str(speed()))
     visitor = Visitor(args.host, layout.readers[0], args.port)
-    met = visitor.meet("begin", float(remembered.read_text()), layout.everyone, 20)
+    mine = {"speed": float(remembered.read_text()), "began": time.time()}
+    # The venue of earlier runs may not have ended yet, and would give the answer that it gave then.
+    while (met := visitor.meet("begin", mine, layout.everyone, 20))["values"].get(args.host, mine) != mine:
+        time.sleep(0.2)
     if met["missing"]:
         sys.exit(f"these machines did not come: {' '.join(met['missing'])}")
-    seed, speeds = int(met["time"]), met["values"]
+    seed, speeds = int(met["time"]), {host: value["speed"] for host, value in met["values"].items()}
     slowest = sorted(layout.relative_speeds(speeds).items(), key=lambda pair: pair[1])[:8]
     print("slowest validator machines:", *(f"{host}={value}" for host, value in slowest), flush=True)
     for text in args.scenarios:
