@@ -14,6 +14,7 @@
 
 mod batch;
 mod bounds;
+pub mod brief;
 mod bundle;
 mod death;
 mod evidence;

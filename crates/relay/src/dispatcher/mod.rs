@@ -8,6 +8,7 @@
 
 mod answers;
 mod clients;
+mod introduced;
 mod jobs;
 mod sending;
 mod sparing;
@@ -73,6 +74,7 @@ pub struct Dispatcher {
     pace: Timestamp,
     fetches: Fetches,
     shelf: Shelf,
+    introduced: introduced::Introduced,
     jobs: jobs::Jobs,
     outputs: VecDeque<Output>,
     next_sweep: Timestamp,
@@ -96,6 +98,7 @@ impl Dispatcher {
             peers: (0..quorum.validators()).map(|_| Peer::new(&options)).collect(),
             fetches: Fetches::new(quorum.validators(), quorum.byzantine()),
             shelf: Shelf::new(quorum.validators()),
+            introduced: Default::default(),
             jobs: jobs::Jobs::default(),
             outputs: VecDeque::new(),
             next_sweep: Timestamp::ZERO,
