@@ -51,8 +51,6 @@ pub enum BundleError {
     Repeated { index: u16 },
     #[error("payment {index} of the bundle is invalid: {reason}")]
     Invalid { index: u16, reason: Invalid },
-    #[error("an allowance that was left out is not known; send the bundle whole")]
-    UnknownAllowance,
 }
 
 /// The leaf covers the id, and so the terms, and the one thing that the id leaves out.
@@ -165,26 +163,6 @@ impl Bundle {
             }
         });
         verdicts.collect()
-    }
-
-    /// [`Self::verify_each`], taking the caller's word for the allowances that have held before.
-    pub fn verify_each_knowing(
-        network: &Network,
-        bundles: Vec<Arc<Self>>,
-        mut has_held: impl FnMut(&crate::Terms) -> bool,
-    ) -> Vec<Result<ValidBundle, BundleError>> {
-        let mut claims = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
-        if bundles.iter().all(|bundle| bundle.append_claims(network, &mut claims, |_| false).is_ok()) {
-            let mut needed = bundles
-                .iter()
-                .flat_map(|bundle| &bundle.payments)
-                .flat_map(|paid| [true, !has_held(&paid.terms)]);
-            claims.retain(|_| needed.next().expect("two claims for each payment"));
-            if Claim::all_hold(&claims) {
-                return bundles.iter().cloned().map(ValidBundle).map(Ok).collect();
-            }
-        }
-        Self::verify_each(network, bundles)
     }
 
     /// Appends two claims for each payment that is not known, and returns those payments' positions.

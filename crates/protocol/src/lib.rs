@@ -14,7 +14,6 @@
 
 mod batch;
 mod bounds;
-pub mod brief;
 mod bundle;
 mod death;
 mod evidence;

@@ -20,9 +20,6 @@ impl Dispatcher {
             }
             FromValidator::Rejected(root, rejection) => {
                 self.heard(now, from, root, false);
-                if rejection == Rejection::Bad(tallyline_protocol::BundleError::UnknownAllowance) {
-                    self.owe(from, &root);
-                }
                 // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
                 if rejection == Rejection::Busy {
                     self.peers[from.as_usize()].was_busy(now);

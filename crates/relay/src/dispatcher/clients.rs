@@ -49,7 +49,6 @@ impl Dispatcher {
         let flight = &self.flights[&id];
         let mut by_session: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
         for position in confirmed.iter() {
-            self.introduced.note(&flight.bundle().payments()[position].terms);
             for session in self.awaiting.remove(&flight.key(position)).expect("open payments are awaited") {
                 by_session.entry(session).or_default().push(position);
             }

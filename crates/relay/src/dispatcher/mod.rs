@@ -8,7 +8,6 @@
 
 mod answers;
 mod clients;
-mod introduced;
 mod jobs;
 mod sending;
 mod sparing;
@@ -74,7 +73,6 @@ pub struct Dispatcher {
     pace: Timestamp,
     fetches: Fetches,
     shelf: Shelf,
-    introduced: introduced::Introduced,
     jobs: jobs::Jobs,
     outputs: VecDeque<Output>,
     next_sweep: Timestamp,
@@ -98,7 +96,6 @@ impl Dispatcher {
             peers: (0..quorum.validators()).map(|_| Peer::new(&options)).collect(),
             fetches: Fetches::new(quorum.validators(), quorum.byzantine()),
             shelf: Shelf::new(quorum.validators()),
-            introduced: Default::default(),
             jobs: jobs::Jobs::default(),
             outputs: VecDeque::new(),
             next_sweep: Timestamp::ZERO,

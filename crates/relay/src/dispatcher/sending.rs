@@ -40,8 +40,7 @@ impl Dispatcher {
         frame: Bytes,
         submitted_at: Timestamp,
     ) {
-        let brief = self.introduced.brief_frame(&self.network, &bundle).unwrap_or_else(|| frame.clone());
-        let mut flight = Flight::new(self.network.quorum(), bundle, brief, submitted_at, now);
+        let mut flight = Flight::new(self.network.quorum(), bundle, frame, submitted_at, now);
         self.spare(now, &mut flight);
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
             if flight.delivery[validator.as_usize()] == Delivery::Spared {
@@ -53,8 +52,6 @@ impl Dispatcher {
                 peer.owed = true;
             }
         }
-        // Whoever is sent it later may have missed an allowance too.
-        flight.frame = frame;
         let id = self.next_flight;
         self.next_flight = FlightId(id.0 + 1);
         self.held += flight.weight();

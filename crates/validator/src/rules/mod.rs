@@ -8,7 +8,6 @@
 //!
 //! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
 
-mod allowances;
 mod checkpoint;
 mod intake;
 mod memory;
@@ -24,7 +23,6 @@ mod timekeeper;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use allowances::Allowances;
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
 pub use ranges::MAX_HOLES;

@@ -64,8 +64,6 @@ pub(super) struct Node {
     checking: usize,
     known: Arc<KnownValid>,
     is_pruning: bool,
-    allowances: Arc<crate::rules::Allowances>,
-    submitted_bytes: usize,
     clients: HashMap<Client, (Outbox, bool)>,
     short_of_room: bool,
     witness_short_of_room: bool,
@@ -86,8 +84,6 @@ impl Node {
             checking: 0,
             known: Arc::default(),
             is_pruning: false,
-            allowances: Arc::default(),
-            submitted_bytes: 0,
             clients: HashMap::default(),
             short_of_room: false,
             made_at: VecDeque::new(),
@@ -162,15 +158,9 @@ impl Node {
         let known = self.known.clone();
         self.checking += 1;
         self.parts.intake.handle_checking(self.checking);
-        self.submitted_bytes += batch.iter().map(|sent| sent.body.0.len()).sum::<usize>();
-        let allowances = self.allowances.clone();
         self.work.spawn_blocking(move || {
             let started = Instant::now();
-            let verdicts = if *tallyline_protocol::brief::SENT_ONCE {
-                allowances.check_batch(&network, &batch)
-            } else {
-                check_batch(&network, &known, &batch)
-            };
+            let verdicts = check_batch(&network, &known, &batch);
             seconds.observe(started.elapsed().as_secs_f64());
             Finished::Checked(batch, verdicts)
         });
@@ -252,9 +242,6 @@ impl Node {
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),
-                Err(error @ BundleError::UnknownAllowance) => {
-                    self.send(sent.client, &FromValidator::Rejected(sent.root, Rejection::Bad(error)));
-                }
                 Err(error) => {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();
@@ -319,9 +306,6 @@ impl Node {
                 "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
             );
         }
-        let crate::rules::Allowances { recalled, missed, .. } = &*self.allowances;
-        let (payments, bytes) = (metrics.payments.get(), self.submitted_bytes);
-        tracing::info!(payments, bytes, ?recalled, ?missed, "allowances so far");
         metrics.next_sequence.set(stamper.released().0 as i64);
         metrics.first_sequence.set(feed.first().0 as i64);
         metrics.accounts.set(stamper.memory().accounts() as i64);
