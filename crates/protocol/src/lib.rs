@@ -19,6 +19,7 @@ mod death;
 mod evidence;
 mod extract;
 mod file;
+pub mod finality;
 mod fixed;
 mod hash;
 mod known;
