@@ -61,7 +61,6 @@ pub(crate) fn assemble(
     let validator = |node: &Node| ValidatorInfo {
         name: node.id.to_string(),
         key: keys[&node.id].signing.public(),
-        finality_key: Some(tallyline_protocol::finality::FinalityKey::of(&keys[&node.id].signing)),
         link_key: keys[&node.id].link.public(),
         address: node.address.clone(),
         http: Some(node.http.clone()),

@@ -87,10 +87,9 @@ impl ReceiptBatch {
         let mut parts = Vec::new();
         for placed in &entry.places {
             let first_of_validator = |vote: &&Vote| {
-                vote.is_bls()
-                    || counted
-                        .get_mut(vote.validator.as_usize())
-                        .is_some_and(|counted| !std::mem::replace(counted, true))
+                counted
+                    .get_mut(vote.validator.as_usize())
+                    .is_some_and(|counted| !std::mem::replace(counted, true))
             };
             let votes: Vec<_> =
                 self.votes_at(placed).filter(first_of_validator).take(needed).cloned().collect();
@@ -116,9 +115,7 @@ impl ReceiptBatch {
     fn count(&self, quorum: Quorum, entry: &BatchEntry) -> Result<Confirmation, ProofError> {
         let mut timestamps = vec![None; quorum.validators()];
         for vote in entry.places.iter().flat_map(|placed| self.votes_at(placed)) {
-            for voter in vote.voters() {
-                timestamps[voter.as_usize()].get_or_insert(vote.timestamp);
-            }
+            timestamps[vote.validator.as_usize()].get_or_insert(vote.timestamp);
         }
         Confirmation::from_checked_votes(quorum, entry.id, &timestamps)
     }

@@ -19,7 +19,6 @@ mod death;
 mod evidence;
 mod extract;
 mod file;
-pub mod finality;
 mod fixed;
 mod hash;
 mod known;

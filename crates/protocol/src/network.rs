@@ -46,9 +46,6 @@ pub struct ValidatorInfo {
     pub name: String,
     /// Signs seals and votes.
     pub key: PublicKey,
-    /// Signs shares of finality receipts.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub finality_key: Option<crate::finality::FinalityKey>,
     /// Authenticates its TLS links.
     pub link_key: PublicKey,
     /// `host:port` of its links.
@@ -111,7 +108,6 @@ pub struct Network {
     file: NetworkFile,
     id: NetworkId,
     quorum: Quorum,
-    finality_keys: Vec<Option<blst::min_sig::PublicKey>>,
 }
 
 impl Network {
@@ -137,13 +133,7 @@ impl Network {
         }
         let membership = (&file.name, file.byzantine, file.omission, &validator_keys, &bank_keys);
         let id = NetworkId(Domain::Network.hash(&membership).0);
-        let parse = |info: &ValidatorInfo| blst::min_sig::PublicKey::deserialize(&info.finality_key?.0).ok();
-        let finality_keys = file.validators.iter().map(parse).collect();
-        Ok(Self { file, id, quorum, finality_keys })
-    }
-
-    pub(crate) fn finality_key(&self, index: ValidatorIndex) -> Option<&blst::min_sig::PublicKey> {
-        self.finality_keys.get(index.as_usize())?.as_ref()
+        Ok(Self { file, id, quorum })
     }
 
     /// Parses and checks a network file.

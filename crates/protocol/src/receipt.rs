@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Quorum, Sway};
 use crate::bundle::payment_leaf;
-use crate::finality::{RECEIPT_DESIGN, ReceiptDesign};
 use crate::hash::{BundleRoot, PaymentId};
 use crate::merkle::Path;
 use crate::network::Network;
@@ -116,13 +115,10 @@ impl Endorsement {
             }
             let bundle = part.place.bundle(&id)?;
             for vote in &part.votes {
-                for voter in vote.voters() {
-                    let slot =
-                        timestamps.get_mut(voter.as_usize()).ok_or(ProofError::UnknownValidator(voter))?;
-                    // A sum cannot be taken apart, so two may share a signer. It still counts once.
-                    if slot.replace(vote.timestamp).is_some() && !vote.is_bls() {
-                        return Err(ProofError::RepeatedValidator(voter));
-                    }
+                let slot = timestamps.get_mut(vote.validator.as_usize());
+                if slot.ok_or(ProofError::UnknownValidator(vote.validator))?.replace(vote.timestamp).is_some()
+                {
+                    return Err(ProofError::RepeatedValidator(vote.validator));
                 }
                 if !vote.covers(part.place.index()) {
                     return Err(ProofError::Excluded(vote.validator));
@@ -157,11 +153,7 @@ impl Confirmation {
         let too_few =
             || ProofError::TooFewVotes { held: votes.iter().flatten().count(), needed: quorum.size() };
         let timestamp = quorum.confirmed(votes).ok_or_else(too_few)?;
-        let sway = match *RECEIPT_DESIGN {
-            ReceiptDesign::Bls => Sway { min: Timestamp::ZERO, max: None },
-            _ => quorum.sway_of_votes_alone(votes),
-        };
-        Ok(Self { id, timestamp, sway })
+        Ok(Self { id, timestamp, sway: quorum.sway_of_votes_alone(votes) })
     }
 
     /// The payment that is final.

@@ -48,7 +48,6 @@ impl Sample {
         let validator = |(index, secret): (u64, &SecretKey)| ValidatorInfo {
             name: format!("validator-{index}"),
             key: secret.public(),
-            finality_key: None,
             link_key: key(seed, "validator-link", index).public(),
             address: format!("validator-{index}.invalid:7000"),
             http: None,

@@ -127,18 +127,8 @@ impl Record {
     /// The stamp at `index` as a vote that stands alone. There must be such a stamp, among at most
     /// [`MAX_SEAL_STAMPS`], as in any record that has been verified.
     pub fn vote(&self, index: usize) -> Vote {
-        self.vote_in(&Tree::new(self.stamps.iter().map(Stamp::leaf)), index)
-    }
-
-    /// [`Self::vote`] for each stamp in turn.
-    pub fn votes(&self) -> impl Iterator<Item = Vote> {
-        let tree = Tree::new(self.stamps.iter().map(Stamp::leaf));
-        (0..self.stamps.len()).map(move |index| self.vote_in(&tree, index))
-    }
-
-    fn vote_in(&self, tree: &Tree, index: usize) -> Vote {
         let Seal { header, signature } = self.seal;
-        let path = tree.path(index);
+        let path = Tree::new(self.stamps.iter().map(Stamp::leaf)).path(index);
         Vote {
             validator: header.validator,
             sequence: header.sequence,

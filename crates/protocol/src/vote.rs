@@ -7,7 +7,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::finality::{Aggregate, RECEIPT_DESIGN, ReceiptDesign, Share};
 use crate::hash::{BundleRoot, Digest, Domain, SealHash};
 use crate::merkle::Path;
 use crate::network::Network;
@@ -49,15 +48,6 @@ pub enum VoteProof {
         /// The seal's signature.
         signature: Signature,
     },
-    /// With BLS, over the stamp alone.
-    Share(Share),
-    /// The same for many validators at once.
-    Summed {
-        /// Their indexes, as a bitmap.
-        signers: Exclusions,
-        /// The sum of their shares.
-        signature: Aggregate,
-    },
 }
 
 impl Vote {
@@ -69,10 +59,7 @@ impl Vote {
         stamp: &Stamp,
     ) -> Self {
         let digest = signed_digest(network, (validator, sequence, timestamp), stamp.leaf());
-        let proof = match *RECEIPT_DESIGN {
-            ReceiptDesign::Bls => VoteProof::Share(Share::sign(network, key, stamp)),
-            _ => VoteProof::Signed(key.sign(Domain::Vote, &digest)),
-        };
+        let proof = VoteProof::Signed(key.sign(Domain::Vote, &digest));
         Self { validator, sequence, timestamp, exclusions: stamp.exclusions.clone(), proof }
     }
 
@@ -86,7 +73,6 @@ impl Vote {
         let &Self { validator, sequence, timestamp, .. } = self;
         let leaf = self.exclusions.stamp_leaf(bundle);
         match self.proof {
-            VoteProof::Share(_) | VoteProof::Summed { .. } => Err(ProofError::BadSignature(validator)),
             VoteProof::Signed(signature) => {
                 let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
                 let digest = signed_digest(network, (validator, sequence, timestamp), leaf);
@@ -112,10 +98,6 @@ impl Vote {
     ) -> Result<(), ProofError> {
         let (mut claims, mut voters) = (Vec::new(), Vec::new());
         for (bundle, vote) in votes {
-            if vote.is_bls() {
-                vote.verify_bls(network, &bundle)?;
-                continue;
-            }
             claims.push(vote.claim(network, &bundle)?);
             voters.push(vote.validator);
         }

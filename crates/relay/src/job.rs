@@ -125,17 +125,7 @@ fn check(
     good: &mut Vec<Ballot>,
 ) -> Vec<ValidatorIndex> {
     let (mut claims, mut liars) = (Vec::with_capacity(ballots.len()), Vec::new());
-    for shares in tallyline_protocol::finality::summable(ballots.iter().map(|ballot| &ballot.vote)) {
-        // A false share spoils the sum, and finding it takes two pairings for every share.
-        if tallyline_protocol::Vote::sum(&shares).is_none_or(|sum| sum.verify_bls(network, root).is_err()) {
-            let holds = |share| {
-                tallyline_protocol::Vote::sum(&[share])
-                    .is_some_and(|alone| alone.verify_bls(network, root).is_ok())
-            };
-            liars.extend(shares.into_iter().filter(|&share| !holds(share)).map(|share| share.validator));
-        }
-    }
-    for ballot in ballots.iter().filter(|ballot| !ballot.vote.is_bls()) {
+    for ballot in &ballots {
         match ballot.vote.claim(network, root) {
             Ok(claim) => claims.push((claim, ballot.vote.validator)),
             Err(_) => liars.push(ballot.vote.validator),

@@ -92,10 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     match args.role {
         Role::Validator { member: Member { output, name }, address, http } => output.print(|keys| {
             let (key, link_key) = (keys.signing.public(), keys.link.public());
-            Part {
-                validators: vec![ValidatorInfo { name, key, finality_key: None, link_key, address, http }],
-                ..Part::default()
-            }
+            Part { validators: vec![ValidatorInfo { name, key, link_key, address, http }], ..Part::default() }
         }),
         Role::Witness { output, address } => {
             output.print(|keys| json!({"witness": {"address": address, "link_key": keys.link.public()}}))

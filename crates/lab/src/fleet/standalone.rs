@@ -41,8 +41,6 @@ struct Wallets {
     requests: Semaphore,
     inquirer: Inquirer,
     inquiries: Semaphore,
-    /// How long each receipt took to decode and verify, and its length.
-    verified: parking_lot::Mutex<Vec<(Duration, usize)>>,
     news: Sender<Vec<News>>,
 }
 
@@ -57,15 +55,7 @@ impl Standalone {
             .build()?;
         let (requests, inquiries) = (Semaphore::new(MAX_REQUESTS), Semaphore::new(MAX_INQUIRIES));
         let inquirer = Inquirer::new(network.clone());
-        let wallets = Arc::new(Wallets {
-            network,
-            client,
-            requests,
-            inquirer,
-            inquiries,
-            verified: Default::default(),
-            news,
-        });
+        let wallets = Arc::new(Wallets { network, client, requests, inquirer, inquiries, news });
         Ok(Self { runtime: Some(runtime), wallets })
     }
 
@@ -96,12 +86,6 @@ impl Standalone {
 
 impl Drop for Standalone {
     fn drop(&mut self) {
-        let (mut took, mut bytes): (Vec<_>, Vec<_>) = self.wallets.verified.lock().drain(..).unzip();
-        took.sort_unstable();
-        bytes.sort_unstable();
-        if let Some((took, bytes)) = took.get(took.len() / 2).zip(bytes.get(bytes.len() / 2)) {
-            eprintln!("median receipt: {bytes} bytes, verified in {} µs", took.as_micros());
-        }
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
@@ -166,13 +150,11 @@ impl Wallets {
             self.client.post(url).header(ACCEPT, "application/octet-stream").json(&body).send().await?;
         let (status, bytes) = (response.status(), response.bytes().await?);
         ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&bytes));
-        let started = std::time::Instant::now();
         let Verdict::Confirmed(confirmation) =
             ProofFile::decode(&self.network, &bytes)?.verify(&self.network)?
         else {
             bail!("the answer is not a receipt");
         };
-        self.verified.lock().push((started.elapsed(), bytes.len()));
         let id = payment.id(&self.network);
         ensure!(confirmation.id() == id, "the receipt is for another payment");
         Ok(News {

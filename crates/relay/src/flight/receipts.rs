@@ -16,7 +16,7 @@ const SEALED_VOTE_BYTES: usize = 800;
 /// Receipts for `confirmed` payments of the first source, each of which has a quorum of good votes.
 pub(super) fn assemble(quorum: Quorum, sources: &[Source], confirmed: Positions) -> Vec<ReceiptBatch> {
     if let Some(batch) = with_common_votes(quorum, &sources[0], confirmed) {
-        return vec![batch.summed()];
+        return vec![batch];
     }
     let mut drafts = vec![Draft::default()];
     for position in confirmed.iter() {
@@ -25,7 +25,7 @@ pub(super) fn assemble(quorum: Quorum, sources: &[Source], confirmed: Positions)
         }
         drafts.last_mut().expect("there is always a draft").add(quorum, sources, position);
     }
-    drafts.into_iter().map(|draft| draft.batch.summed()).collect()
+    drafts.into_iter().map(|draft| draft.batch).collect()
 }
 
 /// The usual case: one quorum of votes covers them all, and no payment needs votes chosen for it.
@@ -80,7 +80,7 @@ impl Draft {
         for &index in useful.iter().filter(|&&index| !std::mem::replace(&mut included[index], true)) {
             let vote = &source.good[index].vote;
             self.bytes += match vote.proof {
-                VoteProof::Signed(_) | VoteProof::Share(_) | VoteProof::Summed { .. } => SIGNED_VOTE_BYTES,
+                VoteProof::Signed(_) => SIGNED_VOTE_BYTES,
                 VoteProof::Sealed { .. } => SEALED_VOTE_BYTES,
             };
             self.batch.certificates[*certificate].votes.push(vote.clone());

@@ -41,11 +41,6 @@ impl Logged {
         Arc::new(Self { stamp, sequence, timestamp, vote: OnceLock::new() })
     }
 
-    /// Answers with this vote from now on, and signs none.
-    pub(super) fn prove_by(&self, vote: Vote) {
-        self.vote.get_or_init(|| vote);
-    }
-
     /// Signs the stamp, once. The caller answers for its entry being on both disks.
     pub(super) fn vote(&self, identity: &Identity) -> Vote {
         let seal = (identity.index, self.sequence, self.timestamp);

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tallyline_chain::{Entry, Head, MAX_UNSIGNED, Span, WitnessStatus};
-use tallyline_protocol::finality::{RECEIPT_DESIGN, ReceiptDesign};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
     BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
@@ -166,11 +165,6 @@ impl Stamper {
         let durable = self.synced.min(self.witnessed);
         let Unsigned { entry, outcomes } =
             self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
-        let record = entry.head.sign(&self.identity.network, &self.identity.key);
-        if *RECEIPT_DESIGN == ReceiptDesign::Sealed {
-            let logged = outcomes.iter().filter_map(|(_, _, outcome)| outcome.stamp.as_ref());
-            logged.zip(record.votes()).for_each(|(logged, vote)| logged.prove_by(vote));
-        }
         // Earlier stamps are in this entry or before it, so they are durable too.
         let answer = |(client, bundle, outcome): (Client, BundleRoot, Outcome)| {
             let vote = outcome.stamp.map(|logged| logged.vote(&self.identity));
@@ -179,7 +173,7 @@ impl Stamper {
             (client, Answer { bundle, vote, earlier: earlier.collect(), refusals: outcome.refusals })
         };
         let answers = outcomes.into_iter().map(answer).collect();
-        Some(Release { record, entry, answers })
+        Some(Release { record: entry.head.sign(&self.identity.network, &self.identity.key), entry, answers })
     }
 
     /// The sequence number after the newest seal that may be signed and served.
