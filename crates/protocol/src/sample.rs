@@ -69,6 +69,18 @@ impl Sample {
         Self { network: Network::new(file).expect("sample keys differ"), validators, banks, seed }
     }
 
+    /// The same network, with so many gateways listed.
+    pub fn with_gateways(self, count: u64) -> Self {
+        let gateway = |index| ServiceInfo {
+            name: format!("gateway-{index}"),
+            link_key: key(self.seed, "gateway-link", index).public(),
+            address: format!("gateway-{index}.invalid:7000"),
+            http: format!("http://gateway-{index}.invalid"),
+        };
+        let file = NetworkFile { gateways: (0..count).map(gateway).collect(), ..self.network.file().clone() };
+        Self { network: Network::new(file).expect("gateways do not make a network invalid"), ..self }
+    }
+
     /// The secret key of a numbered wallet.
     pub fn wallet(&self, number: u64) -> SecretKey {
         key(self.seed, "wallet", number)

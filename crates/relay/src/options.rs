@@ -80,14 +80,19 @@ impl Default for Options {
 }
 
 impl Options {
-    /// The same for one of so many `gateways`, with any value that would stop all progress moved to the nearest
-    /// one that does not.
-    pub(crate) fn workable(self, gateways: usize) -> Self {
+    /// The longest that a payment waits for its bundle to be due, at one of so many `gateways`.
+    pub fn longest_wait(&self, gateways: usize) -> Duration {
         let share_ms = match self.pacing {
             Pacing::Adaptive => 1000 * gateways as u64 / self.network_bundles_per_s.max(1),
             Pacing::Fixed => 0,
         };
-        let longest_interval_ms = self.longest_interval_ms.max(share_ms.clamp(1, LONGEST_SHARE_MS));
+        ms(self.longest_interval_ms.max(share_ms.clamp(1, LONGEST_SHARE_MS)))
+    }
+
+    /// The same for one of so many `gateways`, with any value that would stop all progress moved to the nearest
+    /// one that does not.
+    pub(crate) fn workable(self, gateways: usize) -> Self {
+        let longest_interval_ms = self.longest_wait(gateways).as_millis() as u64;
         Self {
             full_payments: self.full_payments.clamp(1, MAX_BUNDLE_PAYMENTS),
             longest_interval_ms,

@@ -21,7 +21,7 @@ struct Bench {
 
 impl Bench {
     fn new(routes: usize) -> Self {
-        let sample = Sample::new(1, 6);
+        let sample = Sample::new(1, 6).with_gateways(routes as u64);
         let mut dispatcher =
             Dispatcher::new(Arc::new(sample.network.clone()), routes, CourierOptions::default());
         (0..routes).for_each(|route| dispatcher.handle_connected(Sample::EPOCH, route));
@@ -122,8 +122,11 @@ fn an_unanswered_payment_is_hedged_once_and_delivered_once() {
 
 #[test]
 fn a_hedge_comes_early_only_where_receipts_are_quick_and_regular() {
-    for (latencies_ms, is_early) in [([100, 104], true), ([60, 144], false)] {
-        let mut bench = Bench::new(2);
+    // Among 150 gateways, a payment may wait 75 ms for its bundle.
+    for (gateways, latencies_ms, is_early) in
+        [(2, [100, 104], true), (2, [60, 144], false), (150, [100, 104], false)]
+    {
+        let mut bench = Bench::new(gateways);
         for took_ms in latencies_ms.into_iter().cycle().take(100) {
             let payment = bench.pay(0);
             bench.pass(took_ms);

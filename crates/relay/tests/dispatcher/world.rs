@@ -5,11 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallyline_protocol::sample::{Sample, key};
+use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Failure, FromGateway, FromValidator, MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{
-    Bundle, Network, NetworkFile, Payment, PaymentId, Receipt, ServiceInfo, Timestamp, ValidatorIndex,
-};
+use tallyline_protocol::{Bundle, Payment, PaymentId, Receipt, Timestamp, ValidatorIndex};
 use tallyline_relay::{Client, Dispatcher, Done, Measure, Options, Origin, Output};
 
 use crate::model::{Conduct, Model};
@@ -58,15 +56,7 @@ impl World {
 
     /// In a network that lists so many `gateways`.
     pub fn among(validators: u16, gateways: u64, options: Options) -> Self {
-        let mut sample = Sample::new(1, validators.into());
-        let listing = |number| ServiceInfo {
-            name: format!("gateway-{number}"),
-            link_key: key(1, "gateway", number).public(),
-            address: "localhost:1".to_owned(),
-            http: "http://localhost:1".to_owned(),
-        };
-        let gateways = (0..gateways).map(listing).collect();
-        sample.network = Network::new(NetworkFile { gateways, ..sample.network.file().clone() }).unwrap();
+        let sample = Sample::new(1, validators.into()).with_gateways(gateways);
         let mut dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), options);
         (0..validators).for_each(|index| dispatcher.handle_connected(ValidatorIndex(index)));
         Self {

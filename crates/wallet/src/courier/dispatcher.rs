@@ -63,8 +63,8 @@ impl Dispatcher {
     /// A dispatcher over `routes` routes.
     pub fn new(network: Arc<Network>, routes: usize, options: CourierOptions) -> Self {
         Self {
+            routes: Routes::new(routes, network.file().gateways.len(), &options),
             network,
-            routes: Routes::new(routes, &options),
             options,
             flights: HashMap::default(),
             timers: BinaryHeap::new(),

@@ -122,7 +122,8 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(routes: usize, options: &CourierOptions) -> Self {
+    pub fn new(routes: usize, gateways: usize, options: &CourierOptions) -> Self {
+        let wait = |gateways| tallyline_relay::Options::default().longest_wait(gateways);
         let mut prefer: Vec<_> = options.prefer.iter().copied().filter(|&route| route < routes).collect();
         if prefer.is_empty() {
             prefer.extend(0..routes);
@@ -131,7 +132,7 @@ impl Routes {
             health: vec![Health::new(Standing::Down); routes],
             prefer,
             hedge_after: options.hedge_after,
-            usual: Usual::new(options.hedge_after),
+            usual: Usual::new(options.hedge_after, wait(gateways) - wait(1)),
             prompt_up_to: Timestamp::ZERO,
             next_scout: Timestamp::ZERO,
             unnamed: options.seed.wrapping_mul(RUN),

@@ -15,6 +15,8 @@ const MARGIN: u32 = 4;
 #[derive(Debug)]
 pub(super) struct Usual {
     longest: Duration,
+    /// How much longer than usual a payment may wait for its bundle, because gateways are many and small.
+    bundling: Duration,
     /// `None` until the first receipt.
     mean: Option<Duration>,
     scatter: Duration,
@@ -23,8 +25,8 @@ pub(super) struct Usual {
 
 impl Usual {
     /// Until receipts have shown otherwise, a payment is overdue after `longest`.
-    pub fn new(longest: Duration) -> Self {
-        Self { longest, mean: None, scatter: Duration::ZERO, sampled_at: Timestamp::ZERO }
+    pub fn new(longest: Duration, bundling: Duration) -> Self {
+        Self { longest, bundling, mean: None, scatter: Duration::ZERO, sampled_at: Timestamp::ZERO }
     }
 
     pub fn note_receipt(&mut self, now: Timestamp, sent: Timestamp) {
@@ -43,6 +45,7 @@ impl Usual {
 
     pub fn overdue_after(&self) -> Duration {
         let mean = self.mean.unwrap_or(self.longest);
-        (mean + (mean / 5).max(self.scatter * MARGIN)).max(EARLIEST_OVERDUE).min(self.longest)
+        let margin = (mean / 5 + self.bundling).max(self.scatter * MARGIN);
+        (mean + margin).max(EARLIEST_OVERDUE).min(self.longest)
     }
 }
