@@ -35,7 +35,8 @@ pub(super) struct Bodies {
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
     held: Held,
-    /// A round trip that β + 1 validators match, so that liars cannot shorten it on their own.
+    /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
+    /// lengthen it only to what the honest ones take.
     near: Duration,
     catching_up: bool,
     upkeep_at: Timestamp,
@@ -163,7 +164,7 @@ impl Bodies {
         if now >= self.upkeep_at {
             self.upkeep_at = now + UPKEEP;
             self.sources.iter_mut().for_each(|source| source.handle_timeout(now));
-            let mut trips: Vec<_> = self.sources.iter().filter_map(|source| source.round_trip).collect();
+            let mut trips: Vec<_> = self.sources.iter().filter_map(Source::usual).collect();
             trips.sort_unstable();
             self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
         }

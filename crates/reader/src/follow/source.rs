@@ -21,7 +21,7 @@ const WORST_DELAY: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 pub(super) struct Source {
     /// The quickest answer on this link, or `None` without a link.
-    pub(super) round_trip: Option<Duration>,
+    round_trip: Option<Duration>,
     /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
     latency: Duration,
     pub(super) lone_budget: Budget,
@@ -51,6 +51,11 @@ impl Source {
         self.unsent.clear();
         self.owed.clear();
         self.overdue = None;
+    }
+
+    /// How long its answers have been taking, if it has a link.
+    pub(super) fn usual(&self) -> Option<Duration> {
+        self.round_trip.map(|_| self.latency)
     }
 
     /// How long an answer is expected to take. Answers come in order, so one that is overdue holds up the next.

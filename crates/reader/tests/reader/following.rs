@@ -1,6 +1,6 @@
 //! The follower against validators that are slow, lossy or lying.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ struct Rig {
     bodies: HashMap<BundleRoot, Body>,
     followed: Vec<Followed>,
     now: Timestamp,
+    /// How much later than that their answers come.
+    delay: Duration,
+    on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
 }
 
 #[derive(Clone, Default)]
@@ -48,7 +51,8 @@ impl Rig {
         let sample = Sample::new(7, VALIDATORS.into());
         let follower = Follower::new(Arc::new(sample.network.clone()), options, at(0));
         let validators = vec![Validator { speed: 100, ..Validator::default() }; VALIDATORS.into()];
-        Self { sample, follower, validators, bodies: HashMap::new(), followed: Vec::new(), now: at(0) }
+        let (bodies, followed, delay, on_the_way) = Default::default();
+        Self { sample, follower, validators, bodies, followed, now: at(0), delay, on_the_way }
     }
 
     fn connect(&mut self) {
@@ -75,8 +79,11 @@ impl Rig {
             self.now = self.now + Follower::TICK;
             for (to, message) in std::iter::from_fn(|| self.follower.poll_transmit()).collect::<Vec<_>>() {
                 for answer in self.validators[to.as_usize()].answer(message, &self.bodies) {
-                    self.follower.handle_message(to, answer, self.now);
+                    self.on_the_way.push_back((self.now + self.delay, to, answer));
                 }
+            }
+            while let Some((_, from, answer)) = self.on_the_way.pop_front_if(|(at, ..)| *at <= self.now) {
+                self.follower.handle_message(from, answer, self.now);
             }
             for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
                 for _ in 0..validator.speed {
@@ -323,4 +330,18 @@ fn a_stalled_source_is_soon_replaced_and_is_not_asked_again_meanwhile() {
         assert_eq!(rig.taken(5).len() as u64, round + 1);
     }
     assert_eq!(rig.validators[0].bodies_asked, 1);
+}
+
+#[test]
+fn bodies_are_soon_fetched_once_again_after_every_path_has_grown_longer() {
+    let mut rig = live(&Options::default());
+    rig.delay = ms(80);
+    let mut asked = Vec::new();
+    for round in 0..200 {
+        let stamps = [rig.stamp(round)];
+        rig.seal(0..VALIDATORS, at(round), &stamps);
+        rig.run(ms(10));
+        asked.push(rig.bodies_asked());
+    }
+    assert_eq!(asked[199] - asked[99], 100);
 }
