@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Buf;
 use serde::Serialize;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
@@ -13,9 +12,6 @@ use crate::{Error, Result, Seat, farewell};
 
 /// How much is gathered before it is written without waiting for a flush.
 pub(crate) const GATHER_BYTES: usize = 64 << 10;
-
-/// A frame this large is worth a system call of its own, and is encrypted from where it lies.
-const LARGE_FRAME_BYTES: usize = 24 << 10;
 
 /// A peer that is not reading is not worth waiting for, only to say goodbye.
 const FAREWELL_PATIENCE: Duration = Duration::from_millis(100);
@@ -44,12 +40,11 @@ impl Sender {
             return Err(Error::Oversized { bytes, max_bytes });
         }
         let prefix = (bytes as u32).to_be_bytes();
+        // Only the start of a large frame is copied; the rest is encrypted from where it lies.
+        let (start, rest) = frame.split_at(frame.len().min(GATHER_BYTES));
         self.gathered.extend_from_slice(&prefix);
-        if bytes >= LARGE_FRAME_BYTES || self.gathered.len() + bytes >= GATHER_BYTES {
-            return self.write(frame).await;
-        }
-        self.gathered.extend_from_slice(frame);
-        Ok(())
+        self.gathered.extend_from_slice(start);
+        if self.gathered.len() >= GATHER_BYTES { self.write(rest).await } else { Ok(()) }
     }
 
     /// Hands everything fed so far to the kernel.
@@ -83,7 +78,8 @@ impl Sender {
             self.gathered.clear();
             return Err(Error::Truncated);
         }
-        self.stream.write_all_buf(&mut Buf::chain(&self.gathered[..], rest)).await?;
+        self.stream.write_all(&self.gathered).await?;
+        self.stream.write_all(rest).await?;
         self.gathered.clear();
         self.torn = false;
         self.seat.iter().for_each(|seat| seat.touch());
