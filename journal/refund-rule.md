@@ -19,7 +19,8 @@ payment or a cancel. In this form more votes can only add points, so a bank may 
 
 **What follows.** One proof of death is not enough for a refund. When two rivals split the vote, each one's
 proof holds the other's votes, and the bank needs both. So the rule takes `Stamped` summaries, which a bank can
-keep across proofs. `RefundProof` is the same thing as one stand-alone value.
+keep across proofs. `RefundProof` is the same thing as one stand-alone value, which
+`tallyline wallet proof --refund` writes and `tallyline verify` checks.
 
 **Checked by** `crates/protocol/tests/refund.rs` and `crates/audit/tests/audit/money.rs`. Two more planted bugs
 (counting live payments; a threshold one short) also failed the latter on its first case.

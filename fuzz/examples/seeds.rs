@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
-use tallyline_audit::{Cut, Progress, Statement, settle};
+use tallyline_audit::{Books, Cut, Progress, Statement};
 use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
 use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, write};
 use tallyline_protocol::wire::{self, *};
@@ -57,7 +57,8 @@ fn proofs() -> Vec<ProofFile> {
     let evidence =
         [1, LIAR].into_iter().flat_map(accusations).map(|evidence| ProofFile::Evidence(evidence.into()));
     let receipts = (0..4).map(|index| ProofFile::Receipt(Receipt(endorsement(index))));
-    receipts.chain([ProofFile::Death(death)]).chain(evidence).collect()
+    let refund = RefundProof { payments: vec![endorsement(3)] };
+    receipts.chain([ProofFile::Death(death), ProofFile::Refund(refund)]).chain(evidence).collect()
 }
 
 fn batch(indexes: &[usize]) -> ReceiptBatch {
@@ -97,11 +98,12 @@ fn statements() -> Vec<Statement> {
         network: network().id(),
         heads: HISTORY.logs.iter().map(|[_, last]| Some(last.seal)).collect(),
     };
-    let mut statements = Vec::new();
+    let (mut statements, mut books) = (Vec::new(), Books::temporary(network()));
     for cut in [Cut::empty(network()), whole] {
         let inputs = (&cut, &[Receipt(endorsement(0))][..]);
-        let settlement = settle(network(), &statements, inputs, &*HISTORY, &Progress::default()).unwrap();
+        let settlement = books.draw_up(inputs, &*HISTORY, &Progress::default(), None).unwrap();
         statements.push(settlement.statement().clone());
+        books.enter(settlement).unwrap();
     }
     statements
 }
@@ -173,6 +175,7 @@ fn main() {
     write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);
+    write("export", tallyline_fuzz::export::seeds());
     write_witness_link();
     write_wallet();
     let page = |(index, proof): (usize, &ProofFile)| FeedPage {

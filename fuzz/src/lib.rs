@@ -4,6 +4,7 @@
 //! check more than "no panic": whatever verifies must be true of the history. `examples/seeds.rs` writes it
 //! out in every format, as the corpus to start from.
 
+pub mod export;
 pub mod folder;
 pub mod nodes;
 

@@ -1,4 +1,4 @@
-//! How fast an exported folder is audited, with every signature checked.
+//! Makes an export of peak traffic, and times an audit of it with every signature checked.
 //!
 //! `cargo bench -p tallyline-audit -- --validators 150 --payments 2000000 --threads 16`
 //!
@@ -9,10 +9,10 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use tallyline_audit::{Export, Fault, Goal, Log, Progress, Records, Source, State, Wanted};
+use tallyline_audit::{Export, Fault, Goal, Log, Progress, Records, Source, State, Wanted, json};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Exclusions, Record, Sequence, Stamp, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Record, Sequence, Stamp, Terms, Timestamp, ValidatorIndex,
 };
 
 #[global_allocator]
@@ -24,13 +24,18 @@ struct Args {
     validators: usize,
     #[arg(long, default_value_t = 2_000_000)]
     payments: u64,
+    /// The export is extended by this many payments at a time, and the cut after each is saved in it.
+    #[arg(long, default_value_t = 1_000_000)]
+    step: u64,
     #[arg(long, default_value_t = 48)]
     bundle_payments: u64,
     #[arg(long, default_value_t = 12)]
     seal_stamps: usize,
     #[arg(long, default_value_t = 16)]
     threads: usize,
-    /// Keep the export and its network file here, to audit them with the `tallyline` program.
+    #[arg(long, default_value_t = 3)]
+    audits: usize,
+    /// Keep the export and its network file here, to audit and settle them with the `tallyline` program.
     #[arg(long)]
     keep: Option<std::path::PathBuf>,
     /// Cargo passes this.
@@ -38,39 +43,46 @@ struct Args {
     bench: bool,
 }
 
-/// Validators that all stamp every bundle, and sign their logs as they are read.
-struct Traffic {
-    sample: Sample,
-    roots: Vec<BundleRoot>,
+/// One step of traffic. Validators all stamp every bundle, and sign their logs as they are read.
+struct Traffic<'a> {
+    sample: &'a Sample,
+    heads: Vec<Option<Record>>,
+    bundles: Vec<(Timestamp, BundleRoot)>,
     bodies: foldhash::HashMap<BundleRoot, Body>,
     seal_stamps: usize,
 }
 
-impl Traffic {
-    fn new(args: &Args) -> Self {
-        let sample = Sample::new(1, args.validators);
+impl<'a> Traffic<'a> {
+    fn new(args: &Args, sample: &'a Sample, export: &Export, step: u64) -> Self {
+        let issued_at = |payer: u64| Timestamp(Sample::EPOCH.0 + payer * 1_000_000 / 120_000);
+        let payment = |payer| {
+            let terms = Terms { issued_at: issued_at(payer), ..sample.terms(payer, payer % 60_001, 0, 100) };
+            terms.sign(&sample.network, &sample.wallet(payer))
+        };
         let bundle = |number: u64| {
             let payers = number * args.bundle_payments..(number + 1) * args.bundle_payments;
-            let payments = payers.map(|payer| sample.payment(payer, payer % 60_000, 0, 100)).collect();
-            let bundle = Bundle::new(&sample.network, payments);
-            (bundle.root(), bundle.body().clone())
+            let bundle = Bundle::new(&sample.network, payers.clone().map(payment).collect());
+            ((issued_at(payers.end), bundle.root()), (bundle.root(), bundle.body().clone()))
         };
-        let bundles: Vec<_> = (0..args.payments / args.bundle_payments).into_par_iter().map(bundle).collect();
-        let roots = bundles.iter().map(|(root, _)| *root).collect();
-        Self { sample, roots, bodies: bundles.into_iter().collect(), seal_stamps: args.seal_stamps }
+        let [start, end] =
+            [step, step + 1].map(|it| args.payments.min(it * args.step) / args.bundle_payments);
+        let (bundles, bodies) = (start..end).into_par_iter().map(bundle).unzip();
+        let heads =
+            export.cut().heads.iter().map(|head| head.map(|seal| Record { seal, stamps: Vec::new() }));
+        Self { sample, heads: heads.collect(), bundles, bodies, seal_stamps: args.seal_stamps }
     }
 }
 
-impl Source for Traffic {
-    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
-        let mut last: Option<Record> = None;
-        let seal = move |(number, roots): (u64, &[BundleRoot])| {
-            let stamps = roots.iter().map(|&bundle| Stamp { bundle, exclusions: Exclusions::default() });
-            let timestamp = Timestamp(Sample::EPOCH.0 + 5_000 * number + u64::from(validator.0));
+impl Source for Traffic<'_> {
+    fn records(&self, validator: ValidatorIndex, _: Sequence) -> Result<Records<'_>, Fault> {
+        let mut last = self.heads[validator.as_usize()].clone();
+        let seal = move |bundles: &[(Timestamp, BundleRoot)]| {
+            let stamps = bundles.iter().map(|&(_, bundle)| Stamp { bundle, exclusions: Default::default() });
+            let timestamp = Timestamp(bundles[bundles.len() - 1].0.0 + u64::from(validator.0));
             last = Some(self.sample.record(validator.0, last.as_ref(), timestamp, stamps.collect()));
             last.clone().ok_or(Fault::Missing)
         };
-        Ok(Box::new((0..).zip(self.roots.chunks(self.seal_stamps)).map(seal).skip(from.0 as usize)))
+        Ok(Box::new(self.bundles.chunks(self.seal_stamps).map(seal)))
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
@@ -80,19 +92,24 @@ impl Source for Traffic {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (args, scratch, progress) = (Args::parse(), tempfile::tempdir()?, Progress::default());
-    let (traffic, folder) = (Traffic::new(&args), args.keep.as_deref().unwrap_or(scratch.path()));
-    let network = traffic.sample.network.clone();
-    Export::open_or_create(&network, folder)?.extend(&network, &[&traffic], Goal::Newest, &progress)?;
+    let (sample, folder) = (Sample::new(1, args.validators), args.keep.as_deref().unwrap_or(scratch.path()));
+    let network = &sample.network;
+    let mut export = Export::open_or_create(network, folder)?;
+    for step in 0..args.payments.div_ceil(args.step) {
+        let traffic = Traffic::new(&args, &sample, &export, step);
+        export.extend(network, &[&traffic], Goal::Newest, &progress)?;
+        json::write(&folder.join(format!("cut-{}.json", step + 1)), export.cut())?;
+    }
     std::fs::write(folder.join("network.toml"), network.to_toml())?;
-    drop(traffic);
+    drop(export);
 
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads).build()?;
-    for _ in 0..3 {
+    for _ in 0..args.audits {
         let started = Instant::now();
-        let export = Export::open(&network, folder)?;
-        let log = pool.install(|| Log::at(&network, export.cut(), &export, &progress))?;
+        let export = Export::open(network, folder)?;
+        let log = pool.install(|| Log::at(network, export.cut(), &export, &progress))?;
         let (seconds, confirmed) = (started.elapsed().as_secs_f64(), log.count(State::Confirmed));
-        assert_eq!(confirmed as u64, args.payments - args.payments % args.bundle_payments);
+        assert_eq!(confirmed, args.payments - args.payments % args.bundle_payments);
         println!("{confirmed} payments in {seconds:.2} s: {:.0} payments/s", confirmed as f64 / seconds);
     }
     Ok(())

@@ -9,53 +9,58 @@ use crate::error::{Fault, Flaw};
 use crate::source::{Records, Source};
 
 /// Enough signatures for a batch to be as cheap as it gets.
-const BATCH_RECORDS: usize = 256;
+const BATCH_RECORDS: u64 = 256;
 
 pub(crate) struct Chain<'a> {
     network: &'a Network,
+    source: &'a dyn Source,
     validator: ValidatorIndex,
     head: Option<Seal>,
     link: SealHash,
-    unchecked: Records<'a>,
+    unchecked: Option<Records<'a>>,
     checked: std::vec::IntoIter<Result<VerifiedRecord, Fault>>,
 }
 
 impl<'a> Chain<'a> {
-    /// Starts just past `head`, or at the beginning.
-    pub(crate) fn open(
+    /// Starts just past `head`, or at the beginning. The source is not asked before a record is needed.
+    pub(crate) fn new(
         network: &'a Network,
         source: &'a dyn Source,
         validator: ValidatorIndex,
         head: Option<Seal>,
-    ) -> Result<Self, Flaw> {
-        let from = after(head.as_ref());
-        let unchecked = source.records(validator, from).map_err(|fault| fault.at(validator, from))?;
+    ) -> Self {
         let link = head.map_or(SealHash::GENESIS, |head| head.header.hash(network));
-        Ok(Self { network, validator, head, link, unchecked, checked: Vec::new().into_iter() })
+        Self { network, source, validator, head, link, unchecked: None, checked: Vec::new().into_iter() }
     }
 
     /// The next record, or `None` where the source has no more. After a flaw the chain is of no more use.
     pub(crate) fn take(&mut self) -> Result<Option<VerifiedRecord>, Flaw> {
-        if self.checked.len() == 0 {
-            self.check_batch();
-        }
-        let Some(record) = self.checked.next() else { return Ok(None) };
-        let record = record.and_then(|record| self.follows(record)).map_err(|fault| self.flaw(fault))?;
-        (self.head, self.link) = (Some(record.seal), record.hash());
-        Ok(Some(record))
+        self.take_of(BATCH_RECORDS)
     }
 
     /// The next record on the way to `target`, or `None` once that very seal has been taken.
     pub(crate) fn take_until(&mut self, target: Option<&Seal>) -> Result<Option<VerifiedRecord>, Flaw> {
         let Some(target) = target else { return Ok(None) };
-        if self.next_sequence() <= target.header.sequence {
-            return self.take()?.map(Some).ok_or_else(|| self.flaw(Fault::Missing));
+        if let Some(beyond) = target.header.sequence.0.checked_sub(self.next_sequence().0) {
+            let record = self.take_of(BATCH_RECORDS.min(beyond.saturating_add(1)))?;
+            return record.map(Some).ok_or_else(|| self.flaw(Fault::Missing));
         }
         if self.link == target.header.hash(self.network) {
             Ok(None)
         } else {
-            Err(Fault::OffTheCut.at(self.validator, target.header.sequence))
+            Err(Fault::OtherBranch.at(self.validator, target.header.sequence))
         }
+    }
+
+    /// The next record, reading `batch` of them if none is waiting.
+    fn take_of(&mut self, batch: u64) -> Result<Option<VerifiedRecord>, Flaw> {
+        if self.checked.len() == 0 {
+            self.check_batch(batch).map_err(|fault| self.flaw(fault))?;
+        }
+        let Some(record) = self.checked.next() else { return Ok(None) };
+        let record = record.and_then(|record| self.follows(record)).map_err(|fault| self.flaw(fault))?;
+        (self.head, self.link) = (Some(record.seal), record.hash());
+        Ok(Some(record))
     }
 
     /// Blames the record that comes next.
@@ -67,13 +72,15 @@ impl<'a> Chain<'a> {
         after(self.head.as_ref())
     }
 
-    fn check_batch(&mut self) {
-        let mut fault = None;
-        let read = self.unchecked.by_ref().take(BATCH_RECORDS);
+    fn check_batch(&mut self, batch: u64) -> Result<(), Fault> {
+        let (source, from, mut fault) = (self.source, self.next_sequence(), None);
+        let unchecked = self.unchecked.take().map_or_else(|| source.records(self.validator, from), Ok)?;
+        let read = self.unchecked.insert(unchecked).take(batch as usize);
         let records = read.map_while(|record| record.map_err(|found| fault = Some(found)).ok()).collect();
         let verdicts = Record::verify_each(self.network, records).into_iter();
         let verdicts = verdicts.map(|verdict| verdict.map_err(Fault::Changed));
         self.checked = verdicts.chain(fault.map(Err)).collect::<Vec<_>>().into_iter();
+        Ok(())
     }
 
     fn follows(&self, record: VerifiedRecord) -> Result<VerifiedRecord, Fault> {

@@ -18,7 +18,7 @@ pub struct Flaw {
     pub fault: Fault,
 }
 
-/// Why a record cannot be taken. Only [`Fault::BrokenLink`] proves anything against the validator.
+/// Why a record cannot be taken. Only a broken link or another branch is the validator's own doing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Fault {
@@ -34,8 +34,10 @@ pub enum Fault {
     OutOfPlace(ValidatorIndex, Sequence),
     #[error("the record is signed, but does not follow the one before it")]
     BrokenLink(Option<Box<Evidence>>),
-    #[error("the record is signed, but the cut names a different one")]
-    OffTheCut,
+    #[error(
+        "this validator has forked, and the source has a different branch from the one that the cut names"
+    )]
+    OtherBranch,
     #[error("the body of bundle {0}, which it stamps, is missing")]
     MissingBody(BundleRoot),
     #[error("the body of bundle {0}, which it stamps, was changed")]
@@ -66,6 +68,12 @@ pub enum Error {
     BadReceipt { id: PaymentId, reason: ProofError },
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
+    #[error("statement {number} is wrong: {reason}")]
+    InconsistentStatement { number: u64, reason: &'static str },
+    #[error("cannot use a temporary file (TMPDIR says where they go): {0}")]
+    Scratch(std::io::Error),
+    #[error("cannot use an index: {0}")]
+    Index(#[from] fjall::Error),
     #[error("{}: {reason}", path.display())]
     Malformed { path: PathBuf, reason: serde_json::Error },
     #[error("{}: {reason}", path.display())]

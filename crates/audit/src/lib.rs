@@ -4,10 +4,12 @@
 //! 2. [`Export::extend`] copies them from the [`Validators`], an [`Archive`] or another export into a folder.
 //! 3. A [`Cut`] fixes how much of each validator's log counts.
 //! 4. [`Log::at`] checks every signature and chain under the cut, and works out what became of each payment.
-//! 5. [`settle`] turns a series of cuts into chained [`Statement`]s, and [`recheck`] recomputes them.
+//! 5. [`Books`] turn a series of cuts into chained [`Statement`]s, or recheck them, one after another.
 //!
 //! Steps 3 to 5 are pure functions. They share no code with the streaming reader, so each checks the other.
+//! No step holds the history in memory: it is sorted in temporary files, and indexed in an embedded store.
 
+mod books;
 mod chain;
 mod cut;
 mod error;
@@ -17,9 +19,13 @@ pub mod listing;
 mod log;
 mod progress;
 mod remote;
+mod scratch;
 mod source;
 mod statement;
+mod table;
+mod votes;
 
+pub use books::{Books, Inquiry, Settlement};
 pub use cut::Cut;
 pub use error::{Error, Fault, Flaw};
 pub use export::{Export, Goal};
@@ -27,4 +33,4 @@ pub use log::{Entry, Log, State};
 pub use progress::Progress;
 pub use remote::{Archive, Validators};
 pub use source::{Records, Source, Wanted};
-pub use statement::{Position, Settlement, Statement, recheck, settle, settle_asking};
+pub use statement::{Position, Statement};

@@ -5,14 +5,21 @@
 
 use std::io::{self, Write};
 
-use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::error::Error;
 use crate::log::{Entry, Log, State};
+use crate::scratch::{Item, Sorted, Sorter};
+
+#[derive(Serialize, Deserialize)]
+struct InTime(Entry);
 
 /// Writes one JSON object for each payment, one to a line, with the same names as the columns of [`csv`].
 pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
-    for Entry { id, payer, payee, range, state, votes, timestamp, sway, .. } in in_order(log) {
+    for entry in in_order(log).map_err(io::Error::other)?.iter() {
+        let Entry { id, payer, payee, range, state, votes, timestamp, sway } =
+            entry.map_err(io::Error::other)?.0;
         let row = json!({
             "id": id, "state": state, "payer": payer.to_string(), "payee": payee.to_string(),
             "offset": range.start, "amount": range.amount(), "votes": votes,
@@ -26,19 +33,31 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
 /// Writes a header and one row for each payment. An empty `max` is unbounded. No field needs quoting.
 pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "id,state,payer,payee,offset,amount,votes,timestamp,min,max")?;
-    for Entry { id, payer, payee, range, state, votes, timestamp, sway, .. } in in_order(log) {
+    for entry in in_order(log).map_err(io::Error::other)?.iter() {
+        let Entry { id, payer, payee, range, state, votes, timestamp, sway } =
+            entry.map_err(io::Error::other)?.0;
         let [timestamp, max] =
-            [timestamp, &sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
-        let (state, offset, amount, min) = (name(*state), range.start, range.amount(), sway.min);
+            [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
+        let (state, offset, amount, min) = (name(state), range.start, range.amount(), sway.min);
         writeln!(out, "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max}")?;
     }
     out.flush()
 }
 
-fn in_order(log: &Log) -> Vec<&Entry> {
-    let mut entries: Vec<_> = log.entries().iter().collect();
-    entries.par_sort_by_key(|entry| (entry.timestamp.is_none(), entry.timestamp));
-    entries
+fn in_order(log: &Log) -> Result<Sorted<InTime>, Error> {
+    let sorter = Sorter::new();
+    log.entries.map_shards(|mut shard| shard.try_for_each(|entry| sorter.push(InTime(entry?))))?;
+    sorter.finish()
+}
+
+impl Item for InTime {
+    fn shard(&self) -> u8 {
+        u8::from(self.0.timestamp.is_none())
+    }
+
+    fn key(&self) -> impl Ord {
+        (self.0.timestamp, &self.0.id)
+    }
 }
 
 fn name(state: State) -> &'static str {

@@ -9,8 +9,8 @@ pub struct Progress {
     pub(crate) bundles_fetched: Counter,
     pub(crate) records_checked: Counter,
     pub(crate) records: Counter,
-    pub(crate) bundles_checked: Counter,
-    pub(crate) bundles: Counter,
+    pub(crate) stamps_checked: Counter,
+    pub(crate) stamps: Counter,
 }
 
 #[derive(Debug, Default)]
@@ -28,13 +28,15 @@ impl Counter {
 
 impl std::fmt::Display for Progress {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match (self.records.get(), self.bundles.get()) {
+        match (self.records.get(), self.stamps.get()) {
             (0, _) => {
                 let (records, bundles) = (self.records_fetched.get(), self.bundles_fetched.get());
                 write!(f, "fetched {records} seals and {bundles} bundles")
             }
             (records, 0) => write!(f, "checked {} of {records} seals", self.records_checked.get()),
-            (_, bundles) => write!(f, "checked {} of {bundles} bundles", self.bundles_checked.get()),
+            (_, stamps) => {
+                write!(f, "checked the payments of {} of {stamps} stamps", self.stamps_checked.get())
+            }
         }
     }
 }

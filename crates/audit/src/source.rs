@@ -1,5 +1,6 @@
 //! Where signed output comes from. A source may lie, so an audit's result never depends on which one it was.
 
+use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Record, Sequence, ValidatorIndex};
 
 use crate::error::{Fault, Flaw};
@@ -8,7 +9,7 @@ use crate::error::{Fault, Flaw};
 pub type Records<'a> = Box<dyn Iterator<Item = Result<Record, Fault>> + 'a>;
 
 /// A bundle, and a seal that stamps it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wanted {
     /// Whose seal.
     pub validator: ValidatorIndex,

@@ -1,23 +1,13 @@
 //! Statements: what each bank owes the others, over the payments that no earlier statement holds.
 //!
 //! A statement's inputs are its cut and its receipts. All else is computed, so to recheck one is to draw it
-//! up again. A payment goes into the first statement whose cut confirms it or that carries a receipt for
-//! it. There is one such statement, and a later cut cannot change which, because cuts only grow.
-
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! up again, which [`Books`](crate::Books) do. Here is the format, and what can be checked without the log.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount, BankIndex, Digest, Domain, Network, PaymentId, Receipt};
+use tallyline_protocol::{Amount, BankIndex, Digest, Domain, Network, PaymentId, Receipt, wire};
 
 use crate::cut::Cut;
 use crate::error::Error;
-use crate::log::{Entry, Log, State};
-use crate::progress::Progress;
-use crate::source::Source;
-
-/// A payment that has waited this long at a cut is not merely on its way into the next.
-const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 /// One link in a chain of statements. It promises nothing until it is rechecked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,167 +45,125 @@ pub struct Position {
     pub net: i128,
 }
 
-/// A statement that has been computed here, and the payments that it holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Settlement {
-    statement: Statement,
-    payments: Vec<PaymentId>,
-}
+/// Every bank's position, while payments are being added up.
+pub(crate) struct Positions(pub Vec<Position>);
 
-/// What whoever draws up a statement is free to choose.
-#[derive(Clone, Copy)]
-struct Inputs<'a> {
-    cut: &'a Cut,
-    receipts: &'a [Receipt],
-}
-
-/// A statement while payments are being added to it.
-struct Draft {
-    payments: Vec<PaymentId>,
-    positions: Vec<Position>,
-    receipts: Vec<Receipt>,
-}
-
-/// Rechecks `earlier`, which is the whole chain so far, and draws up the next statement.
-/// Receipts that add nothing are left out of it.
-pub fn settle(
-    network: &Network,
-    earlier: &[Statement],
-    inputs: (&Cut, &[Receipt]),
-    source: &dyn Source,
-    progress: &Progress,
-) -> Result<Settlement, Error> {
-    settle_asking(network, earlier, inputs, source, progress, |_| Vec::new())
-}
-
-/// Like [`settle`], but `ask` is given the overdue payments, and returns whatever receipts it can find for them.
-///
-/// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked. Then it is
-/// pending or contested in the log for ever, and only a receipt can settle it.
-pub fn settle_asking(
-    network: &Network,
-    earlier: &[Statement],
-    (cut, receipts): (&Cut, &[Receipt]),
-    source: &dyn Source,
-    progress: &Progress,
-    ask: impl FnOnce(&[PaymentId]) -> Vec<Receipt>,
-) -> Result<Settlement, Error> {
-    let inputs = |receipts| earlier.iter().map(Statement::inputs).chain([Inputs { cut, receipts }]);
-    let given: Vec<_> = inputs(receipts).collect();
-    let log = rebuild(network, &given, source, progress)?;
-    let receipts = [receipts, &ask(&overdue(network, &given, &log)?)].concat();
-    let mut settlements = draw_up(network, &inputs(&receipts).collect::<Vec<_>>(), &log)?;
-    compare(earlier, &settlements)?;
-    Ok(settlements.pop().expect("there is one for each input"))
-}
-
-/// Recomputes a chain of statements from its first, and refuses it if anything differs.
-pub fn recheck(
-    network: &Network,
-    statements: &[Statement],
-    source: &dyn Source,
-    progress: &Progress,
-) -> Result<Vec<Settlement>, Error> {
-    if statements.is_empty() {
-        return Ok(Vec::new());
-    }
-    let inputs: Vec<_> = statements.iter().map(Statement::inputs).collect();
-    let settlements = draw_up(network, &inputs, &rebuild(network, &inputs, source, progress)?)?;
-    compare(statements, &settlements).map(|()| settlements)
-}
-
-fn rebuild(
-    network: &Network,
-    inputs: &[Inputs],
-    source: &dyn Source,
-    progress: &Progress,
-) -> Result<Log, Error> {
-    Log::through(network, &inputs.iter().map(|inputs| inputs.cut).collect::<Vec<_>>(), source, progress)
-}
-
-/// The payments that no statement holds, that are not dead, and whose votes are not recent.
-fn overdue(network: &Network, inputs: &[Inputs], log: &Log) -> Result<Vec<PaymentId>, Error> {
-    let imported = imported(network, inputs, log)?;
-    let is_overdue = |entry: &&Entry| {
-        matches!(entry.state, State::Pending | State::Contested)
-            && log.past_perfect().since(entry.sway.min) >= OVERDUE_AFTER
-            && !imported.contains_key(&entry.id)
-    };
-    Ok(log.entries().iter().filter(is_overdue).map(|entry| entry.id).collect())
-}
-
-fn draw_up(network: &Network, inputs: &[Inputs], log: &Log) -> Result<Vec<Settlement>, Error> {
-    let imported = imported(network, inputs, log)?;
-
-    let mut drafts: Vec<_> = inputs.iter().map(|_| Draft::new(network)).collect();
-    for entry in log.entries().iter().filter(|entry| !imported.contains_key(&entry.id)) {
-        if let Some(number) = entry.confirmed_by {
-            drafts[number as usize].add(entry.id, (entry.payer, entry.payee), entry.range.amount());
+impl Statement {
+    /// Checks all that needs no log: the hash, the cut's signatures, the receipts and the arithmetic.
+    ///
+    /// Nobody signs a statement, so whoever edits one can mend its hash. Only recomputing it shows that it holds
+    /// the right payments, and has the right positions.
+    pub fn verify(&self, network: &Network) -> Result<(), Error> {
+        self.cut.verify(network)?;
+        let (mut ids, mut carried) = (Vec::new(), Positions::new(network));
+        for receipt in &self.receipts {
+            let terms = &receipt.payment().terms;
+            ids.push(verify_receipt(network, receipt)?);
+            carried.add((terms.payer.bank, terms.payee.bank), terms.amount);
         }
-    }
-    for (id, (number, receipt)) in imported {
-        let terms = &receipt.payment().terms;
-        drafts[number].add(id, (terms.payer, terms.payee), terms.amount);
-        drafts[number].receipts.push(receipt.clone());
-    }
+        let positions = || self.positions.iter().zip(&carried.0);
+        let total =
+            |side: fn(&Position) -> u128| self.positions.iter().map(side).try_fold(0, u128::checked_add);
+        let (paid, received) = (total(|it| it.paid), total(|it| it.received));
+        let most = u128::from(self.payments) * u128::from(u64::MAX);
 
-    let mut settlements: Vec<Settlement> = Vec::new();
-    for (draft, Inputs { cut, .. }) in drafts.into_iter().zip(inputs) {
-        settlements.push(draft.close(settlements.last().map(Settlement::statement), cut));
-    }
-    Ok(settlements)
-}
-
-/// The payments that a receipt brings into a statement before any cut confirms them, and that statement.
-fn imported<'a>(
-    network: &Network,
-    inputs: &[Inputs<'a>],
-    log: &Log,
-) -> Result<BTreeMap<PaymentId, (usize, &'a Receipt)>, Error> {
-    let mut imported = BTreeMap::new();
-    for (number, inputs) in inputs.iter().enumerate() {
-        for receipt in inputs.receipts {
-            let id = receipt.payment().id(network);
-            receipt.verify(network).map_err(|reason| Error::BadReceipt { id, reason })?;
-            if log.entry(&id).and_then(|entry| entry.confirmed_by).is_none_or(|later| number < later as usize)
-            {
-                imported.entry(id).or_insert((number, receipt));
-            }
+        self.require(self.hash == self.content_hash(), "its hash is not that of its contents")?;
+        self.require((self.number == 0) == self.previous.is_none(), "all but the first have a predecessor")?;
+        let is_by_bank = self.positions.iter().map(|it| it.bank).eq(network.banks().map(|(bank, _)| bank));
+        self.require(is_by_bank, "it does not have one position for each bank, in order")?;
+        let is_net = |it: &Position| it.received.checked_signed_diff(it.paid) == Some(it.net);
+        self.require(self.positions.iter().all(is_net), "a net position is not received less paid")?;
+        self.require(paid.is_some() && paid == received, "its positions do not sum to zero")?;
+        self.require(paid <= Some(most), "so few payments cannot move so much")?;
+        self.require(ids.is_sorted_by(|a, b| a < b), "its receipts are repeated or out of order")?;
+        let covers = positions().all(|(all, part)| all.paid >= part.paid && all.received >= part.received);
+        self.require(covers && self.payments >= ids.len() as u64, "it leaves out a receipt that it carries")?;
+        if self.payments == ids.len() as u64 {
+            let digest = payments_digest(self.payments, ids.into_iter().map(Ok))?;
+            let is_exact = self.positions == carried.0 && self.payments_digest == digest;
+            self.require(is_exact, "it holds only its receipts, and they do not give its figures")?;
         }
-    }
-    Ok(imported)
-}
-
-fn compare(statements: &[Statement], recomputed: &[Settlement]) -> Result<(), Error> {
-    for (given, Settlement { statement: right, .. }) in statements.iter().zip(recomputed) {
-        let fields = [
-            ("number", given.number == right.number),
-            ("previous", given.previous == right.previous),
-            ("receipts", given.receipts == right.receipts),
-            ("payments", given.payments == right.payments),
-            ("payments_digest", given.payments_digest == right.payments_digest),
-            ("positions", given.positions == right.positions),
-            ("hash", given == right),
-        ];
-        if let Some((field, _)) = fields.into_iter().find(|(_, same)| !same) {
-            return Err(Error::WrongStatement { number: right.number, field });
-        }
-    }
-    Ok(())
-}
-
-impl Draft {
-    fn new(network: &Network) -> Self {
-        let positions = network.banks().map(|(bank, _)| Position { bank, paid: 0, received: 0, net: 0 });
-        Self { payments: Vec::new(), positions: positions.collect(), receipts: Vec::new() }
+        Ok(())
     }
 
-    /// The payment is valid, so its banks exist. No sum of 64-bit amounts that fit in memory can overflow.
-    fn add(&mut self, id: PaymentId, (payer, payee): (Account, Account), Amount(amount): Amount) {
-        self.payments.push(id);
-        if let Ok([debtor, creditor]) =
-            self.positions.get_disjoint_mut([payer.bank.as_usize(), payee.bank.as_usize()])
+    /// Checks that it is the next after `previous`, as far as the two can show. Verify both first.
+    pub fn verify_follows(&self, network: &Network, previous: &Self) -> Result<(), Error> {
+        let is_next =
+            previous.number.checked_add(1) == Some(self.number) && self.previous == Some(previous.hash);
+        self.require(is_next, "it does not name that statement as its predecessor")?;
+        let (hashes, earlier_hashes) = (self.cut.hashes(network), previous.cut.hashes(network));
+        for ((validator, _), (head, earlier)) in network.validators().zip(hashes.iter().zip(&earlier_hashes))
         {
+            if self.cut.end(validator) < previous.cut.end(validator) {
+                return Err(Error::CutGoesBack(validator));
+            }
+            let stays_put = self.cut.end(validator) == previous.cut.end(validator);
+            self.require(!stays_put || head == earlier, "its cut changes to another branch of a fork")?;
+        }
+        Ok(())
+    }
+
+    /// What [`Self::hash`] should be.
+    pub fn content_hash(&self) -> Digest {
+        let Self { number, hash: _, previous, payments, payments_digest, positions, cut, receipts } = self;
+        Domain::Statement.hash(&(
+            "statement",
+            number,
+            previous,
+            payments,
+            payments_digest,
+            positions,
+            cut,
+            receipts,
+        ))
+    }
+
+    /// Names the first field in which it differs from the statement that was recomputed.
+    pub(crate) fn compare(&self, right: &Self) -> Result<(), Error> {
+        let fields = [
+            ("number", self.number == right.number),
+            ("previous", self.previous == right.previous),
+            ("receipts", self.receipts == right.receipts),
+            ("payments", self.payments == right.payments),
+            ("payments_digest", self.payments_digest == right.payments_digest),
+            ("positions", self.positions == right.positions),
+            ("hash", self == right),
+        ];
+        let wrong = fields.into_iter().find(|(_, same)| !same);
+        wrong.map_or(Ok(()), |(field, _)| Err(Error::WrongStatement { number: right.number, field }))
+    }
+
+    fn require(&self, holds: bool, reason: &'static str) -> Result<(), Error> {
+        holds.then_some(()).ok_or(Error::InconsistentStatement { number: self.number, reason })
+    }
+}
+
+/// The hash of the wire encoding of `("payments", ids)`, without holding the ids.
+pub(crate) fn payments_digest(
+    count: u64,
+    ids: impl Iterator<Item = Result<PaymentId, Error>>,
+) -> Result<Digest, Error> {
+    let mut hasher = Domain::Statement.hasher();
+    hasher.update(&wire::encode(&("payments", count)));
+    for id in ids {
+        hasher.update(&id?.0);
+    }
+    Ok(hasher.finish())
+}
+
+pub(crate) fn verify_receipt(network: &Network, receipt: &Receipt) -> Result<PaymentId, Error> {
+    let id = receipt.payment().id(network);
+    receipt.verify(network).map(|_| id).map_err(|reason| Error::BadReceipt { id, reason })
+}
+
+impl Positions {
+    pub fn new(network: &Network) -> Self {
+        Self(network.banks().map(|(bank, _)| Position { bank, paid: 0, received: 0, net: 0 }).collect())
+    }
+
+    /// The payment is valid, so its banks exist. No disk holds enough 64-bit amounts to overflow.
+    pub fn add(&mut self, (payer, payee): (BankIndex, BankIndex), Amount(amount): Amount) {
+        if let Ok([debtor, creditor]) = self.0.get_disjoint_mut([payer.as_usize(), payee.as_usize()]) {
             debtor.paid += u128::from(amount);
             debtor.net -= i128::from(amount);
             creditor.received += u128::from(amount);
@@ -223,35 +171,11 @@ impl Draft {
         }
     }
 
-    fn close(self, predecessor: Option<&Statement>, cut: &Cut) -> Settlement {
-        let Self { mut payments, positions, receipts } = self;
-        payments.sort();
-        let number = predecessor.map_or(0, |statement| statement.number + 1);
-        let previous = predecessor.map(|statement| statement.hash);
-        let (count, payments_digest) =
-            (payments.len() as u64, Domain::Statement.hash(&("payments", &payments)));
-        let content = ("statement", number, previous, count, payments_digest, &positions, cut, &receipts);
-        let (hash, cut) = (Domain::Statement.hash(&content), cut.clone());
-        let statement =
-            Statement { number, hash, previous, payments: count, payments_digest, positions, cut, receipts };
-        Settlement { statement, payments }
-    }
-}
-
-impl Statement {
-    fn inputs(&self) -> Inputs<'_> {
-        Inputs { cut: &self.cut, receipts: &self.receipts }
-    }
-}
-
-impl Settlement {
-    /// The statement.
-    pub fn statement(&self) -> &Statement {
-        &self.statement
-    }
-
-    /// The payments that it holds, ascending.
-    pub fn payments(&self) -> &[PaymentId] {
-        &self.payments
+    pub fn absorb(&mut self, other: &Self) {
+        for (sum, part) in self.0.iter_mut().zip(&other.0) {
+            sum.paid += part.paid;
+            sum.received += part.received;
+            sum.net += part.net;
+        }
     }
 }

@@ -8,6 +8,7 @@ mod exit;
 mod origin;
 mod overdue;
 mod runtime;
+mod statements;
 mod wallets;
 
 use std::process::ExitCode;

@@ -6,24 +6,26 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use tallyline_audit::{Archive, Cut, Export, Flaw, Goal, Progress, Source, Validators};
+use tallyline_audit::{Archive, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
 use tallyline_protocol::{Network, ServiceInfo};
 use tempfile::TempDir;
 
 use crate::exit::Usage;
 
-/// The value of `--from`.
-#[derive(Clone, Debug, Default)]
+/// One value of `--from`.
+#[derive(Clone, Debug)]
 pub enum Origin {
     /// Each validator, and the archives in turn where it is away or has pruned.
-    #[default]
     Network,
     Validators,
     Archive(usize),
     Folder(PathBuf),
 }
+
+/// All its values, in the order in which they are asked.
+pub struct Origins(Vec<Origin>);
 
 /// An export to audit, and why it is shorter than the validators' logs, where it is.
 pub struct Fetched {
@@ -45,7 +47,11 @@ impl FromStr for Origin {
     }
 }
 
-impl Origin {
+impl Origins {
+    pub fn new(given: &[Origin], otherwise: Origin) -> Self {
+        Self(if given.is_empty() { vec![otherwise] } else { given.to_vec() })
+    }
+
     /// Gets all that lies under `cut`, or else the newest there is, into `folder` or else a temporary one.
     pub fn fetch(
         &self,
@@ -54,8 +60,8 @@ impl Origin {
         folder: Option<&Path>,
         progress: &Progress,
     ) -> Result<Fetched> {
-        let (folder, scratch) = match (self, folder) {
-            (Self::Folder(own), None) => {
+        let (folder, scratch) = match (&self.0[..], folder) {
+            ([Origin::Folder(own)], None) => {
                 return Ok(Fetched { export: open(network, own)?, flaws: Vec::new(), _scratch: None });
             }
             (_, Some(folder)) => (folder.to_owned(), None),
@@ -65,14 +71,17 @@ impl Origin {
             }
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let sources = self.sources(network, runtime.handle())?;
-        let sources: Vec<_> = sources.iter().map(Box::as_ref).collect();
+        let sources = self.0.iter().map(|origin| origin.sources(network, runtime.handle()));
+        let sources = sources.collect::<Result<Vec<_>>>()?;
+        let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
+        let only_copies =
+            self.0.iter().all(|origin| matches!(origin, Origin::Archive(_) | Origin::Folder(_)));
         for flaw in &flaws {
             // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged.
-            if matches!(self, Self::Archive(_) | Self::Folder(_)) && flaw.evidence().is_none() {
+            if only_copies && flaw.evidence().is_none() {
                 return Err(flaw.clone()).context("this source cannot be relied on; try another");
             }
             tracing::warn!("the cut stops short at {flaw}");
@@ -81,7 +90,13 @@ impl Origin {
     }
 
     /// The archives that it reads from.
-    pub fn archives<'a>(&self, network: &'a Network) -> &'a [ServiceInfo] {
+    pub fn archives(&self, network: &Network) -> Vec<ServiceInfo> {
+        self.0.iter().flat_map(|origin| origin.archives(network)).cloned().collect()
+    }
+}
+
+impl Origin {
+    fn archives<'a>(&self, network: &'a Network) -> &'a [ServiceInfo] {
         let all = &network.file().archives;
         match *self {
             Self::Network => all,
@@ -119,7 +134,7 @@ fn open(network: &Network, folder: &Path) -> Result<Export> {
 }
 
 /// Runs `work` under a line that says how far it has got, if stderr is a terminal.
-pub fn with_progress<T>(work: impl FnOnce(&Progress) -> T) -> T {
+pub fn with_progress<T>(work: impl FnOnce(&Progress) -> Result<T>) -> Result<T> {
     let progress = Arc::new(Progress::default());
     let shown = progress.clone();
     let style =
@@ -131,5 +146,21 @@ pub fn with_progress<T>(work: impl FnOnce(&Progress) -> T) -> T {
     bar.enable_steady_tick(Duration::from_millis(100));
     let outcome = work(&progress);
     bar.finish_and_clear();
-    outcome
+    outcome.map_err(with_advice)
+}
+
+/// Says what to do about a log that a source has, but not as the cut has it.
+fn with_advice(error: anyhow::Error) -> anyhow::Error {
+    let Some(Error::Flaw(Flaw { validator, fault, .. })) = error.downcast_ref() else { return error };
+    let why = match fault {
+        Fault::OtherBranch | Fault::BrokenLink(Some(_)) => "",
+        Fault::Missing => {
+            "The source may be behind or damaged, or may have stopped where the validator forked. "
+        }
+        _ => return error,
+    };
+    anyhow!(
+        "{error:#}\n{why}Add `--from` once more, with a source that has the cut's branch of validator \
+         {validator}'s log. The export that the cut was made from has it: for a statement, `log` in its folder."
+    )
 }

@@ -7,6 +7,7 @@ use crate::evidence::{Conviction, Evidence};
 use crate::hash::NetworkId;
 use crate::network::Network;
 use crate::receipt::{Confirmation, ProofError, Receipt};
+use crate::refund::{Refund, RefundProof};
 use crate::wire;
 
 const MAGIC: [u8; 4] = *b"TLY1";
@@ -20,15 +21,18 @@ pub enum ProofFile {
     Death(DeathProof),
     /// A validator broke the rules.
     Evidence(Box<Evidence>),
+    /// Some of an account's money can never reach anyone else.
+    Refund(RefundProof),
 }
 
 /// What a [`ProofFile`] proved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "one for each kind of file")]
 pub enum Verdict {
     Confirmed(Confirmation),
     Dead(Death),
     Convicted(Conviction),
+    Refundable(Refund),
 }
 
 /// Why bytes are not a proof for this network. Reading them again cannot help.
@@ -65,6 +69,7 @@ impl ProofFile {
             Self::Receipt(receipt) => receipt.verify(network).map(Verdict::Confirmed),
             Self::Death(proof) => proof.verify(network).map(Verdict::Dead),
             Self::Evidence(evidence) => evidence.verify(network).map(Verdict::Convicted),
+            Self::Refund(proof) => proof.verify(network).map(Verdict::Refundable),
         }
     }
 }

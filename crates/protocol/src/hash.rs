@@ -72,12 +72,18 @@ impl Domain {
     /// SHA-256 of the label's length, the label, and the parts in order.
     #[inline]
     pub fn hash_bytes(self, parts: &[&[u8]]) -> Digest {
-        let label = self.label();
-        let mut hasher = Sha256::new();
-        hasher.update([label.len() as u8]);
-        hasher.update(label);
+        let mut hasher = self.hasher();
         parts.iter().for_each(|part| hasher.update(part));
-        Digest(hasher.finalize().into())
+        hasher.finish()
+    }
+
+    /// [`Self::hash_bytes`] a part at a time, for more than fits in memory.
+    #[inline]
+    pub fn hasher(self) -> Hasher {
+        let (label, mut hasher) = (self.label(), Hasher(Sha256::new()));
+        hasher.update(&[label.len() as u8]);
+        hasher.update(label);
+        hasher
     }
 
     /// [`Self::hash_bytes`] of a value's wire encoding.
@@ -88,5 +94,22 @@ impl Domain {
             Ok(bytes) => self.hash_bytes(&[bytes]),
             Err(_) => self.hash_bytes(&[&wire::encode(value)]),
         }
+    }
+}
+
+/// A hash under a domain, in the making.
+pub struct Hasher(Sha256);
+
+impl Hasher {
+    /// Adds the next bytes.
+    #[inline]
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    /// The hash of all that was added.
+    #[inline]
+    pub fn finish(self) -> Digest {
+        Digest(self.0.finalize().into())
     }
 }

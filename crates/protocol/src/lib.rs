@@ -43,7 +43,7 @@ pub use death::{Death, DeathProof};
 pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
 pub use extract::Extract;
 pub use file::{FileError, ProofFile, Verdict};
-pub use hash::{BundleRoot, Digest, Domain, NetworkId, PaymentId, SealHash};
+pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
 pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
 pub use payment::{

@@ -1,4 +1,8 @@
 //! An export's bodies: one file, in which each frame is a root and then a body.
+//!
+//! A table indexes the file up to some body, and the few after it are indexed in memory. The file is synced
+//! before the table points into it, and is never cut back behind that, so no row goes stale. A wrong row could
+//! only make a body seem missing or changed, since each is checked against its root when it is used.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -6,44 +10,57 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use foldhash::HashMap;
+use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Body, Bundle, BundleRoot};
 
 use super::frames::{self, Frames, PREFIX_BYTES};
+use crate::error::Error;
+use crate::table::{Table, row};
 
-const ROOT_BYTES: usize = size_of::<BundleRoot>();
+const ROOT_BYTES: u64 = size_of::<BundleRoot>() as u64;
+/// At most this many bodies are indexed in memory, and so are looked over again at each opening.
+const RECENT_BODIES: usize = 32_768;
+/// The key of the last body that the table knows. It sorts before every root.
+const LAST: &[u8] = &[0];
+
+/// Where a body starts and ends in the file.
+type Span = (u64, u64);
 
 pub(super) struct Bodies {
     pub path: PathBuf,
     file: Option<File>,
-    /// Where each body starts and ends in the file.
-    index: HashMap<BundleRoot, (u64, u64)>,
+    index: Table,
+    recent: HashMap<BundleRoot, Span>,
     end: u64,
 }
 
 impl Bodies {
     /// Indexes the whole frames in the first `bytes`. A body beyond a damaged length is missing to whoever asks for it.
-    pub fn open(path: PathBuf, bytes: u64) -> io::Result<Self> {
-        let (mut frames, mut index, mut end) = (Frames::open(&path)?, HashMap::default(), 0);
-        while end < bytes
-            && let Some(root) = frames.next(ROOT_BYTES)?.and_then(|root| root.try_into().ok())
-        {
-            index.insert(BundleRoot(root), (end + PREFIX_BYTES + ROOT_BYTES as u64, frames.offset()));
-            end = frames.offset();
+    pub fn open(path: PathBuf, bytes: u64, index: Table) -> Result<Self, Error> {
+        let file = File::open(&path).ok();
+        let mut bodies = Self { path, file, index, recent: HashMap::default(), end: 0 };
+        match bodies.indexed_end() {
+            Some(end) => bodies.end = end,
+            None => bodies.index.clear()?,
         }
-        let file = (end > 0).then(|| File::open(&path)).transpose()?;
-        Ok(Self { path, file, index, end })
+        let mut frames = Frames::open_at(&bodies.path, bodies.end).map_err(Error::file(&bodies.path))?;
+        while bodies.end < bytes
+            && let Some(root) = frames.next(ROOT_BYTES as usize).map_err(Error::file(&bodies.path))?
+            && let Ok(root) = root.try_into()
+        {
+            bodies.note(BundleRoot(root), frames.offset())?;
+        }
+        Ok(bodies)
     }
 
-    pub fn holds(&self, root: &BundleRoot) -> bool {
-        self.index.contains_key(root)
+    pub fn holds(&self, root: &BundleRoot) -> Result<bool, Error> {
+        Ok(self.span(root)?.is_some())
     }
 
-    pub fn read(&self, root: &BundleRoot) -> io::Result<Option<Body>> {
-        let Some((&(start, end), file)) = self.index.get(root).zip(self.file.as_ref()) else {
-            return Ok(None);
-        };
-        let mut body = vec![0; (end - start) as usize];
-        file.read_exact_at(&mut body, start)?;
+    pub fn read(&self, root: &BundleRoot) -> Result<Option<Body>, Error> {
+        let Some(((start, end), file)) = self.span(root)?.zip(self.file.as_ref()) else { return Ok(None) };
+        let mut body = vec![0; (end.saturating_sub(start) as usize).min(MAX_FRAME_BYTES)];
+        file.read_exact_at(&mut body, start).map_err(Error::file(&self.path))?;
         Ok(Some(Body(body.into())))
     }
 
@@ -59,19 +76,45 @@ impl Bodies {
         Ok(())
     }
 
-    pub fn add(&mut self, bundle: &Bundle) -> io::Result<()> {
-        if self.holds(&bundle.root()) {
+    pub fn add(&mut self, bundle: &Bundle) -> Result<(), Error> {
+        if self.holds(&bundle.root())? {
             return Ok(());
         }
-        let mut frame = Vec::new();
-        let end = self.end + frames::write(&mut frame, &[&bundle.root().0, &bundle.body().0])?;
-        self.file.as_ref().expect("it was opened for writing").write_all(&frame)?;
-        self.index.insert(bundle.root(), (end - bundle.body().0.len() as u64, end));
-        self.end = end;
-        Ok(())
+        let (mut frame, mut file) = (Vec::new(), self.file.as_ref().expect("it was opened for writing"));
+        let written = frames::write(&mut frame, &[&bundle.root().0, &bundle.body().0]);
+        written.and_then(|_| file.write_all(&frame)).map_err(Error::file(&self.path))?;
+        self.note(bundle.root(), self.end + frame.len() as u64)
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), File::sync_all)
+    }
+
+    fn span(&self, root: &BundleRoot) -> Result<Option<Span>, Error> {
+        self.recent.get(root).map_or_else(|| self.index.get(&root.0), |&span| Ok(Some(span)))
+    }
+
+    /// How far the table goes, unless it is empty, damaged, or about some other file.
+    fn indexed_end(&self) -> Option<u64> {
+        let (root, (start, end)): (BundleRoot, Span) = self.index.get(LAST).ok()??;
+        let (file, mut found) = (self.file.as_ref()?, BundleRoot([0; 32]));
+        file.read_exact_at(&mut found.0, start.checked_sub(ROOT_BYTES)?).ok()?;
+        (found == root && end <= file.metadata().ok()?.len()).then_some(end)
+    }
+
+    /// Indexes the next frame, which ends at `end`.
+    fn note(&mut self, root: BundleRoot, end: u64) -> Result<(), Error> {
+        let span = (std::mem::replace(&mut self.end, end) + PREFIX_BYTES + ROOT_BYTES, end);
+        self.recent.insert(root, span);
+        if self.recent.len() < RECENT_BODIES {
+            return Ok(());
+        }
+        if self.index.is_kept() {
+            self.sync().map_err(Error::file(&self.path))?;
+        }
+        let mut rows: Vec<_> = self.recent.iter().map(|(root, span)| row(&root.0, span)).collect();
+        rows.push(row(LAST, &(root, span)));
+        rows.sort_unstable();
+        self.index.load(rows.into_iter().map(Ok)).map(|()| self.recent.clear())
     }
 }

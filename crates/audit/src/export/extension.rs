@@ -1,19 +1,17 @@
-//! Extending an export, in four rounds. In each, every validator's log has a thread of its own.
+//! Extending an export, in rounds. In each, every validator's log has a thread of its own.
 //!
 //! 1. Copy the records, checking the chain.
-//! 2. Fetch the bodies that they stamp. Each body is claimed by one log, which spreads the load.
-//! 3. Fetch what is still missing, claimed or not, since whoever claimed it may have withheld it.
+//! 2. Fetch the bodies that they stamp, each for one log, which spreads the load. That is usually all.
+//! 3. Share out what was withheld among the logs that withheld nothing, and then ask for the rest everywhere.
 //! 4. Put each head at the last record that has all its bodies, and those of every record before it.
 
 use std::io::BufWriter;
 
-use foldhash::HashSet;
-use parking_lot::Mutex;
-use tallyline_protocol::{BundleRoot, Network, Record, Seal, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{Network, Seal, Sequence, ValidatorIndex, wire};
 
-use super::frames::{self, Frames};
+use super::errands::{Errands, Needs};
 use super::stragglers::{Hurried, Stragglers};
-use super::{Export, Goal};
+use super::{Export, Goal, frames};
 use crate::chain::Chain;
 use crate::cut::{Cut, after};
 use crate::error::{Error, Fault, Flaw};
@@ -28,7 +26,6 @@ pub(super) struct Extension<'a> {
     network: &'a Network,
     goal: Goal<'a>,
     progress: &'a Progress,
-    claimed: Mutex<HashSet<BundleRoot>>,
 }
 
 /// How far one validator's log has got.
@@ -55,7 +52,7 @@ impl<'a> Extension<'a> {
         if let Goal::Cut(cut) = goal {
             cut.verify(network)?;
         }
-        let this = Self { export, network, goal, progress, claimed: Mutex::default() };
+        let this = Self { export, network, goal, progress };
         let strand = |(validator, _)| {
             let head = export.cut().head(validator).copied();
             Strand { validator, head, flaw: None, sources: sources.to_vec(), withheld: None }
@@ -63,10 +60,7 @@ impl<'a> Extension<'a> {
         let mut strands: Vec<_> = network.validators().map(strand).collect();
 
         this.round(&mut strands, |strand, stragglers| this.copy_records(strand, stragglers))?;
-        let claim = |root| this.claimed.lock().insert(root);
-        this.round(&mut strands, |strand, stragglers| this.fetch_bodies(strand, stragglers, claim))?;
-        this.round(&mut strands, |strand, stragglers| this.fetch_bodies(strand, stragglers, |_| true))?;
-        this.round(&mut strands, |strand, _| this.trim(strand))?;
+        this.fetch_all_bodies(&mut strands)?;
 
         let cut = Cut { network: network.id(), heads: strands.iter().map(|strand| strand.head).collect() };
         let flaws: Vec<_> = strands.into_iter().filter_map(|strand| strand.flaw).collect();
@@ -76,6 +70,23 @@ impl<'a> Extension<'a> {
             (Goal::Newest, Some(first)) if read < needed => Err(Error::TooFewLogs { read, needed, first }),
             _ => Ok((cut, flaws)),
         }
+    }
+
+    fn fetch_all_bodies(&self, strands: &mut [Strand<'a>]) -> Result<(), Error> {
+        let heads = strands.iter().map(|strand| strand.head).collect();
+        let needs = Needs::up_to(self.export, &Cut { network: self.network.id(), heads })?;
+        let fetch = |strands: &mut [Strand<'a>], errands: &Errands| {
+            self.round(strands, |strand, stragglers| self.fetch_bodies(strand, stragglers, errands))
+        };
+        fetch(strands, &needs.shared_out(&vec![true; strands.len()])?)?;
+        let obliging: Vec<_> = strands.iter().map(|strand| strand.withheld.is_none()).collect();
+        if obliging.contains(&false) {
+            fetch(strands, &needs.shared_out(&obliging)?)?;
+            let errands = needs.for_everyone()?;
+            fetch(strands, &errands)?;
+            self.round(strands, |strand, _| self.trim(strand, &errands))?;
+        }
+        Ok(())
     }
 
     fn round(
@@ -117,7 +128,9 @@ impl<'a> Extension<'a> {
             };
             failed += 1;
             pruned = pruned.or((flaw.fault == Fault::Pruned).then_some(source));
-            if strand.flaw.as_ref().is_none_or(|earlier| earlier.evidence().is_none()) {
+            // That the validator forked is worth more than that the next source is behind.
+            let is_fork = |flaw: &Flaw| flaw.evidence().is_some() || flaw.fault == Fault::OtherBranch;
+            if !strand.flaw.as_ref().is_some_and(is_fork) {
                 strand.flaw = Some(flaw);
             }
         }
@@ -128,18 +141,14 @@ impl<'a> Extension<'a> {
 
     /// Appends after the strand's head. A flaw is the source's fault, and an error is our own disk's.
     fn copy_from(&self, source: &dyn Source, strand: &mut Strand) -> Result<Option<Flaw>, Error> {
-        let (path, held) = (self.export.log_path(strand.validator), after(strand.head.as_ref()));
-        let mut stored = Frames::open(&path).map_err(Error::file(&path))?;
-        let found = stored.skip(held.0).map_err(Error::file(&path))?;
-        if found < held.0 {
-            return Err(Fault::Missing.at(strand.validator, Sequence(found)).into());
+        let (path, held) = (self.export.logs.path(strand.validator), after(strand.head.as_ref()));
+        let (stored, found) = self.export.logs.seek(strand.validator, held).map_err(Error::file(&path))?;
+        if found < held {
+            return Err(Fault::Missing.at(strand.validator, found).into());
         }
         let mut out = BufWriter::new(frames::append_at(&path, stored.offset()).map_err(Error::file(&path))?);
 
-        let mut chain = match Chain::open(self.network, source, strand.validator, strand.head) {
-            Ok(chain) => chain,
-            Err(flaw) => return Ok(Some(flaw)),
-        };
+        let mut chain = Chain::new(self.network, source, strand.validator, strand.head);
         let flaw = loop {
             let next = match self.goal {
                 Goal::Cut(cut) => chain.take_until(cut.head(strand.validator)),
@@ -155,29 +164,22 @@ impl<'a> Extension<'a> {
         Ok(flaw)
     }
 
-    /// Fetches the missing bodies that `take` agrees to, and stops at the first that no source has.
+    /// Runs the strand's errands, and stops at the first body that no source has.
     fn fetch_bodies(
         &self,
         strand: &mut Strand,
         stragglers: &Stragglers,
-        take: impl Fn(BundleRoot) -> bool,
+        errands: &Errands,
     ) -> Result<(), Error> {
-        let mut batch = Vec::new();
-        strand.withheld = None;
-        for record in self.new_records(strand)? {
-            for wanted in self.missing_bodies(&record?).into_iter().filter(|wanted| take(wanted.bundle)) {
-                batch.push(wanted);
-                if batch.len() == BATCH_BODIES {
-                    strand.withheld =
-                        self.fetch_batch(&strand.sources, std::mem::take(&mut batch), stragglers)?;
-                    if strand.withheld.is_some() {
-                        return Ok(());
-                    }
-                }
+        let mut missing = errands.still_missing(strand.validator)?;
+        loop {
+            let batch = missing.by_ref().take(BATCH_BODIES).collect::<Result<Vec<_>, _>>()?;
+            let is_last = batch.len() < BATCH_BODIES;
+            strand.withheld = self.fetch_batch(&strand.sources, batch, stragglers)?;
+            if is_last || strand.withheld.is_some() {
+                return Ok(());
             }
         }
-        strand.withheld = self.fetch_batch(&strand.sources, batch, stragglers)?;
-        Ok(())
     }
 
     /// Returns what is wrong with the first body that no source could give.
@@ -200,8 +202,7 @@ impl<'a> Extension<'a> {
             for asked in std::mem::take(&mut wanted) {
                 match asked.check(self.network, bodies.next().flatten()) {
                     Ok(bundle) => {
-                        let mut stored = self.export.bodies.write();
-                        stored.add(&bundle).map_err(Error::file(&stored.path))?;
+                        self.export.bodies.write().add(&bundle)?;
                         self.progress.bundles_fetched.add(1);
                     }
                     Err(flaw) => {
@@ -214,38 +215,20 @@ impl<'a> Extension<'a> {
         Ok(wanted.first().and_then(|first| flaws.into_iter().find(|flaw| flaw.sequence == first.sequence)))
     }
 
-    fn trim(&self, strand: &mut Strand) -> Result<(), Error> {
-        let mut whole = self.export.cut().head(strand.validator).copied();
-        for record in self.new_records(strand)? {
-            let record = record?;
-            if let Some(wanted) = self.missing_bodies(&record).first() {
-                let known = strand.withheld.take().filter(|flaw| flaw.sequence == wanted.sequence);
-                if strand.flaw.as_ref().is_none_or(|flaw| flaw.evidence().is_none()) {
-                    strand.flaw = known.or(Some(wanted.flaw(Fault::MissingBody(wanted.bundle))));
-                }
-                break;
-            }
-            whole = Some(record.seal);
+    fn trim(&self, strand: &mut Strand, errands: &Errands) -> Result<(), Error> {
+        let validator = strand.validator;
+        let Some(wanted) = errands.still_missing(validator)?.next().transpose()? else { return Ok(()) };
+        let known = strand.withheld.take().filter(|flaw| flaw.sequence == wanted.sequence);
+        if strand.flaw.as_ref().is_none_or(|flaw| flaw.evidence().is_none()) {
+            strand.flaw = known.or(Some(wanted.flaw(Fault::MissingBody(wanted.bundle))));
         }
-        strand.head = whole;
+        strand.head = self.export.cut().head(validator).copied();
+        if after(strand.head.as_ref()) < wanted.sequence {
+            let last = Sequence(wanted.sequence.0 - 1);
+            let record = (self.export.logs.records(validator, last, wanted.sequence))
+                .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)));
+            strand.head = Some(record.map_err(|fault| fault.at(validator, last))?.seal);
+        }
         Ok(())
-    }
-
-    /// Reads back what the first round copied, which is too much to keep in memory.
-    fn new_records(
-        &self,
-        strand: &Strand,
-    ) -> Result<impl Iterator<Item = Result<Record, Flaw>> + use<'a>, Flaw> {
-        let (validator, from) = (strand.validator, self.export.cut().end(strand.validator));
-        let records = self.export.stored(validator, from, after(strand.head.as_ref()));
-        let blame = move |fault: Fault| fault.at(validator, from);
-        Ok(records.map_err(blame)?.map(move |record| record.map_err(blame)))
-    }
-
-    fn missing_bodies(&self, record: &Record) -> Vec<Wanted> {
-        let (validator, sequence) = (record.seal.header.validator, record.seal.header.sequence);
-        let stored = self.export.bodies.read();
-        let missing = record.stamps.iter().filter(|stamp| !stored.holds(&stamp.bundle));
-        missing.map(|stamp| Wanted { validator, sequence, bundle: stamp.bundle }).collect()
     }
 }

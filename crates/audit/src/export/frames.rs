@@ -3,7 +3,7 @@
 //! There are no checksums, because every frame is checked against a signature or a root when it is used.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
@@ -28,6 +28,16 @@ impl Frames {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Reads from `offset` instead, which is said to be where a frame starts.
+    pub fn open_at(path: &Path, offset: u64) -> io::Result<Self> {
+        let mut frames = Self::open(path)?;
+        frames.offset = offset.min(frames.size);
+        if let Some(file) = &mut frames.file {
+            file.seek(SeekFrom::Start(frames.offset))?;
+        }
+        Ok(frames)
     }
 
     /// Where the last whole frame read ends.

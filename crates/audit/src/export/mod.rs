@@ -4,14 +4,17 @@
 //! export.json   the cut, and how much of bodies.bin belongs to it
 //! logs/7.bin    validator 7's records, from its first
 //! bodies.bin    every bundle that those records stamp
+//! index/        where things lie in those files, for whoever extends them. Readers never look at it
 //! ```
 //!
 //! An export only grows. `export.json` is replaced last, after the other files are synced, so an extension
 //! that is interrupted leaves the old export and some tails, which are ignored and later overwritten.
 
 mod bodies;
+mod errands;
 mod extension;
 mod frames;
+mod logs;
 mod stragglers;
 
 use std::fs::File;
@@ -19,16 +22,17 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Network, Record, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
 
 use self::bodies::Bodies;
 use self::extension::Extension;
-use self::frames::Frames;
+use self::logs::Logs;
 use crate::cut::Cut;
 use crate::error::{Error, Fault, Flaw};
 use crate::json;
 use crate::progress::Progress;
 use crate::source::{Records, Source, Wanted};
+use crate::table::Table;
 
 const MANIFEST: &str = "export.json";
 
@@ -36,7 +40,10 @@ const MANIFEST: &str = "export.json";
 pub struct Export {
     folder: PathBuf,
     manifest: Manifest,
+    logs: Logs,
     bodies: RwLock<Bodies>,
+    /// Held by whoever may extend it. Last, so that the index is closed first.
+    lock: Option<File>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,23 +64,32 @@ pub enum Goal<'a> {
 }
 
 impl Export {
-    /// Opens an export. Reading it writes nothing.
+    /// Opens an export for reading, which writes nothing in its folder.
     pub fn open(network: &Network, folder: &Path) -> Result<Self, Error> {
-        let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
-        manifest.cut.verify(network)?;
-        let path = folder.join("bodies.bin");
-        let bodies = Bodies::open(path.clone(), manifest.bodies_bytes).map_err(Error::file(&path))?;
-        Ok(Self { folder: folder.to_owned(), manifest, bodies: RwLock::new(bodies) })
+        Self::open_with(network, folder, Table::temporary(), None)
     }
 
-    /// Opens an export, first making an empty one if there is none.
+    /// Opens an export for extending, first making an empty one if there is none. Until this is dropped, others
+    /// can read it and cannot extend it.
     pub fn open_or_create(network: &Network, folder: &Path) -> Result<Self, Error> {
+        let lock = std::fs::create_dir_all(folder.join("logs")).and_then(|()| File::open(folder));
+        let lock = lock.map_err(Error::file(folder))?;
+        lock.try_lock().map_err(std::io::Error::from).map_err(Error::file(folder))?;
         let manifest = folder.join(MANIFEST);
         if !manifest.try_exists().map_err(Error::file(&manifest))? {
-            std::fs::create_dir_all(folder.join("logs")).map_err(Error::file(folder))?;
             json::write(&manifest, &Manifest { bodies_bytes: 0, cut: Cut::empty(network) })?;
         }
-        Self::open(network, folder)
+        let export =
+            Self::open_with(network, folder, Table::kept(&folder.join("index/bodies"))?, Some(lock))?;
+        export.logs.recall();
+        Ok(export)
+    }
+
+    fn open_with(network: &Network, folder: &Path, index: Table, lock: Option<File>) -> Result<Self, Error> {
+        let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
+        manifest.cut.verify(network)?;
+        let bodies = RwLock::new(Bodies::open(folder.join("bodies.bin"), manifest.bodies_bytes, index)?);
+        Ok(Self { folder: folder.to_owned(), manifest, logs: Logs::new(folder), bodies, lock })
     }
 
     /// The newest cut that it holds.
@@ -90,15 +106,14 @@ impl Export {
         goal: Goal,
         progress: &Progress,
     ) -> Result<Vec<Flaw>, Error> {
-        let manifest = self.folder.join(MANIFEST);
-        let folder = File::open(&self.folder).map_err(Error::file(&self.folder))?;
-        folder.try_lock().map_err(std::io::Error::from).map_err(Error::file(&self.folder))?;
-        // Someone else may have extended it since it was opened, and their work must not be cut off.
-        *self = Self::open(network, &self.folder)?;
-
+        if self.lock.is_none() {
+            // Someone else may have extended it since it was opened, and their work must not be cut off.
+            *self = Self::open_or_create(network, &self.folder)?;
+        }
+        self.logs.forget_beyond(&self.manifest.cut);
         let bodies = self.bodies.get_mut();
         let path = bodies.path.clone();
-        if bodies.end() != self.manifest.bodies_bytes {
+        if bodies.end() < self.manifest.bodies_bytes {
             return Err(Error::file(&path)(std::io::Error::other("it is damaged; export to a new folder")));
         }
         bodies.open_for_writing().map_err(Error::file(&path))?;
@@ -108,40 +123,25 @@ impl Export {
         bodies.sync().map_err(Error::file(&path))?;
         File::open(&logs).and_then(|logs| logs.sync_all()).map_err(Error::file(&logs))?;
         let extended = Manifest { bodies_bytes: bodies.end(), cut };
-        json::write(&manifest, &extended)?;
+        json::write(&self.folder.join(MANIFEST), &extended)?;
         self.manifest = extended;
+        self.logs.remember(&self.manifest.cut);
         Ok(flaws)
-    }
-
-    fn log_path(&self, validator: ValidatorIndex) -> PathBuf {
-        self.folder.join(format!("logs/{validator}.bin"))
-    }
-
-    /// What a validator's file holds from `from` up to `end`, whether or not the cut reaches that far.
-    fn stored(&self, validator: ValidatorIndex, from: Sequence, end: Sequence) -> Result<Records<'_>, Fault> {
-        let path = self.log_path(validator);
-        let mut frames = Frames::open(&path).map_err(unreadable(&path))?;
-        frames.skip(from.0).map_err(unreadable(&path))?;
-        let read = move |_| match frames.next(usize::MAX).map_err(unreadable(&path))? {
-            Some(frame) => wire::decode::<Record>(&frame).map_err(|_| Fault::Undecodable),
-            None if frames.is_at_end() => Err(Fault::Missing),
-            None => Err(Fault::Undecodable),
-        };
-        Ok(Box::new((from.0..end.0).map(read)))
     }
 }
 
 impl Source for Export {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
-        self.stored(validator, from, self.cut().end(validator))
+        self.logs.records(validator, from, self.cut().end(validator))
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         let bodies = self.bodies.read();
-        wanted.iter().map(|wanted| bodies.read(&wanted.bundle).map_err(unreadable(&bodies.path))).collect()
+        let read = |wanted: &Wanted| bodies.read(&wanted.bundle);
+        wanted
+            .iter()
+            .map(read)
+            .collect::<Result<_, _>>()
+            .map_err(|error| Fault::Unavailable(error.to_string()))
     }
-}
-
-fn unreadable(path: &Path) -> impl Fn(std::io::Error) -> Fault {
-    move |error| Fault::Unavailable(format!("{}: {error}", path.display()))
 }

@@ -1,126 +1,125 @@
-//! The third pass: one account's payments, in the order of its line.
+//! The sweep up each account's line, which counts votes and finds the rivals that start earlier.
 //!
-//! Rivals can only be neighbours on the line, so the line falls into *knots* of payments that overlap, nearly
-//! always of one payment each. A knot is swept once in each direction, so however many rivals a liar
-//! stamps, the work grows only in step with them.
+//! It remembers one vote for each validator: the one that reaches furthest. So neither a payer with millions of
+//! payments nor a liar who stamps millions of rivals costs any memory. A confirmed payment is done with here.
+//! One that is not is left to the sweep back down, with a mark for each later payment that bears on it.
 
-use std::cell::LazyCell;
+use tallyline_protocol::{Account, Offset, Quorum, Range, Timestamp};
 
-use rayon::prelude::*;
-use tallyline_protocol::{Offset, Quorum};
-
+use super::Entry;
+use super::fate::Mark;
 use super::offence::{Ballot, Offence, Offences};
 use super::sightings::Sighting;
-use super::tally::{Counter, Tally};
-use super::{Entry, State, concatenate};
+use super::tally::{Tally, ballots};
+use crate::error::Error;
+use crate::scratch::{Merge, Sorter, Spool};
 
+pub(super) struct Sweep<'a> {
+    pub quorum: Quorum,
+    pub heads: &'a [Timestamp],
+    pub shelf: &'a Spool,
+    pub entries: &'a Sorter<Entry>,
+    pub marks: &'a Sorter<Mark>,
+}
+
+/// What is remembered of the payments passed on one line.
 #[derive(Default)]
-pub(super) struct Findings<'a> {
-    pub entries: Vec<Entry>,
-    pub offences: Offences<'a>,
+struct Behind {
+    payer: Option<Account>,
+    reach: Offset,
+    /// By validator. Empty until two payments meet.
+    furthest: Vec<Option<(Offset, Ballot)>>,
+    /// Spans the payments that are not confirmed.
+    unconfirmed: Option<Range>,
 }
 
-/// Judges every payment. `sightings` are in the order that the second pass leaves them.
-pub(super) fn judge_all<'a>(counter: &Counter<'a>, sightings: &'a [Sighting]) -> Findings<'a> {
-    let lines = sightings.par_chunk_by(|a, b| a.payer == b.payer);
-    let parts: Vec<_> =
-        lines.fold(Findings::default, |findings, line| findings.with(counter, line)).collect();
-    let (mut entries, mut offences) = (Vec::new(), Offences::default());
-    for part in parts {
-        entries.push(part.entries);
-        offences.absorb(part.offences);
-    }
-    Findings { entries: concatenate(entries), offences }
-}
-
-impl<'a> Findings<'a> {
-    fn with(mut self, counter: &Counter<'a>, line: &'a [Sighting]) -> Self {
-        let (line, invalid): (Vec<_>, Vec<_>) = line.iter().partition(|sighting| sighting.valid);
-        for ballot in invalid.into_iter().flat_map(|sighting| counter.ballots(sighting)) {
-            self.offences.note(Offence::InvalidVote(ballot));
-        }
-
-        let floors = LazyCell::new(|| floors(counter, &line));
-        for knot in knots(&line) {
-            if let [alone] = knot
-                && let Some(entry) = counter.shortcut(alone)
-            {
-                self.entries.push(entry);
+impl Sweep<'_> {
+    pub fn run(&self, mut shard: Merge<Sighting>) -> Result<Offences, Error> {
+        let (mut offences, mut behind) = (Offences::default(), Behind::default());
+        while let Some(payment) = shard.next().transpose()? {
+            if !payment.valid {
+                ballots(self.shelf, &payment)?.for_each(|ballot| offences.note(Offence::InvalidVote(ballot)));
                 continue;
             }
-            let payments = knot.chunk_by(|a, b| a.id == b.id);
-            let tallies: Vec<_> = payments.map(|copies| counter.tally(copies, &mut self.offences)).collect();
-            for (tally, against) in
-                tallies.iter().zip(rivalries(counter.quorum, &tallies, &mut self.offences))
-            {
-                self.entries.push(counter.entry(tally, || fate(counter.quorum, tally, &against, &floors)));
+            if behind.payer != Some(payment.payer) {
+                behind = Behind { payer: Some(payment.payer), ..Behind::default() };
+            }
+            let meets = |next: &Sighting| next.payer == payment.payer && next.range.start < payment.range.end;
+            let is_apart = behind.reach <= payment.range.start && !shard.peek().is_some_and(meets);
+            behind.reach = behind.reach.max(payment.range.end);
+            match payment.alone.filter(|_| is_apart && !behind.is_touched_by(&payment)) {
+                Some(standing) => self.entries.push(standing.entry(&payment))?,
+                None => {
+                    let tally = self.tally(&payment, &mut shard, &mut offences)?;
+                    self.judge(&payment, &tally, &mut behind, &mut offences)?;
+                }
             }
         }
-        self
+        Ok(offences)
+    }
+
+    /// Takes the payment's other copies from the shard.
+    fn tally(
+        &self,
+        first: &Sighting,
+        shard: &mut Merge<Sighting>,
+        offences: &mut Offences,
+    ) -> Result<Tally, Error> {
+        let (mut tally, mut next) = (Tally::new(self.quorum), Some(*first));
+        while let Some(copy) = next {
+            ballots(self.shelf, &copy)?.for_each(|ballot| tally.add(ballot, offences));
+            next = shard.next_if(|next| next.id == first.id)?;
+        }
+        Ok(tally)
+    }
+
+    fn judge(
+        &self,
+        payment: &Sighting,
+        tally: &Tally,
+        behind: &mut Behind,
+        offences: &mut Offences,
+    ) -> Result<(), Error> {
+        let &Sighting { payer, range, id, floor, .. } = payment;
+        let against = behind.rivalries(range, tally, offences);
+        let entry = tally.standing(self.quorum, self.heads).entry(payment);
+        let unconfirmed = entry.timestamp.is_none().then_some((entry, against));
+        if unconfirmed.is_none() {
+            self.entries.push(entry)?;
+        } else {
+            let start = behind.unconfirmed.map_or(range.start, |span| span.start);
+            let end = behind.unconfirmed.map_or(range.end, |span| span.end.max(range.end));
+            behind.unconfirmed = Some(Range { start, end });
+        }
+        if behind.is_touched_by(payment) {
+            let voted = tally.0.iter().map(Option::is_some).collect();
+            self.marks.push(Mark { payer, range, id, floor, voted, unconfirmed })?;
+        }
+        Ok(())
     }
 }
 
-/// Splits a line wherever no payment spans the split.
-fn knots<'l, 'a>(line: &'l [&'a Sighting]) -> impl Iterator<Item = &'l [&'a Sighting]> {
-    let mut reach = Offset(0);
-    line.chunk_by(move |last, next| {
-        reach = reach.max(last.range.end);
-        next.range.start < reach
-    })
-}
+impl Behind {
+    /// Whether a vote for this payment can rule out one that is not confirmed, or it is one itself.
+    fn is_touched_by(&self, payment: &Sighting) -> bool {
+        self.unconfirmed.is_some_and(|span| payment.range.start < span.end || span.start < payment.floor)
+    }
 
-/// For each payment of a knot, and each validator, whether the validator stamped a rival of the payment.
-fn rivalries<'a>(quorum: Quorum, tallies: &[Tally<'a>], offences: &mut Offences<'a>) -> Vec<Vec<bool>> {
-    let mut against = vec![vec![false; quorum.validators()]; tallies.len()];
-    for validator in 0..quorum.validators() {
-        // Of the validator's votes for earlier payments, the one that reaches furthest.
-        let mut furthest: Option<(Offset, Ballot)> = None;
-        for (tally, against) in tallies.iter().zip(&mut against) {
-            let range = tally.payment.range;
-            let rival = furthest.filter(|&(end, _)| range.start < end);
-            against[validator] = rival.is_some();
-            let Some(ballot) = tally.ballots[validator] else { continue };
+    /// For each validator, whether it stamped an earlier payment that overlaps `range`.
+    fn rivalries(&mut self, range: Range, tally: &Tally, offences: &mut Offences) -> Vec<bool> {
+        self.furthest.resize(tally.0.len(), None);
+        let pass = |(furthest, ballot): (&mut Option<(Offset, Ballot)>, &Option<Ballot>)| {
+            let rival = furthest.as_ref().filter(|(end, _)| range.start < *end);
+            let against = rival.is_some();
+            let Some(ballot) = ballot else { return against };
             if let Some((_, rival)) = rival {
-                offences.note(Offence::OverlappingVotes(rival, ballot));
+                offences.note(Offence::OverlappingVotes(rival.clone(), ballot.clone()));
             }
-            if furthest.is_none_or(|(end, _)| end < range.end) {
-                furthest = Some((range.end, ballot));
+            if furthest.as_ref().is_none_or(|(end, _)| *end < range.end) {
+                *furthest = Some((range.end, ballot.clone()));
             }
-        }
-        // Of its votes for later payments, where the nearest starts.
-        let mut nearest = None;
-        for (tally, against) in tallies.iter().zip(&mut against).rev() {
-            let range = tally.payment.range;
-            against[validator] |= nearest.is_some_and(|start| start < range.end);
-            nearest = tally.ballots[validator].map(|_| range.start).or(nearest);
-        }
-    }
-    against
-}
-
-/// For each validator, the highest floor that it has stamped on this line.
-fn floors<'a>(counter: &Counter<'a>, line: &[&'a Sighting]) -> Vec<Offset> {
-    let mut floors = vec![Offset(0); counter.quorum.validators()];
-    for sighting in line.iter().filter(|sighting| sighting.floor > Offset(0)) {
-        for ballot in counter.ballots(sighting) {
-            let floor = &mut floors[ballot.cast.validator.as_usize()];
-            *floor = sighting.floor.max(*floor);
-        }
-    }
-    floors
-}
-
-/// The state of a payment that has no quorum.
-fn fate(quorum: Quorum, tally: &Tally, against: &[bool], floors: &[Offset]) -> State {
-    let has_ruled_out = |&validator: &usize| {
-        let below_floor = tally.payment.range.start < floors[validator];
-        tally.ballots[validator].is_none() && (against[validator] || below_floor)
-    };
-    if against.iter().filter(|&&against| against).count() >= quorum.fatal() {
-        State::Dead
-    } else if (0..quorum.validators()).filter(has_ruled_out).count() > quorum.validators() - quorum.size() {
-        State::Contested
-    } else {
-        State::Pending
+            against
+        };
+        self.furthest.iter_mut().zip(&tally.0).map(pass).collect()
     }
 }

@@ -1,48 +1,53 @@
-//! The log at a cut: a pure function of the cut, in three passes, each over all cores.
+//! The log at a cut: a pure function of the cut, in passes over all cores with a sort on disk between them.
 //!
-//! 1. `stamps` walks every chain up to its head and groups the stamps by bundle.
-//! 2. `sightings` opens every stamped bundle and checks both signatures of every payment.
-//! 3. `line` takes each account's payments in the order of its line, and counts votes and rivals.
+//! 1. `votes` checks every chain and every payment, and `sightings` sorts the payments by payer.
+//! 2. `line` goes up each account's line, counting votes. `fate` comes back down for what is not confirmed.
+//! 3. The entries are sorted by id and hashed.
 //!
-//! Each pass ends in a sort on a total order, so neither the source nor the threads show in the result.
-//!
-//! The whole log is in memory, at about 850 bytes a payment with 150 validators. Bodies are not kept.
+//! No pass depends on the order of what its sort leaves tied, so neither the source nor the threads show in the
+//! result. None holds more than a buffer for each thread, and the log itself stays on disk.
 
+mod fate;
 mod line;
 mod offence;
 mod sightings;
-mod stamps;
 mod tally;
 
+use std::fmt;
+
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Gap, Network, Order, PaymentId, Range, Sway, Timestamp, ValidatorIndex,
+    Account, Digest, Domain, Evidence, Gap, Network, Order, PaymentId, Quorum, Range, Sway, Timestamp,
+    ValidatorIndex,
 };
 
-use self::line::Findings;
-use self::stamps::Stamps;
-use self::tally::Counter;
+use self::line::Sweep;
+use self::offence::Offences;
+use self::sightings::Sighting;
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
+use crate::scratch::{Item, Sorted, Sorter, Spool};
 use crate::source::Source;
+use crate::votes::stamps::{self, Remarks};
 
 /// The digest covers a hash of each run of this many entries, so that they can be hashed side by side.
-const ENTRIES_PER_HASH: usize = 4096;
+const ENTRIES_PER_HASH: u64 = 4096;
 
 /// What the signed output under a cut says.
-#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Log {
     digest: Digest,
-    entries: Vec<Entry>,
+    pub(crate) entries: Sorted<Entry>,
+    /// By [`State`].
+    counts: [u64; 4],
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
     evidence: Vec<Evidence>,
 }
 
 /// A valid payment that has at least one vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Its id.
     pub id: PaymentId,
@@ -60,13 +65,10 @@ pub struct Entry {
     pub timestamp: Option<Timestamp>,
     /// Where every honest reader's timestamp for it lies.
     pub sway: Sway,
-    /// The first of a series of cuts at which it was confirmed. No part of the log at the last of them.
-    #[serde(skip)]
-    pub(crate) confirmed_by: Option<u32>,
 }
 
 /// What became of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     /// It has a quorum.
@@ -82,35 +84,21 @@ pub enum State {
 impl Log {
     /// Rebuilds the log at `cut`, checking every signature and every link.
     pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
-        Self::through(network, &[cut], source, progress)
-    }
-
-    /// The log at the last of `cuts`, each of which must extend the one before. There is at least one.
-    pub(crate) fn through(
-        network: &Network,
-        cuts: &[&Cut],
-        source: &dyn Source,
-        progress: &Progress,
-    ) -> Result<Self, Error> {
-        let cut = cuts.last().expect("callers give a cut");
-        let Stamps { casts, gaps, reversals } = stamps::read(network, cuts, source, progress)?;
-        let bundles: Vec<_> = casts.chunk_by(|a, b| a.bundle == b.bundle).collect();
-        let sightings = sightings::read(network, &bundles, source, progress)?;
-
-        let counter = Counter::new(network.quorum(), cuts, &bundles);
-        let Findings { mut entries, offences } = line::judge_all(&counter, &sightings);
-        entries.par_sort_unstable_by(|a, b| a.id.cmp(&b.id));
+        let (stamps, Remarks { gaps, reversals }) =
+            stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
+        let heads = cut.timestamps();
+        let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
+        let (entries, offences) = judge(network.quorum(), &heads, sightings)?;
 
         let mut evidence = offences.prove(network, source)?;
         evidence.extend(reversals);
         evidence.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
 
-        let past_perfect = network.quorum().past_perfect(&cut.timestamps());
-        let runs: Vec<_> = entries.par_chunks(ENTRIES_PER_HASH).map(|run| Domain::Audit.hash(&run)).collect();
+        let (past_perfect, (runs, counts)) = (network.quorum().past_perfect(&heads), summarise(&entries)?);
         let convictions: Vec<_> =
             evidence.iter().map(|evidence| (evidence.accused(), evidence.kind())).collect();
         let content = (network.id(), cut.hashes(network), past_perfect, runs, &gaps, convictions);
-        Ok(Self { digest: Domain::Audit.hash(&content), entries, past_perfect, gaps, evidence })
+        Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, past_perfect, gaps, evidence })
     }
 
     /// A hash of the cut and of all that follows from it. Two audits of one cut agree on it.
@@ -118,25 +106,25 @@ impl Log {
         self.digest
     }
 
-    /// Every payment, by id.
-    pub fn entries(&self) -> &[Entry] {
-        &self.entries
+    /// Every payment, by id, as it is read back from the disk.
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry, Error>> {
+        self.entries.iter()
     }
 
-    /// One payment.
-    pub fn entry(&self, id: &PaymentId) -> Option<&Entry> {
-        self.entries.binary_search_by(|entry| entry.id.cmp(id)).ok().map(|found| &self.entries[found])
+    /// One payment. This reads a 256th of the log.
+    pub fn entry(&self, id: &PaymentId) -> Result<Option<Entry>, Error> {
+        self.entries.shard(id.0[0])?.find(|entry| !entry.as_ref().is_ok_and(|it| it.id != *id)).transpose()
     }
 
     /// How many payments are in `state`.
-    pub fn count(&self, state: State) -> usize {
-        self.entries.par_iter().filter(|entry| entry.state == state).count()
+    pub fn count(&self, state: State) -> u64 {
+        self.counts[state as usize]
     }
 
     /// How one confirmed payment stands to another.
     pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Result<Order, Error> {
-        let sway = |id| match self.entry(id).ok_or(Error::UnknownPayment(*id))? {
-            Entry { state: State::Confirmed, sway, .. } => Ok(*sway),
+        let sway = |id| match self.entry(id)?.ok_or(Error::UnknownPayment(*id))? {
+            Entry { state: State::Confirmed, sway, .. } => Ok(sway),
             _ => Err(Error::NotConfirmed(*id)),
         };
         Ok(sway(first)?.order(&sway(second)?))
@@ -158,13 +146,63 @@ impl Log {
     }
 }
 
-/// Joins what the threads made. Touching fresh memory is slow, so they all share in it.
-fn concatenate<T: Clone + Send + Sync>(parts: Vec<Vec<T>>) -> Vec<T> {
-    let mut starts = vec![0];
-    parts.iter().for_each(|part| starts.push(starts[starts.len() - 1] + part.len()));
-    let item = |position| {
-        let part = starts.partition_point(|&start| start <= position) - 1;
-        parts[part][position - starts[part]].clone()
+/// The digest covers everything but which piece of evidence convicts.
+impl PartialEq for Log {
+    fn eq(&self, other: &Self) -> bool {
+        (self.digest, &self.evidence) == (other.digest, &other.evidence)
+    }
+}
+
+impl fmt::Debug for Log {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Log")
+            .field("digest", &self.digest)
+            .field("counts", &self.counts)
+            .finish_non_exhaustive()
+    }
+}
+
+impl Item for Entry {
+    fn shard(&self) -> u8 {
+        self.id.0[0]
+    }
+
+    fn key(&self) -> impl Ord {
+        &self.id
+    }
+}
+
+fn judge(
+    quorum: Quorum,
+    heads: &[Timestamp],
+    (sightings, shelf): (Sorted<Sighting>, Spool),
+) -> Result<(Sorted<Entry>, Offences), Error> {
+    let (entries, marks) = (Sorter::new(), Sorter::new());
+    let up = Sweep { quorum, heads, shelf: &shelf, entries: &entries, marks: &marks };
+    let mut offences = Offences::default();
+    sightings.map_shards(|shard| up.run(shard))?.into_iter().for_each(|found| offences.absorb(found));
+    marks.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
+    Ok((entries.finish()?, offences))
+}
+
+/// The hash of each run of entries, and how many are in each state. A shard takes the runs that start in it.
+fn summarise(entries: &Sorted<Entry>) -> Result<(Vec<Digest>, [u64; 4]), Error> {
+    let ranks = entries.ranks();
+    let summarise_shard = |shard: u8| {
+        let [start, end] = [0, 1].map(|next| ranks[usize::from(shard) + next]);
+        let (first, mut hashes, mut counts) = (start.next_multiple_of(ENTRIES_PER_HASH), Vec::new(), [0; 4]);
+        if first < end {
+            let mut rest = entries.iter_from(shard);
+            rest.by_ref().take((first - start) as usize).try_for_each(|entry| entry.map(drop))?;
+            for _ in (first..end).step_by(ENTRIES_PER_HASH as usize) {
+                let run = rest.by_ref().take(ENTRIES_PER_HASH as usize).collect::<Result<Vec<_>, _>>()?;
+                run.iter().for_each(|entry| counts[entry.state as usize] += 1);
+                hashes.push(Domain::Audit.hash(&run));
+            }
+        }
+        Ok::<_, Error>((hashes, counts))
     };
-    (0..starts[parts.len()]).into_par_iter().map(item).collect()
+    let shards = (0..=u8::MAX).into_par_iter().map(summarise_shard).collect::<Result<Vec<_>, _>>()?;
+    let counts = std::array::from_fn(|state| shards.iter().map(|(_, counts)| counts[state]).sum());
+    Ok((shards.into_iter().flat_map(|(hashes, _)| hashes).collect(), counts))
 }

@@ -4,68 +4,71 @@
 //! source again at the end, which spares the audit from holding any seal or body.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use tallyline_protocol::{Evidence, Network, PaymentVote, Sequence, ValidatorIndex};
 
-use super::stamps::Cast;
 use crate::error::{Fault, Flaw};
-use crate::source::Source;
+use crate::source::{Source, Wanted};
+use crate::votes::stamps::{Cast, Stamped};
 
 /// A stamp, as a vote for the payment at `index` of its bundle.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Ballot<'a> {
-    pub cast: &'a Cast,
+#[derive(Clone, Debug)]
+pub(super) struct Ballot {
+    pub stamped: Arc<Stamped>,
+    /// Which of the bundle's stamps.
+    pub cast: usize,
     pub index: u16,
 }
 
 /// Each is proved by the [`Evidence`] of the same name.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Offence<'a> {
-    DoubleVote(Ballot<'a>, Ballot<'a>),
-    OverlappingVotes(Ballot<'a>, Ballot<'a>),
-    InvalidVote(Ballot<'a>),
+#[derive(Clone, Debug)]
+pub(super) enum Offence {
+    DoubleVote(Ballot, Ballot),
+    OverlappingVotes(Ballot, Ballot),
+    InvalidVote(Ballot),
 }
 
 /// The earliest offence of each validator and kind.
 #[derive(Default)]
-pub(super) struct Offences<'a>(BTreeMap<(ValidatorIndex, u8), Offence<'a>>);
+pub(super) struct Offences(BTreeMap<(ValidatorIndex, u8), Offence>);
 
 type Place = ((Sequence, u16), u16);
 
-impl Ballot<'_> {
-    /// Orders one validator's votes.
-    pub fn place(&self) -> Place {
-        (self.cast.place(), self.index)
+impl Ballot {
+    pub fn cast(&self) -> &Cast {
+        &self.stamped.casts[self.cast]
     }
 
-    /// Whether the two are the same stamp, written twice in one seal. That says nothing new, and no proof of
-    /// a vote could tell them apart.
-    pub fn is_indistinguishable_from(&self, other: &Self) -> bool {
-        let (this, that) = (self.cast, other.cast);
-        (this.bundle, this.sequence, &this.exclusions, self.index)
-            == (that.bundle, that.sequence, &that.exclusions, other.index)
+    /// Orders one validator's votes.
+    pub fn place(&self) -> Place {
+        (self.cast().place(), self.index)
+    }
+
+    fn wanted(&self) -> Wanted {
+        self.stamped.wanted(self.cast())
     }
 
     fn prove(&self, network: &Network, source: &dyn Source) -> Result<PaymentVote, Flaw> {
-        let (wanted, index) = (self.cast.wanted(), usize::from(self.index));
+        let (wanted, index) = (self.wanted(), usize::from(self.index));
         let bundle = wanted.read(network, source)?;
         let record = (source.records(wanted.validator, wanted.sequence))
             .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)))
             .and_then(|record| record.verify(network).map_err(Fault::Changed))
             .map_err(|fault| wanted.flaw(fault))?;
-        let position = usize::from(self.cast.position);
+        let position = usize::from(self.cast().position);
         if position >= record.stamps.len() {
-            return Err(wanted.flaw(Fault::OffTheCut));
+            return Err(wanted.flaw(Fault::OtherBranch));
         }
         let (payment, path) = (bundle.payments()[index], bundle.place(index).path);
         Ok(PaymentVote { payment, path, vote: record.vote(position) })
     }
 }
 
-impl<'a> Offence<'a> {
-    fn parts(&self) -> (u8, Ballot<'a>, Ballot<'a>) {
-        match *self {
+impl Offence {
+    fn parts(&self) -> (u8, &Ballot, &Ballot) {
+        match self {
             Self::DoubleVote(first, second) => (0, first, second),
             Self::OverlappingVotes(first, second) => (1, first, second),
             Self::InvalidVote(only) => (2, only, only),
@@ -87,17 +90,17 @@ impl<'a> Offence<'a> {
             Self::InvalidVote(only) => Evidence::InvalidVote(prove(only)?),
         };
         // This fails only if the source has told a different story the second time.
-        evidence.verify(network).map_err(|_| self.parts().1.cast.wanted().flaw(Fault::OffTheCut))?;
+        evidence.verify(network).map_err(|_| self.parts().1.wanted().flaw(Fault::OtherBranch))?;
         Ok(evidence)
     }
 }
 
-impl<'a> Offences<'a> {
-    pub fn note(&mut self, offence: Offence<'a>) {
+impl Offences {
+    pub fn note(&mut self, offence: Offence) {
         let (kind, first, _) = offence.parts();
-        let earliest = self.0.entry((first.cast.validator, kind)).or_insert(offence);
-        if offence.places() < earliest.places() {
-            *earliest = offence;
+        let charge = (first.cast().validator, kind);
+        if self.0.get(&charge).is_none_or(|earliest| offence.places() < earliest.places()) {
+            self.0.insert(charge, offence);
         }
     }
 

@@ -1,89 +1,66 @@
-//! The second pass: every payment in a stamped bundle, with its signatures checked. This is most of the work.
-//!
-//! A verdict belongs to a sighting and never to an id, which a forged copy shares with the true payment.
+//! Every payment that has a vote, sorted along its payer's line.
 
-use rayon::prelude::*;
-use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, Range};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, Network, Offset, PaymentId, Range, Timestamp};
 
-use super::concatenate;
-use super::stamps::Cast;
-use crate::error::Flaw;
+use super::tally::Standing;
+use crate::error::Error;
 use crate::progress::Progress;
+use crate::scratch::{Address, Item, Sorted, Sorter, Spool};
 use crate::source::Source;
-
-/// Bundles are checked this many at a time, so that small ones still make a cheap batch of signatures.
-const BATCH_BUNDLES: usize = 32;
-/// Beyond this a batch only falls out of the cache.
-const BATCH_PAYMENTS: usize = 2048;
+use crate::votes::bundles::{self, Checked};
+use crate::votes::stamps::{Stamped, Stamps};
 
 /// One payment at one place in one bundle.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Sighting {
+    pub valid: bool,
     pub payer: Account,
     pub range: Range,
     pub id: PaymentId,
-    /// The bundle's rank among all the stamped ones.
-    pub bundle: usize,
-    pub index: u16,
     pub payee: Account,
     pub floor: Offset,
-    pub valid: bool,
+    /// Where the bundle's stamps were put aside.
+    pub stamped: Address,
+    pub index: u16,
+    /// What this bundle's stamps make of it, if they confirm it and no validator has two of them. Nearly always
+    /// there is no more to say, and the stamps are not read again.
+    pub alone: Option<Standing>,
 }
 
-/// The payments that have a vote, by payer, then along the payer's line. Copies of one payment are adjacent.
+/// Copies of one payment are adjacent, and invalid ones are out of the way.
+impl Item for Sighting {
+    fn shard(&self) -> u8 {
+        self.payer.key.0[0]
+    }
+
+    fn key(&self) -> impl Ord {
+        (self.valid, &self.payer, self.range, &self.id)
+    }
+}
+
+/// Returns the sightings, and the stamps that they point to.
 pub(super) fn read(
     network: &Network,
-    bundles: &[&[Cast]],
+    (stamps, heads): (Stamps, &[Timestamp]),
     source: &dyn Source,
     progress: &Progress,
-) -> Result<Vec<Sighting>, Flaw> {
-    progress.bundles.add(bundles.len() as u64);
-    let read_batch = |(number, batch): (usize, &[&[Cast]])| {
-        let sightings = read_batch(network, number * BATCH_BUNDLES, batch, source);
-        progress.bundles_checked.add(batch.len() as u64);
-        sightings
+) -> Result<(Sorted<Sighting>, Spool), Error> {
+    let (sorter, shelf, quorum) = (Sorter::new(), Mutex::new(Spool::default()), network.quorum());
+    let visit = |stamped: &Stamped, payments: &[Checked]| {
+        let (address, once_each) = (shelf.lock().push(stamped)?, stamped.is_once_each());
+        let standing = |index| {
+            let standing = Standing::of(quorum, &stamped.votes(quorum.validators(), index), heads);
+            (once_each && standing.timestamp.is_some()).then_some(standing)
+        };
+        let shared = stamped.is_whole().then(|| standing(0));
+        payments.iter().try_for_each(|&Checked { index, id, terms, valid }| {
+            let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
+            let alone = shared.unwrap_or_else(|| standing(index));
+            sorter.push(Sighting { valid, payer, range, id, payee, floor, stamped: address, index, alone })
+        })
     };
-    let batches: Vec<_> = bundles.par_chunks(BATCH_BUNDLES).enumerate().map(read_batch).collect();
-    let flaws = batches.iter().filter_map(|batch| batch.as_ref().err());
-    if let Some(flaw) = flaws.min_by_key(|flaw| (flaw.validator, flaw.sequence)) {
-        return Err(flaw.clone());
-    }
-
-    let mut sightings = concatenate(batches.into_iter().flatten().collect());
-    sightings.par_sort_unstable_by(|a, b| {
-        (&a.payer, a.range, &a.id, a.bundle, a.index).cmp(&(&b.payer, b.range, &b.id, b.bundle, b.index))
-    });
-    Ok(sightings)
-}
-
-fn read_batch(
-    network: &Network,
-    first: usize,
-    bundles: &[&[Cast]],
-    source: &dyn Source,
-) -> Result<Vec<Sighting>, Flaw> {
-    let (mut sightings, mut payments) = (Vec::new(), Vec::new());
-    for (rank, casts) in (first..).zip(bundles) {
-        let bundle = casts[0].wanted().read(network, source)?;
-        for (index, (payment, &id)) in (0..).zip(bundle.payments().iter().zip(bundle.ids())) {
-            if casts.iter().any(|cast| cast.covers(index)) {
-                let terms = &payment.terms;
-                let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
-                sightings.push(Sighting {
-                    payer,
-                    range,
-                    id,
-                    bundle: rank,
-                    index,
-                    payee,
-                    floor,
-                    valid: false,
-                });
-                payments.push(*payment);
-            }
-        }
-    }
-    let verdicts = payments.chunks(BATCH_PAYMENTS).flat_map(|batch| Payment::verify_each(network, batch));
-    sightings.iter_mut().zip(verdicts).for_each(|(sighting, verdict)| sighting.valid = verdict.is_ok());
-    Ok(sightings)
+    bundles::open_each(network, stamps, source, progress, visit)?;
+    Ok((sorter.finish()?, shelf.into_inner()))
 }

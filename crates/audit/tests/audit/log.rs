@@ -8,7 +8,7 @@ use tallyline_protocol::{
 use crate::transcript::{Transcript, named, stamp};
 
 fn state(transcript: &Transcript, payment: &Payment) -> Option<State> {
-    transcript.audit().entry(&payment.id(transcript.network())).map(|entry| entry.state)
+    transcript.audit().entry(&payment.id(transcript.network())).unwrap().map(|entry| entry.state)
 }
 
 fn convictions(transcript: &Transcript) -> Vec<(u16, &'static str)> {
@@ -114,7 +114,7 @@ fn the_other_side_of_a_fork_is_not_the_cut() {
     let cut = transcript.cut();
     transcript.logs[3].pop();
     transcript.seal(3, Vec::new());
-    assert_eq!(named(transcript.audit_at(&cut)), (3, 1, Fault::OffTheCut));
+    assert_eq!(named(transcript.audit_at(&cut)), (3, 1, Fault::OtherBranch));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn no_number_of_votes_confirms_a_forgery() {
     let mut forged = transcript.sample.payment(0, 1, 0, 10);
     forged.signature.0[3] ^= 1;
     transcript.submit(&[forged], 0..6);
-    assert_eq!(transcript.audit().entries(), []);
+    assert_eq!(transcript.audit().entries().count(), 0);
     assert_eq!(convictions(&transcript).len(), 6);
 }
 

@@ -1,5 +1,6 @@
 //! The audit, over logs that the tests sign themselves.
 
+mod books;
 mod exports;
 mod log;
 mod model;

@@ -98,8 +98,10 @@ fn check(transcript: &Transcript) {
     }
 
     let log = transcript.audit();
-    let found =
-        log.entries().iter().map(|entry| (entry.id, (entry.state, entry.votes, entry.timestamp, entry.sway)));
+    let found = log
+        .entries()
+        .map(Result::unwrap)
+        .map(|entry| (entry.id, (entry.state, entry.votes, entry.timestamp, entry.sway)));
     assert_eq!(found.collect::<Vec<_>>(), Vec::from_iter(expected));
     let convicted = log
         .evidence()

@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tallyline_audit::{Cut, Progress, Settlement, State, Statement, recheck, settle};
+use tallyline_audit::{Cut, State, Statement};
 use tallyline_protocol::{
     Allowance, Bundle, Endorsement, Offset, Payment, PaymentId, Range, RangeSet, Receipt, RefundProof, Terms,
 };
@@ -179,14 +179,7 @@ impl World {
             .map(|attempt| Receipt(sample.endorsement(&attempt.bundle, 0, attempt.voters.clone())))
             .collect();
         receipts.shuffle(&mut self.random);
-        let next = settle(
-            &sample.network,
-            &self.statements,
-            (cut, &receipts),
-            &self.transcript,
-            &Progress::default(),
-        );
-        self.statements.push(next.unwrap().statement().clone());
+        self.statements.push(self.transcript.settle(&self.statements, cut, &receipts).unwrap());
     }
 
     /// Every payment reaches everyone, the banks see all, and each payer tries to spend every point again.
@@ -228,24 +221,25 @@ impl World {
     }
 
     fn check_statements(&self) {
-        let (network, confirmed) = (self.transcript.network(), self.confirmed());
-        let settlements = recheck(network, &self.statements, &self.transcript, &Progress::default()).unwrap();
-        let mut settled: Vec<_> = settlements.iter().flat_map(Settlement::payments).collect();
+        let confirmed = self.confirmed();
+        let settlements = self.transcript.recheck(&self.statements).unwrap().1;
+        let mut settled: Vec<_> = settlements.iter().flatten().collect();
         settled.sort();
         assert_eq!(settled, Vec::from_iter(confirmed.keys()), "each is in exactly one statement");
 
-        for settlement in &settlements {
+        for (statement, payments) in self.statements.iter().zip(&settlements) {
+            statement.verify(self.transcript.network()).unwrap();
             let mut nets = [0; 3];
-            for terms in settlement.payments().iter().map(|id| confirmed[id].payment().terms) {
+            for terms in payments.iter().map(|id| confirmed[id].payment().terms) {
                 nets[terms.payer.bank.as_usize()] -= i128::from(terms.amount.0);
                 nets[terms.payee.bank.as_usize()] += i128::from(terms.amount.0);
             }
-            assert!(settlement.statement().positions.iter().map(|position| position.net).eq(nets));
+            assert!(statement.positions.iter().map(|position| position.net).eq(nets));
         }
         let log = self.transcript.audit();
         assert!(
             log.entries()
-                .iter()
+                .map(Result::unwrap)
                 .all(|entry| entry.state != State::Dead || !confirmed.contains_key(&entry.id))
         );
         assert!(log.evidence().iter().all(|evidence| evidence.accused().as_usize() >= self.taken.len()));

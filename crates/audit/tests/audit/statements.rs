@@ -1,35 +1,21 @@
 //! Statements, honest and edited.
 
-use tallyline_audit::{Cut, Error, Fault, Progress, Statement, json, recheck, settle};
-use tallyline_protocol::{Digest, Receipt};
+use tallyline_audit::{Error, Fault, Statement, json};
+use tallyline_protocol::{Digest, Domain};
 
 use crate::transcript::{Transcript, named};
-
-fn next(
-    transcript: &Transcript,
-    chain: &[Statement],
-    cut: &Cut,
-    receipts: &[Receipt],
-) -> Result<Statement, Error> {
-    let settlement = settle(transcript.network(), chain, (cut, receipts), transcript, &Progress::default())?;
-    Ok(settlement.statement().clone())
-}
-
-fn check(transcript: &Transcript, chain: &[Statement]) -> Result<(), Error> {
-    recheck(transcript.network(), chain, transcript, &Progress::default()).map(drop)
-}
 
 /// The second statement holds a payment by its receipt. The third's cut confirms that payment.
 fn chain() -> (Transcript, Vec<Statement>) {
     let mut transcript = Transcript::busy(2);
-    let mut chain = vec![next(&transcript, &[], &transcript.cut(), &[]).unwrap()];
+    let mut chain = vec![transcript.settle(&[], &transcript.cut(), &[]).unwrap()];
     let late = transcript.sample.payment(2, 0, 0, 100);
     let bundle = transcript.submit(&[late], 0..4);
     let receipts = vec![transcript.sample.receipt(&bundle, 0); 2];
-    chain.push(next(&transcript, &chain, &transcript.cut(), &receipts).unwrap());
+    chain.push(transcript.settle(&chain, &transcript.cut(), &receipts).unwrap());
     transcript.submit(&[late], [4]);
     transcript.confirm_more();
-    chain.push(next(&transcript, &chain, &transcript.cut(), &receipts).unwrap());
+    chain.push(transcript.settle(&chain, &transcript.cut(), &receipts).unwrap());
     (transcript, chain)
 }
 
@@ -46,7 +32,7 @@ fn each_payment_is_settled_once() {
 
     let file = tempfile::NamedTempFile::new().unwrap();
     json::write(file.path(), &chain).unwrap();
-    check(&transcript, &json::read::<Vec<Statement>>(file.path()).unwrap()).unwrap();
+    transcript.recheck(&json::read::<Vec<Statement>>(file.path()).unwrap()).unwrap();
 }
 
 #[test]
@@ -55,7 +41,7 @@ fn an_edited_statement_is_refused() {
     let edited = |edit: fn(&mut Vec<Statement>)| {
         let mut chain = chain.clone();
         edit(&mut chain);
-        match check(&transcript, &chain) {
+        match transcript.recheck(&chain).map(drop) {
             Err(Error::WrongStatement { number, field }) => (number, field),
             other => panic!("{other:?}"),
         }
@@ -73,12 +59,12 @@ fn an_edited_statement_is_refused() {
 #[test]
 fn a_cut_must_extend_the_last() {
     let (mut transcript, chain) = chain();
-    assert!(matches!(next(&transcript, &chain, &chain[1].cut, &[]), Err(Error::CutGoesBack(_))));
-    assert_eq!(next(&transcript, &chain, &chain[2].cut, &[]).unwrap().payments, 0);
+    assert!(matches!(transcript.settle(&chain, &chain[1].cut, &[]), Err(Error::CutGoesBack(_))));
+    assert_eq!(transcript.settle(&chain, &chain[2].cut, &[]).unwrap().payments, 0);
 
     transcript.logs[5].truncate(1);
     (0..5).for_each(|_| transcript.seal(5, Vec::new()));
-    assert_eq!(named(next(&transcript, &chain, &transcript.cut(), &[])), (5, 1, Fault::OffTheCut));
+    assert_eq!(named(transcript.settle(&chain, &transcript.cut(), &[])), (5, 1, Fault::OtherBranch));
 }
 
 #[test]
@@ -86,5 +72,43 @@ fn a_receipt_must_have_a_quorum() {
     let (transcript, chain) = chain();
     let mut short = chain[1].receipts[0].clone();
     short.0.parts[0].votes.pop();
-    assert!(matches!(next(&transcript, &[], &chain[0].cut, &[short]), Err(Error::BadReceipt { .. })));
+    assert!(matches!(transcript.settle(&[], &chain[0].cut, &[short]), Err(Error::BadReceipt { .. })));
+}
+
+#[test]
+fn the_digest_of_payments_is_that_of_their_list() {
+    let (transcript, chain) = chain();
+    let payments = transcript.recheck(&chain).unwrap().1;
+    assert_eq!(chain[0].payments_digest, Domain::Statement.hash(&("payments", &payments[0])));
+}
+
+#[test]
+fn what_needs_no_log_is_checked_even_if_the_hash_is_mended() {
+    let (transcript, chain) = chain();
+    let network = transcript.network();
+    chain.iter().for_each(|statement| statement.verify(network).unwrap());
+    let complaint = |number: usize, edit: fn(&mut Statement)| {
+        let mut statement = chain[number].clone();
+        edit(&mut statement);
+        assert!(statement.verify(network).is_err());
+        statement.hash = statement.content_hash();
+        statement.verify(network).map_or_else(|error| error.to_string(), |()| "none".into())
+    };
+    assert!(complaint(0, |it| it.number = 1).contains("predecessor"));
+    assert!(complaint(0, |it| it.positions.swap(0, 1)).contains("each bank"));
+    assert!(complaint(0, |it| it.positions[0].net = i128::MIN).contains("received less paid"));
+    assert!(complaint(0, |it| (it.positions[0].paid, it.positions[0].net) = (21, -21)).contains("zero"));
+    assert!(complaint(0, |it| it.payments = 0).contains("so few"));
+    assert!(
+        complaint(0, |it| it.cut.heads[3].as_mut().unwrap().header.timestamp.0 += 1).contains("validator 3")
+    );
+    assert!(complaint(1, |it| drop(it.receipts[0].0.parts[0].votes.pop())).contains("proves nothing"));
+    assert!(complaint(1, |it| it.receipts.push(it.receipts[0].clone())).contains("repeated"));
+    assert!(complaint(1, |it| it.payments_digest.0[0] ^= 1).contains("only its receipts"));
+    assert_eq!(complaint(0, |it| it.payments += 1), "none", "only the log shows this");
+
+    chain[2].verify_follows(network, &chain[1]).unwrap();
+    assert!(chain[2].verify_follows(network, &chain[0]).is_err());
+    let behind = Statement { cut: chain[0].cut.clone(), ..chain[2].clone() };
+    assert!(matches!(behind.verify_follows(network, &chain[1]), Err(Error::CutGoesBack(_))));
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyline_audit::{Cut, Error, Fault, Log, Progress, Records, Source, Wanted};
+use tallyline_audit::{Books, Cut, Error, Fault, Log, Progress, Records, Source, Statement, Wanted};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Network, Payment, Record, Sequence, Stamp, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Network, Payment, PaymentId, Receipt, Record, Sequence, Stamp, Timestamp,
+    ValidatorIndex,
 };
 
 #[derive(Clone)]
@@ -73,6 +74,22 @@ impl Transcript {
 
     pub fn audit(&self) -> Log {
         self.audit_at(&self.cut()).unwrap()
+    }
+
+    /// Returns the books after a chain, and each statement's payments.
+    pub fn recheck(&self, chain: &[Statement]) -> Result<(Books<'_>, Vec<Vec<PaymentId>>), Error> {
+        let (mut books, mut payments) = (Books::temporary(self.network()), Vec::new());
+        for statement in chain {
+            let settlement = books.recheck(statement, self, &Progress::default())?;
+            payments.push(settlement.payments().collect::<Result<_, _>>()?);
+            books.enter(settlement)?;
+        }
+        Ok((books, payments))
+    }
+
+    pub fn settle(&self, chain: &[Statement], cut: &Cut, receipts: &[Receipt]) -> Result<Statement, Error> {
+        let settlement = self.recheck(chain)?.0.draw_up((cut, receipts), self, &Progress::default(), None)?;
+        Ok(settlement.statement().clone())
     }
 }
 

@@ -12,7 +12,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::{load_network, write_atomic};
 
-use crate::origin::{Origin, with_progress};
+use crate::origin::{Origin, Origins, with_progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -27,9 +27,10 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder
+    /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder.
+    /// If it is repeated, each log comes from the first source that has it
     #[arg(long, value_name = "SOURCE", default_value = "network")]
-    from: Origin,
+    from: Vec<Origin>,
     /// Audit this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
@@ -59,10 +60,10 @@ pub struct Args {
 #[derive(Serialize)]
 struct Report {
     digest: Digest,
-    confirmed: usize,
-    pending: usize,
-    contested: usize,
-    dead: usize,
+    confirmed: u64,
+    pending: u64,
+    contested: u64,
+    dead: u64,
     past_perfect: Timestamp,
     evidence: usize,
     convictions: Vec<Conviction>,
@@ -96,7 +97,8 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (cut, log, flaws) = with_progress(|progress| {
-        let fetched = args.from.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
+        let origins = Origins::new(&args.from, Origin::Network);
+        let fetched = origins.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;
         anyhow::Ok((cut, log, fetched.flaws))

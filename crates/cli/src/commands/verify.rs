@@ -1,32 +1,38 @@
-//! `tallyline verify`: checks a proof with nothing but the network file.
+//! `tallyline verify`: checks a proof, or as much of a statement as it can, with nothing but the network file.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
-use serde_json::{Value, json};
-use tallyline_protocol::{Network, ProofFile, Receipt};
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use tallyline_audit::Statement;
+use tallyline_protocol::{Network, ProofFile, Receipt, Refund};
 use tallyline_service::load_network;
 
+use super::settle::Summary;
 use crate::exit::Usage;
 
-/// Far above any honest proof. A longer file is cut short here, and then fails to decode.
-const MAX_PROOF_BYTES: u64 = 64 << 20;
+/// Far above any honest proof or statement. A longer file is cut short here, and then fails to decode.
+const MAX_PROOF_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline verify --network net/network.toml paid.receipt
   tallyline verify --network net/network.toml --json fork.evidence
+  tallyline verify --network net/network.toml books/statement-000001.json --previous books/statement-000000.json
 
 Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a proof of death holds too.
-A statement rests on the whole log, so it is rechecked by `tallyline settle --check`.")]
+A statement is checked only as far as it can be without the log. `tallyline settle --check` recomputes it.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// The receipt, proof of death or evidence
+    /// The receipt, proof of death, refund proof, evidence or statement
     file: PathBuf,
+    /// For a statement, also check that it follows this one
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
     /// Print the verdict as JSON
     #[arg(long)]
     json: bool,
@@ -35,19 +41,27 @@ pub struct Args {
 /// What a proof showed, for people and for programs.
 struct Finding {
     text: String,
-    json: Value,
+    json: String,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
-    match check(&network, &read(&args.file)?) {
+    let (bytes, previous) = (read(&args.file)?, args.previous.as_deref().map(read).transpose()?);
+    let outcome = match previous {
+        _ if bytes.trim_ascii_start().starts_with(b"{") => {
+            statement(&network, &args, &bytes, previous.as_deref())
+        }
+        Some(_) => bail!(Usage("--previous goes only with a statement".into())),
+        None => check(&network, &bytes),
+    };
+    match outcome {
         Ok(finding) if args.json => println!("{}", finding.json),
         Ok(finding) => println!("{}", finding.text),
         Err(error) => {
             if args.json {
-                println!("{}", json!({"valid": false, "error": error.to_string(), "retry": false}));
+                println!("{}", json!({"valid": false, "error": format!("{error:#}"), "retry": false}));
             }
-            bail!("{} proves nothing, and checking it again cannot help: {error}", args.file.display());
+            bail!("{} proves nothing, and checking it again cannot help: {error:#}", args.file.display());
         }
     }
     Ok(())
@@ -65,15 +79,16 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
         ProofFile::Death(proof) => {
             let id = proof.verify(network)?.id();
             let text = format!("Dead: payment {id} can never be confirmed. It paid nobody.");
-            Ok(Finding { text, json: json!({"valid": true, "kind": "dead", "id": id}) })
+            Ok(Finding { text, json: json!({"valid": true, "kind": "dead", "id": id}).to_string() })
         }
         ProofFile::Evidence(evidence) => {
             let (validator, offence) = (evidence.verify(network)?.validator(), evidence.kind());
             let name = network.validator(validator).map_or("", |validator| &validator.name);
             let text = format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.");
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
-            Ok(Finding { text, json })
+            Ok(Finding { text, json: json.to_string() })
         }
+        ProofFile::Refund(proof) => Ok(refundable(&proof.verify(network)?)),
     }
 }
 
@@ -99,5 +114,63 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
         "offset": terms.offset, "reference": terms.reference, "votes": votes,
         "timestamp": timestamp, "min": sway.min, "max": sway.max,
     });
-    Ok(Finding { text, json })
+    Ok(Finding { text, json: json.to_string() })
+}
+
+fn refundable(refund: &Refund) -> Finding {
+    let (account, amount, ranges) =
+        (refund.account().to_string(), refund.points().amount(), refund.points().ranges());
+    let points: Vec<_> = ranges.iter().map(|range| format!("{} up to {}", range.start, range.end)).collect();
+    let text = format!(
+        "Refundable: this money can never be paid to anyone else.
+  amount   {amount}
+  account  {account}
+  points   {}
+Its bank gives each point back once. The proof does not say whether it has.",
+        points.join(", ")
+    );
+    let json =
+        json!({"valid": true, "kind": "refund", "account": account, "amount": amount, "points": ranges});
+    Finding { text, json: json.to_string() }
+}
+
+fn statement(network: &Network, args: &Args, bytes: &[u8], previous: Option<&[u8]>) -> Result<Finding> {
+    let verify = |bytes| {
+        let statement: Statement = serde_json::from_slice(bytes).context("this is not a statement")?;
+        anyhow::Ok(statement.verify(network).map(|()| statement)?)
+    };
+    let statement = verify(bytes)?;
+    let mut checked =
+        vec!["its hash", "the signatures of its cut", "its receipts", "that its positions sum to zero"];
+    let mut unchecked = vec!["which payments it holds", "that its positions are those of the log"];
+    if let Some(previous) = previous {
+        statement.verify_follows(network, &verify(previous).context("the previous statement")?)?;
+        checked.push("that it names the previous statement, and no head goes back");
+    } else if statement.number > 0 {
+        unchecked.push("that it follows the previous statement (give that with --previous)");
+    }
+
+    let folder = args.file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    let recheck = format!(
+        "tallyline settle --network {} --statements {} --check",
+        args.network.display(),
+        folder.display()
+    );
+    let Statement { number, hash, payments, positions, .. } = &statement;
+    let text = format!(
+        "Statement {number} is consistent, but has NOT been recomputed.
+  hash         {hash}
+  payments     {payments}, it says
+  checked      {}
+  not checked  {}
+Nobody signs a statement, so one with false figures can get this far. Compare the hash with one that you trust, or run:
+  {recheck}",
+        checked.join("; "),
+        unchecked.join("; ")
+    );
+    let summary = json!({
+        "valid": true, "kind": "statement", "recomputed": false, "number": number, "hash": hash,
+        "payments": payments, "checked": checked, "not_checked": unchecked, "recheck": recheck,
+    });
+    Ok(Finding { text, json: serde_json::to_string(&Summary { summary, positions })? })
 }

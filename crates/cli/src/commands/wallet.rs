@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
-use tallyline_protocol::{BankIndex, PaymentId, SecretKey, Terms};
+use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, RefundProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Fate, Held, Till, Wallet, WalletOptions};
 
@@ -43,6 +43,9 @@ pub enum Args {
         id: PaymentId,
         /// The file to write
         file: PathBuf,
+        /// Write instead the proof that its money, once cancelled or dead, is due back
+        #[arg(long)]
+        refund: bool,
     },
     /// Send every unsettled payment again, and wait for the outcomes
     Resume(Errand),
@@ -96,7 +99,7 @@ pub async fn run(args: Args) -> Result<()> {
             common.look().await?.payments().iter().for_each(|held| common.show(held));
             Ok(())
         }
-        Args::Proof { common, id, file } => proof(&common, id, &file).await,
+        Args::Proof { common, id, file, refund } => proof(&common, id, &file, refund).await,
         Args::Resume(errand) => {
             let wallet = errand.open(true).await?;
             errand.see_out(&wallet, unsettled(&wallet)).await
@@ -140,16 +143,35 @@ async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
     Ok(())
 }
 
-async fn proof(common: &Common, id: PaymentId, file: &std::path::Path) -> Result<()> {
+async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: bool) -> Result<()> {
     let wallet = common.look().await?;
     let held = wallet.payment(id).ok_or(Declined::Unknown(id))?;
     if !held.state.is_settled() {
         bail!("payment {id} has no proof yet: it is {}", held.state);
     }
-    let proof = wallet.fate(id).await?.proof().encode(&*common.place.network()?);
-    write_atomic(file, proof).with_context(|| format!("cannot write {}", file.display()))?;
+    let network = common.place.network()?;
+    let proof = match refund {
+        true => refund_proof(&network, &wallet, &held.payment.terms).await?,
+        false => wallet.fate(id).await?.proof(),
+    };
+    write_atomic(file, proof.encode(&network)).with_context(|| format!("cannot write {}", file.display()))?;
     common.show(&held);
     Ok(())
+}
+
+/// The votes in the proofs of every settled payment that claims some of the same money.
+async fn refund_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
+    let mut proof = RefundProof { payments: Vec::new() };
+    for held in
+        wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
+    {
+        match wallet.fate(held.id).await? {
+            Fate::Paid(paid) => proof.payments.push(paid.receipt.0),
+            Fate::Dead(death) => proof.payments.extend(death.rivals),
+        }
+    }
+    proof.verify(network).context("nothing can be shown to be due back")?;
+    Ok(ProofFile::Refund(proof))
 }
 
 async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {

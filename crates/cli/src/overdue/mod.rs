@@ -1,47 +1,73 @@
-//! Asking the archives for the receipts of payments that a statement's cut does not confirm.
+//! Asking the archives what became of payments that a statement's cut does not confirm.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, ServiceInfo};
+use tallyline_protocol::{Network, PaymentId, ProofFile, ServiceInfo};
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError, call};
+use tallyline_wallet::Fate;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const ASKED_AT_ONCE: usize = 8;
 const NOT_FOUND: u16 = 404;
 const MAX_NAMED: usize = 20;
 
-/// The verified receipts that `archives` have for these payments. It warns of the rest.
-pub async fn find_receipts(network: &Network, archives: &[ServiceInfo], ids: &[PaymentId]) -> Vec<Receipt> {
-    let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
-    for archive in archives {
-        if let Err(error) = ask(network, archive, &missing, &mut found).await {
-            tracing::warn!(archive = archive.name, %error, "cannot ask for every receipt");
+/// One settlement's questions, and what is left unanswered.
+pub struct Overdue<'a> {
+    network: &'a Network,
+    /// Those that have neither lied nor failed to answer.
+    archives: Vec<&'a ServiceInfo>,
+    stuck: usize,
+    named: Vec<String>,
+}
+
+impl<'a> Overdue<'a> {
+    pub fn new(network: &'a Network, archives: &'a [ServiceInfo]) -> Self {
+        Self { network, archives: archives.iter().collect(), stuck: 0, named: Vec::new() }
+    }
+
+    /// The verified receipts and proofs of death that the archives have for these payments.
+    pub async fn ask(&mut self, ids: &[PaymentId]) -> Vec<ProofFile> {
+        let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
+        for kind in ["receipt", "death"] {
+            for archive in std::mem::take(&mut self.archives) {
+                let outcome = ask(self.network, (archive, kind), &missing, &mut found).await;
+                if let Err(error) = &outcome {
+                    tracing::warn!(archive = archive.name, %error, "cannot ask for every {kind}");
+                }
+                self.archives
+                    .extend(matches!(outcome, Ok(()) | Err(CallError::Refused(_))).then_some(archive));
+                missing.retain(|id| !found.contains_key(id));
+            }
         }
-        missing.retain(|id| !found.contains_key(id));
+        self.stuck += missing.len();
+        self.named.extend(missing.iter().take(MAX_NAMED - self.named.len()).map(PaymentId::to_string));
+        found.into_values().collect()
     }
-    if !missing.is_empty() {
-        let named: Vec<_> = missing.iter().take(MAX_NAMED).map(PaymentId::to_string).collect();
-        eprintln!(
-            "{} payments are stuck at this cut and in no statement. If one has a receipt, give it to the next \
-             settlement with --receipt. `audit --jsonl` lists them all; the first are:\n  {}",
-            missing.len(),
-            named.join("\n  ")
-        );
+
+    /// Names the payments for which nothing was found.
+    pub fn warn(&self) {
+        if self.stuck > 0 {
+            eprintln!(
+                "{} payments are stuck at this cut: in no statement, and not shown to be dead. If one has a receipt, \
+                 give it to the next settlement with --receipt. `audit --jsonl` lists them all; the first are:\n  {}",
+                self.stuck,
+                self.named.join("\n  ")
+            );
+        }
     }
-    found.into_values().collect()
 }
 
 async fn ask(
     network: &Network,
-    archive: &ServiceInfo,
+    (archive, kind): (&ServiceInfo, &str),
     ids: &[PaymentId],
-    found: &mut BTreeMap<PaymentId, Receipt>,
+    found: &mut BTreeMap<PaymentId, ProofFile>,
 ) -> Result<(), CallError> {
     let http = client::new()?;
-    let ask = |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE);
+    let ask = |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), PATIENCE);
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
     let mut outcome = Ok(());
     while let Some((answer, &id)) = answers.next().await {
@@ -54,12 +80,10 @@ async fn ask(
             }
             answer => answer?.proof,
         };
-        match ProofFile::decode(network, &proof.0) {
-            Ok(ProofFile::Receipt(receipt)) if receipt.verify(network).is_ok_and(|it| it.id() == id) => {
-                found.insert(id, receipt);
-            }
-            _ => return Err(CallError::Malformed(format!("its receipt for {id} proves nothing"))),
-        }
+        let fate =
+            ProofFile::decode(network, &proof.0).ok().and_then(|proof| Fate::verify(network, id, proof));
+        let fate = fate.ok_or_else(|| CallError::Malformed(format!("its {kind} for {id} proves nothing")))?;
+        found.insert(id, fate.proof());
     }
     outcome
 }

@@ -11,7 +11,7 @@ use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::text::Base64;
 
-use super::find_receipts;
+use super::Overdue;
 
 fn receipt(sample: &Sample, payer: u64, votes: u16) -> (PaymentId, Receipt) {
     let bundle = Bundle::new(&sample.network, vec![sample.payment(payer, 0, 0, 10)]);
@@ -22,13 +22,13 @@ fn receipt(sample: &Sample, payer: u64, votes: u16) -> (PaymentId, Receipt) {
 async fn archive(sample: &Sample, answers: &[(PaymentId, Receipt)]) -> ServiceInfo {
     let file = |receipt: &Receipt| ProofFile::Receipt(receipt.clone()).encode(&sample.network);
     let files: BTreeMap<_, _> = answers.iter().map(|(id, receipt)| (id.to_string(), file(receipt))).collect();
-    let answer = async move |Path(id): Path<String>| match files.get(&id) {
+    let answer = async move |Path((id, _)): Path<(String, String)>| match files.get(&id) {
         Some(file) => Ok(Json(Proof { proof: Base64(file.clone()) })),
         None => Err(Problem::unavailable("catching_up", "not yet")),
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
-    let router = Router::new().route("/v1/payments/{id}/receipt", get(answer));
+    let router = Router::new().route("/v1/payments/{id}/{kind}", get(answer));
     tokio::spawn(async { axum::serve(listener, router).await });
     archive_at(http)
 }
@@ -38,7 +38,7 @@ async fn a_stuck_payment_does_not_hide_the_final_ones_after_it() {
     let sample = Sample::new(1, 6);
     let ((stuck, _), (id, right)) = (receipt(&sample, 1, 4), receipt(&sample, 2, 5));
     let archives = [archive(&sample, &[(id, right.clone())]).await];
-    assert_eq!(find_receipts(&sample.network, &archives, &[stuck, id]).await, [right]);
+    assert_eq!(Overdue::new(&sample.network, &archives).ask(&[stuck, id]).await, [ProofFile::Receipt(right)]);
 }
 
 #[tokio::test]
@@ -49,5 +49,5 @@ async fn a_short_receipt_or_another_payments_is_passed_over() {
     for answer in [receipt(&sample, 1, 4).1, receipt(&sample, 2, 5).1, right.clone()] {
         archives.push(archive(&sample, &[(id, answer)]).await);
     }
-    assert_eq!(find_receipts(&sample.network, &archives, &[id]).await, [right]);
+    assert_eq!(Overdue::new(&sample.network, &archives).ask(&[id]).await, [ProofFile::Receipt(right)]);
 }

@@ -23,4 +23,5 @@ mod power_cuts;
 mod program;
 mod readme;
 mod rig;
+mod settling;
 mod usage;

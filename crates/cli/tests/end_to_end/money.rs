@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
-use tallyline_protocol::{Amount, Payment, Reference};
+use tallyline_protocol::{Amount, Payment, PaymentId, Reference};
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, call};
 use tallyline_wallet::{Wallet, WalletOptions};
@@ -25,6 +25,13 @@ impl Rig {
     pub fn wallet(&self, name: &str, command: &str) -> Vec<Value> {
         let ran = self.run(&format!("wallet {command} --dir . --name {name} --json")).expect(0);
         ran.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[track_caller]
+    fn assert_refund_proof(&self, id: PaymentId, amount: u64) {
+        self.wallet("alice", &format!("proof {id} refund --refund"));
+        let verdict = self.run("verify --network network.toml refund --json").json();
+        assert_eq!((&verdict["kind"], &verdict["amount"]), (&"refund".into(), &amount.into()));
     }
 
     /// Waits for a wallet to have this much, and fails at once if it has more.
@@ -158,6 +165,7 @@ fn a_cancelled_payment_is_proved_dead_and_refunded_once() {
     assert_eq!(rig.wallet("alice", &format!("cancel {id}")).pop().unwrap()["state"], "dead");
     rig.wallet("alice", &format!("proof {id} dead"));
     assert_eq!(rig.run("verify --network network.toml dead --json").json()["kind"], "dead");
+    rig.assert_refund_proof(id, 100);
     rig.assert_spendable("alice", START);
     rig.wipe_banks();
     rig.pay(&format!("--amount {START}")).expect(0);
@@ -181,8 +189,40 @@ fn a_vote_that_splits_evenly_kills_both_payments_and_is_refunded_once() {
     assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
     rig.wallet("alice", "restore");
     assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "dead"]));
+    rig.assert_refund_proof(payment.id(rig.devnet.network()), 100);
     rig.assert_spendable("alice", START);
     rig.assert_spendable("bob", START);
+}
+
+#[test]
+fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_refunded() {
+    let mut rig = Rig::whole();
+    let payment = rig.strand(100);
+    let (id, mut rival) = (payment.id(rig.devnet.network()), payment.terms);
+    rival.reference = Reference::new(b"another device").unwrap();
+    let rival = rival.sign(rig.devnet.network(), &rig.devnet.customers().unwrap()[0].key);
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(0..4, payment);
+    rig.stamp_at(4..6, rival);
+    rig.restart(Role::Archive, 0..2);
+
+    eventually("the wallet knows", || {
+        rig.run("wallet resume --dir . --name alice --timeout-s 5").expect(1);
+        (rig.wallet("alice", "list")[0]["state"] == "contested").then_some(())
+    });
+    rig.run(&format!("wallet proof {id} refund --refund --dir . --name alice")).expect(1);
+    let audit = rig.run("audit --network network.toml --json").json();
+    assert_eq!([&audit["confirmed"], &audit["contested"], &audit["dead"]], [0, 1, 1]);
+    rig.pay("--amount 5").expect(0);
+    rig.assert_spendable("bob", START + 5);
+    rig.assert_spendable("alice", START - 105);
+
+    // The rival is proved dead, so a settlement does not count it among the stuck.
+    let stuck = eventually("the payment is overdue", || {
+        let ran = rig.run("settle --network network.toml --statements books").expect(0);
+        Some(ran.stderr).filter(|it| it.contains("1 payments are stuck"))
+    });
+    assert!(stuck.contains(&id.to_string()), "{stuck}");
 }
 
 #[test]

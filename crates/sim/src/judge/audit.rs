@@ -61,7 +61,7 @@ impl Judge {
         log.evidence().iter().for_each(|evidence| self.accused(Address::Auditor, evidence));
         log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
         for id in scenario.payments.iter().map(|planned| planned.id) {
-            let Some(entry) = log.entry(&id) else {
+            let Some(entry) = log.entry(&id).expect("so small a log is in memory") else {
                 self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect())));
                 continue;
             };

@@ -59,8 +59,8 @@ pub enum FeedError {
     File(#[from] FileError),
     #[error(transparent)]
     Proof(#[from] ProofError),
-    #[error("evidence has no place in a bank's feed")]
-    Evidence,
+    #[error("only receipts and proofs of death have a place in a bank's feed")]
+    OtherProof,
 }
 
 impl FeedPage {
@@ -78,7 +78,7 @@ impl FeedPage {
                     proof.verify(network)?;
                     feed.dead.push(proof);
                 }
-                ProofFile::Evidence(_) => return Err(FeedError::Evidence),
+                ProofFile::Evidence(_) | ProofFile::Refund(_) => return Err(FeedError::OtherProof),
             }
         }
         Ok(feed)

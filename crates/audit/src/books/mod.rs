@@ -1,0 +1,189 @@
+//! A chain of statements, drawn up or rechecked one at a time, each at the cost of what is new in it.
+//!
+//! A payment goes into the first statement whose cut confirms it or that carries a receipt for it. Cuts only
+//! grow, so the votes under a cut are those under the last one and those in between. The `register` remembers,
+//! for every payment that ever had a vote, either that it is settled or who has voted so far. It forgets
+//! nothing, because a payment can be stamped again, or get its last vote, at any age.
+//!
+//! Drawing up changes nothing. The caller saves the statement and only then [enters](Books::enter) it, which is
+//! one atomic write. So after a crash the register is that of some saved statement, and catches up by rechecking
+//! those after it. To recheck a whole chain is to do the same from an empty register.
+
+mod draft;
+mod register;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
+
+use self::draft::Draft;
+use self::register::{Change, Head, Register};
+use crate::cut::Cut;
+use crate::error::Error;
+use crate::progress::Progress;
+use crate::scratch::Sorted;
+use crate::source::Source;
+use crate::statement::{Statement, payments_digest, verify_receipt};
+use crate::table::Table;
+
+/// A payment that has waited this long at a cut is not merely on its way into the next.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// Overdue payments are asked about this many at a time.
+const ASKED_AT_ONCE: usize = 1024;
+/// With this many receipts a statement asks for no more. The next one will.
+const ENOUGH_RECEIPTS: usize = 8192;
+
+/// Given overdue payments, finds what receipts and proofs of death it can. They need not be true.
+///
+/// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked. Then it is
+/// pending or contested in the log for ever, and only a receipt can settle it. A dead one is not asked about again.
+pub type Inquiry<'a> = &'a mut dyn FnMut(&[PaymentId]) -> Vec<ProofFile>;
+
+/// All that the statements so far mean for the next.
+pub struct Books<'a> {
+    network: &'a Network,
+    register: Register,
+    head: Option<Head>,
+}
+
+/// A statement that has been computed here, and the payments that it holds.
+pub struct Settlement {
+    statement: Statement,
+    payments: Sorted<PaymentId>,
+    changes: Sorted<Change>,
+}
+
+impl<'a> Books<'a> {
+    /// Books before the first statement, which leave nothing behind.
+    pub fn temporary(network: &'a Network) -> Self {
+        Self { network, register: Register(Table::temporary()), head: None }
+    }
+
+    /// The books that were kept in `folder`, which the caller has locked. They are believed, so they must be the
+    /// caller's own. Books that cannot be read are empty.
+    pub fn open(network: &'a Network, folder: &Path) -> Result<Self, Error> {
+        let mut books = Self { network, register: Register(Table::kept(folder)?), head: None };
+        match books.register.head() {
+            Ok(Some(head)) if head.cut.network == network.id() => books.head = Some(head),
+            _ => books.clear()?,
+        }
+        Ok(books)
+    }
+
+    /// The number and hash of the last statement entered.
+    pub fn last(&self) -> Option<(u64, Digest)> {
+        self.head.as_ref().map(|head| (head.number, head.hash))
+    }
+
+    /// Goes back to before the first statement.
+    pub fn clear(&mut self) -> Result<(), Error> {
+        self.head = None;
+        self.register.0.clear()
+    }
+
+    /// Draws up the next statement. Receipts that add nothing are left out of it.
+    pub fn draw_up(
+        &self,
+        (cut, receipts): (&Cut, &[Receipt]),
+        source: &dyn Source,
+        progress: &Progress,
+        inquiry: Option<Inquiry>,
+    ) -> Result<Settlement, Error> {
+        let (network, mut offered) = (self.network, BTreeMap::new());
+        for receipt in receipts {
+            offered.entry(verify_receipt(network, receipt)?).or_insert_with(|| receipt.clone());
+        }
+        let from = self.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
+        let claims = draft::claims(network, (&from, cut), source, progress)?;
+        if inquiry.is_some() {
+            self.register.each_watched(|transfer| claims.push(transfer.into()))?;
+        }
+        let (draft, overdue) = Draft::count(network, &self.register, cut, claims.finish()?)?;
+        if let Some(inquiry) = inquiry {
+            self.inquire(&overdue, inquiry, &mut offered, &draft)?;
+        }
+        self.close(draft, cut, offered)
+    }
+
+    /// Draws up `statement` again as the next, and refuses it if anything differs.
+    pub fn recheck(
+        &self,
+        statement: &Statement,
+        source: &dyn Source,
+        progress: &Progress,
+    ) -> Result<Settlement, Error> {
+        let settlement = self.draw_up((&statement.cut, &statement.receipts), source, progress, None)?;
+        statement.compare(&settlement.statement).map(|()| settlement)
+    }
+
+    /// Makes a settlement that these books have just given their last. Save its statement first.
+    pub fn enter(&mut self, Settlement { statement, changes, .. }: Settlement) -> Result<(), Error> {
+        assert_eq!(statement.previous, self.head.as_ref().map(|head| head.hash), "it was drawn up here");
+        let head = Head { number: statement.number, hash: statement.hash, cut: statement.cut };
+        self.register.apply(&changes, &head).map(|()| self.head = Some(head))
+    }
+
+    fn inquire(
+        &self,
+        overdue: &Sorted<PaymentId>,
+        inquiry: Inquiry,
+        offered: &mut BTreeMap<PaymentId, Receipt>,
+        draft: &Draft,
+    ) -> Result<(), Error> {
+        let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
+        while overdue.peek().is_some() && offered.len() < enough {
+            let mut ids = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
+            ids.retain(|id| !offered.contains_key(id));
+            for proof in inquiry(&ids) {
+                match proof {
+                    ProofFile::Receipt(receipt) => {
+                        let Ok(confirmation) = receipt.verify(self.network) else { continue };
+                        offered.entry(confirmation.id()).or_insert(receipt);
+                    }
+                    ProofFile::Death(proof) => {
+                        let Ok(death) = proof.verify(self.network) else { continue };
+                        draft.changes.push(Change::Unwatched(death.id()))?;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn close(
+        &self,
+        mut draft: Draft,
+        cut: &Cut,
+        offered: BTreeMap<PaymentId, Receipt>,
+    ) -> Result<Settlement, Error> {
+        let receipts = draft.import(&self.register, offered)?;
+        let Draft { payments, positions, changes } = draft;
+        let mut statement = Statement {
+            number: self.head.as_ref().map_or(0, |head| head.number + 1),
+            hash: Digest([0; 32]),
+            previous: self.head.as_ref().map(|head| head.hash),
+            payments: payments.count(),
+            payments_digest: payments_digest(payments.count(), payments.iter())?,
+            positions: positions.0,
+            cut: cut.clone(),
+            receipts,
+        };
+        statement.hash = statement.content_hash();
+        Ok(Settlement { statement, payments, changes: changes.finish()? })
+    }
+}
+
+impl Settlement {
+    /// The statement.
+    pub fn statement(&self) -> &Statement {
+        &self.statement
+    }
+
+    /// The payments that it holds, ascending, as they are read back from the disk.
+    pub fn payments(&self) -> impl Iterator<Item = Result<PaymentId, Error>> {
+        self.payments.iter()
+    }
+}

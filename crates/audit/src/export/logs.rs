@@ -1,0 +1,107 @@
+//! An export's records: a file of frames for each validator, and bookmarks in them.
+//!
+//! Each read starts about where an earlier one ended, so a few bookmarks spare it a walk from the first record.
+//! A bookmark is only a hint: it is used if the record that it names is found there.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
+
+use super::frames::Frames;
+use crate::cut::Cut;
+use crate::error::Fault;
+use crate::source::Records;
+
+const BOOKMARKS_FILE: &str = "index/bookmarks";
+/// For each validator.
+const BOOKMARKS: usize = 8;
+
+/// A record, and where its frame starts.
+type Bookmark = (Sequence, u64);
+
+pub(super) struct Logs {
+    folder: PathBuf,
+    /// The newest last.
+    bookmarks: Mutex<BTreeMap<ValidatorIndex, VecDeque<Bookmark>>>,
+}
+
+impl Logs {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.to_owned(), bookmarks: Mutex::default() }
+    }
+
+    pub fn path(&self, validator: ValidatorIndex) -> PathBuf {
+        self.folder.join(format!("logs/{validator}.bin"))
+    }
+
+    /// What a validator's file holds from `from` up to `end`, whether or not the cut reaches that far.
+    pub fn records(
+        &self,
+        validator: ValidatorIndex,
+        from: Sequence,
+        end: Sequence,
+    ) -> Result<Records<'_>, Fault> {
+        let path = self.path(validator);
+        let unreadable = move |error| Fault::Unavailable(format!("{}: {error}", path.display()));
+        let (mut frames, _) = self.seek(validator, from).map_err(&unreadable)?;
+        let read = move |_| match frames.next(usize::MAX).map_err(&unreadable)? {
+            Some(frame) => wire::decode::<Record>(&frame).map_err(|_| Fault::Undecodable),
+            None if frames.is_at_end() => Err(Fault::Missing),
+            None => Err(Fault::Undecodable),
+        };
+        Ok(Box::new((from.0..end.0).map(read)))
+    }
+
+    /// Goes to the record `to`, or as near as the file allows, and says which record is next.
+    pub fn seek(&self, validator: ValidatorIndex, to: Sequence) -> io::Result<(Frames, Sequence)> {
+        let path = self.path(validator);
+        let Some(last) = to.0.checked_sub(1) else { return Ok((Frames::open(&path)?, to)) };
+        let (Sequence(start), offset) = self.bookmark_before(validator, to).unwrap_or_default();
+        let mut frames = Frames::open_at(&path, offset)?;
+        let reached = start + frames.skip(last - start)?;
+        let bookmark = (Sequence(last), frames.offset());
+        if reached < last || frames.skip(1)? == 0 {
+            return Ok((frames, Sequence(reached)));
+        }
+        let mut all = self.bookmarks.lock();
+        let bookmarks = all.entry(validator).or_default();
+        bookmarks.retain(|other| other.0 != bookmark.0);
+        bookmarks.push_back(bookmark);
+        bookmarks.drain(..bookmarks.len().saturating_sub(BOOKMARKS));
+        Ok((frames, to))
+    }
+
+    /// What lies beyond a cut may be overwritten.
+    pub fn forget_beyond(&self, cut: &Cut) {
+        for (&validator, bookmarks) in self.bookmarks.lock().iter_mut() {
+            bookmarks.retain(|&(sequence, _)| sequence < cut.end(validator));
+        }
+    }
+
+    /// Saves the bookmarks, with one at each head. Failing to costs only time.
+    pub fn remember(&self, cut: &Cut) {
+        for head in cut.heads.iter().flatten() {
+            let _ = self.seek(head.header.validator, head.header.sequence.next());
+        }
+        self.forget_beyond(cut);
+        let _ = std::fs::create_dir_all(self.folder.join("index")).and_then(|()| {
+            std::fs::write(self.folder.join(BOOKMARKS_FILE), wire::encode(&*self.bookmarks.lock()))
+        });
+    }
+
+    pub fn recall(&self) {
+        let saved = std::fs::read(self.folder.join(BOOKMARKS_FILE)).unwrap_or_default();
+        *self.bookmarks.lock() = wire::decode(&saved).unwrap_or_default();
+    }
+
+    fn bookmark_before(&self, validator: ValidatorIndex, end: Sequence) -> Option<Bookmark> {
+        let (sequence, offset) =
+            *self.bookmarks.lock().get(&validator)?.iter().filter(|(sequence, _)| *sequence < end).max()?;
+        let frame = Frames::open_at(&self.path(validator), offset).ok()?.next(usize::MAX).ok()??;
+        let header = wire::decode::<Record>(&frame).ok()?.seal.header;
+        ((header.validator, header.sequence) == (validator, sequence)).then_some((sequence, offset))
+    }
+}

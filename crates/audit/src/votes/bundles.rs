@@ -1,0 +1,101 @@
+//! The second pass: every payment in a stamped bundle, with its signatures checked. This is most of the work.
+//!
+//! A verdict belongs to a copy and never to an id, which a forged copy shares with the true payment.
+
+use tallyline_protocol::{Network, Payment, PaymentId, Terms};
+
+use super::stamps::{Stamped, Stamps};
+use crate::error::{Error, Flaw};
+use crate::progress::Progress;
+use crate::source::Source;
+
+/// Bundles are checked together until they have this many payments, so that small ones still make a cheap
+/// batch of signatures.
+const BATCH_PAYMENTS: usize = 1024;
+/// Or this many stamps, which bounds the memory where bundles are tiny.
+const BATCH_STAMPS: usize = 65_536;
+
+/// A payment that has a vote, at one place in one bundle.
+pub(crate) struct Checked<'a> {
+    pub index: u16,
+    pub id: PaymentId,
+    pub terms: &'a Terms,
+    pub valid: bool,
+}
+
+#[derive(Default)]
+struct Batch {
+    /// Each with the number of its payments that follow.
+    bundles: Vec<(Stamped, usize)>,
+    places: Vec<(u16, PaymentId)>,
+    payments: Vec<Payment>,
+    stamps: usize,
+}
+
+/// Gives each stamped bundle's payments to `visit`, on all cores and in no particular order.
+pub(crate) fn open_each(
+    network: &Network,
+    stamps: Stamps,
+    source: &dyn Source,
+    progress: &Progress,
+    visit: impl Fn(&Stamped, &[Checked]) -> Result<(), Error> + Sync,
+) -> Result<(), Error> {
+    progress.stamps.add(stamps.count());
+    let flaws = stamps.map_shards(|mut shard| {
+        let (mut batch, mut flaw) = (Batch::default(), None);
+        while let Some(stamped) = Stamped::next(&mut shard)? {
+            flaw = earliest(flaw.into_iter().chain(batch.add(network, stamped, source).err()));
+            if batch.payments.len() >= BATCH_PAYMENTS
+                || batch.stamps >= BATCH_STAMPS
+                || shard.peek().is_none()
+            {
+                progress.stamps_checked.add(batch.stamps as u64);
+                batch.check(network, &visit)?;
+            }
+        }
+        Ok(flaw)
+    })?;
+    earliest(flaws.into_iter().flatten()).map_or(Ok(()), |flaw| Err(flaw.into()))
+}
+
+fn earliest(flaws: impl Iterator<Item = Flaw>) -> Option<Flaw> {
+    flaws.min_by_key(|flaw| (flaw.validator, flaw.sequence))
+}
+
+impl Batch {
+    fn add(&mut self, network: &Network, stamped: Stamped, source: &dyn Source) -> Result<(), Flaw> {
+        let (bundle, before) = (stamped.wanted(&stamped.casts[0]).read(network, source)?, self.places.len());
+        for (index, (payment, &id)) in (0..).zip(bundle.payments().iter().zip(bundle.ids())) {
+            if stamped.casts.iter().any(|cast| cast.covers(index)) {
+                self.places.push((index, id));
+                self.payments.push(*payment);
+            }
+        }
+        self.stamps += stamped.casts.len();
+        self.bundles.push((stamped, self.places.len() - before));
+        Ok(())
+    }
+
+    /// Leaves the batch empty.
+    fn check(
+        &mut self,
+        network: &Network,
+        visit: impl Fn(&Stamped, &[Checked]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let verdicts = Payment::verify_each(network, &self.payments);
+        let mut checked = (self.places.drain(..).zip(&self.payments).zip(verdicts)).map(
+            |(((index, id), payment), verdict)| Checked {
+                index,
+                id,
+                terms: &payment.terms,
+                valid: verdict.is_ok(),
+            },
+        );
+        for (stamped, count) in self.bundles.drain(..) {
+            visit(&stamped, &checked.by_ref().take(count).collect::<Vec<_>>())?;
+        }
+        self.payments.clear();
+        self.stamps = 0;
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! Books that are kept on disk between statements, and histories too large for the buffers.
+
+use std::path::Path;
+
+use tallyline_audit::{Books, Export, Fault, Goal, Inquiry, Log, Progress, Source, State, Statement};
+use tallyline_protocol::{DeathProof, Offset, PaymentId, ProofFile, Terms};
+use tempfile::tempdir;
+
+use crate::transcript::{Transcript, named, stamp};
+
+/// One settlement, as a process of its own would make it.
+fn settle(
+    transcript: &Transcript,
+    source: &dyn Source,
+    folder: &Path,
+    inquiry: Option<Inquiry>,
+) -> Statement {
+    let mut books = Books::open(transcript.network(), &folder.join("index")).unwrap();
+    let settlement = books.draw_up((&transcript.cut(), &[]), source, &Progress::default(), inquiry).unwrap();
+    let statement = settlement.statement().clone();
+    books.enter(settlement).unwrap();
+    statement
+}
+
+#[test]
+fn a_statement_needs_nothing_old_and_still_settles_an_old_payment_once() {
+    let (mut transcript, folder) = (Transcript::busy(3), tempdir().unwrap());
+    let [early, slow] = [5, 6].map(|payer| transcript.sample.payment(payer, 0, 0, 10));
+    transcript.submit(&[early], 0..5);
+    transcript.submit(&[slow], 0..2);
+    let mut chain = vec![settle(&transcript, &transcript, folder.path(), None)];
+
+    // A second vote of one validator, a third and fourth, a whole new quorum for what is settled, and the fifth.
+    for (payments, voters) in
+        [(&[slow][..], 1..4), (&[early, early], 0..6), (&[early, slow], 5..6), (&[slow], 4..5)]
+    {
+        let mut new = transcript.clone();
+        let bundle = transcript.submit(payments, voters);
+        new.logs.iter_mut().flatten().for_each(|record| record.seal.signature.0[0] ^= 1);
+        new.logs
+            .iter_mut()
+            .zip(&transcript.logs)
+            .for_each(|(log, all)| log.extend_from_slice(&all[log.len()..]));
+        new.bodies = [(bundle.root(), bundle.body().clone())].into();
+        chain.push(settle(&transcript, &new, folder.path(), None));
+    }
+    assert_eq!(Vec::from_iter(chain.iter().map(|statement| statement.payments)), [7, 0, 0, 1, 0]);
+    transcript.recheck(&chain).unwrap();
+}
+
+#[test]
+fn a_statement_that_was_drawn_up_and_lost_leaves_no_trace() {
+    let (mut transcript, folder) = (Transcript::busy(1), tempdir().unwrap());
+    let first = settle(&transcript, &transcript, folder.path(), None);
+    transcript.confirm_more();
+    let books = Books::open(transcript.network(), &folder.path().join("index")).unwrap();
+    books.draw_up((&transcript.cut(), &[]), &transcript, &Progress::default(), None).unwrap();
+    drop(books);
+    transcript.confirm_more();
+    let second = settle(&transcript, &transcript, folder.path(), None);
+    assert_eq!(second, transcript.settle(&[first], &transcript.cut(), &[]).unwrap());
+}
+
+#[test]
+fn books_do_not_follow_a_validator_onto_another_branch() {
+    let mut transcript = Transcript::busy(2);
+    let honest = transcript.clone();
+    let (books, _) = honest.recheck(&[honest.settle(&[], &honest.cut(), &[]).unwrap()]).unwrap();
+    let next =
+        |forked: &Transcript| named(books.draw_up((&forked.cut(), &[]), forked, &Progress::default(), None));
+    transcript.logs[4].pop();
+    transcript.seal(4, Vec::new());
+    assert_eq!(next(&transcript), (4, 1, Fault::OtherBranch));
+    transcript.confirm_more();
+    assert!(matches!(next(&transcript), (4, 2, Fault::BrokenLink(Some(_)))));
+}
+
+#[test]
+fn a_stuck_payment_is_asked_about_until_it_is_settled_or_proved_dead() {
+    let (mut transcript, folder) = (Transcript::new(6), tempdir().unwrap());
+    let sample = transcript.sample.clone();
+    let hidden = transcript.submit(&[sample.payment(0, 1, 0, 10)], 0..4);
+    let loser = transcript.submit(&[sample.payment(1, 2, 0, 10)], 0..3);
+    let winner = transcript.submit(&[sample.payment(1, 3, 0, 10)], 3..6);
+    let receipt = ProofFile::Receipt(sample.receipt(&hidden, 0));
+    let death = |voters| {
+        ProofFile::Death(DeathProof {
+            payment: loser.payments()[0],
+            rivals: vec![sample.endorsement(&winner, 0, voters)],
+        })
+    };
+    let mut chain = Vec::new();
+    let mut asked = |wait_us: u64, answers: Vec<ProofFile>| {
+        transcript.clock.0 += wait_us;
+        (0..6).for_each(|validator| transcript.seal(validator, Vec::new()));
+        let mut asked = Vec::<PaymentId>::new();
+        let inquiry = &mut |ids: &[PaymentId]| {
+            asked.extend(ids);
+            answers.clone()
+        };
+        chain.push(settle(&transcript, &transcript, folder.path(), Some(inquiry)));
+        [&hidden, &loser, &winner].map(|bundle| asked.contains(&bundle.ids()[0]))
+    };
+    assert_eq!(asked(0, Vec::new()), [false; 3], "they may be on their way");
+    assert_eq!(asked(2_000_000, vec![death(3..4)]), [true; 3]);
+    assert_eq!(asked(0, vec![death(3..6)]), [true; 3], "a false proof is not believed");
+    assert_eq!(asked(0, vec![receipt.clone()]), [true, false, true]);
+    assert_eq!(asked(0, vec![receipt]), [false, false, true]);
+    assert_eq!(Vec::from_iter(chain.iter().map(|statement| statement.payments)), [0, 0, 0, 1, 0]);
+    transcript.recheck(&chain).unwrap();
+}
+
+/// More bundles than an export indexes in memory, and more payments than temporary books hold there.
+#[test]
+fn a_long_history_goes_through_every_index_and_survives_their_loss() {
+    let (mut transcript, folder) = (Transcript::new(1), tempdir().unwrap());
+    let (network, folder) = (&transcript.network().clone(), folder.path());
+    let (terms, key) = (transcript.sample.terms(0, 1, 0, 1), transcript.sample.wallet(0));
+    let (log, mut chain) = (folder.join("log"), Vec::new());
+    for (part, seals) in [0..34, 34..35, 35..36].into_iter().enumerate() {
+        for seal in seals {
+            // Each seal stamps the first payment again.
+            let offsets = (1000 * seal + 1..=1000 * seal + 1000).chain([0]).map(Offset);
+            let payments = offsets.map(|offset| Terms { offset, ..terms }.sign(network, &key));
+            let stamps = payments.map(|payment| stamp(&transcript.bundle(&[payment]), [])).collect();
+            transcript.seal(0, stamps);
+        }
+        if part == 2 {
+            std::fs::write(log.join("index/bookmarks"), [1, 0, 1, 34, 9]).unwrap();
+            std::fs::write(log.join("index/bodies/version"), "rubbish").unwrap();
+        }
+        let mut export = Export::open_or_create(network, &log).unwrap();
+        export.extend(network, &[&transcript], Goal::Newest, &Progress::default()).unwrap();
+        chain.push(settle(&transcript, &export, folder, None));
+    }
+    assert_eq!(Vec::from_iter(chain.iter().map(|statement| statement.payments)), [34_001, 1000, 1000]);
+    transcript.recheck(&chain).unwrap();
+
+    let export = Export::open(network, &log).unwrap();
+    let log = Log::at(network, export.cut(), &export, &Progress::default()).unwrap();
+    assert_eq!(log.count(State::Confirmed), 36_001);
+}

@@ -1,0 +1,84 @@
+//! A folder of statements.
+//!
+//! ```text
+//! statement-000000.json   and so on, with none left out
+//! log/                    an export of all that they rest on
+//! index/                  the books as of one of them. It can be deleted, and is never used to check
+//! ```
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tallyline_audit::{Books, Error, Progress, Source, Statement, json};
+use tallyline_protocol::Network;
+use tallyline_store::create_folder_durably;
+
+use crate::exit::Usage;
+
+pub struct Folder {
+    path: PathBuf,
+    count: u64,
+    _lock: Option<File>,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self> {
+        let (mut count, mut newest) = (0, None);
+        for entry in path.read_dir().map_err(|error| Usage(format!("{}: {error}", path.display())))? {
+            let name = entry?.file_name();
+            let number =
+                name.to_str().and_then(|name| name.strip_prefix("statement-")?.strip_suffix(".json"));
+            if let Some(number) = number {
+                (count, newest) = (count + 1, newest.max(number.parse::<u64>().ok()));
+            }
+        }
+        let shown = path.display();
+        ensure!(
+            newest == u64::checked_sub(count, 1),
+            "the {count} statements in {shown} are not numbered from 0 with none left out"
+        );
+        Ok(Self { path: path.to_owned(), count, _lock: None })
+    }
+
+    pub fn open_for_writing(path: &Path) -> Result<Self> {
+        let lock = create_folder_durably(path).and_then(|()| File::open(path));
+        let lock = lock.context(path.display().to_string())?;
+        lock.try_lock().context("another settlement is being written to this folder")?;
+        Ok(Self { _lock: Some(lock), ..Self::open(path)? })
+    }
+
+    pub fn file(&self, number: u64) -> PathBuf {
+        self.path.join(format!("statement-{number:06}.json"))
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    pub fn last(&self) -> Result<Option<Statement>, Error> {
+        self.count.checked_sub(1).map(|number| json::read(&self.file(number))).transpose()
+    }
+
+    /// The kept books if they are those of a statement here, and otherwise empty ones.
+    pub fn books<'a>(&self, network: &'a Network) -> Result<Books<'a>, Error> {
+        let mut books = Books::open(network, &self.path.join("index"))?;
+        if let Some((number, hash)) = books.last() {
+            let is_entered = |it: Statement| (it.hash, it.content_hash()) == (hash, hash);
+            if number >= self.count || !json::read(&self.file(number)).is_ok_and(is_entered) {
+                tracing::warn!("the index is not that of these statements, so they are all being rechecked");
+                books.clear()?;
+            }
+        }
+        Ok(books)
+    }
+
+    /// Rechecks and enters the statements that `books` lack.
+    pub fn catch_up(&self, books: &mut Books, source: &dyn Source, progress: &Progress) -> Result<(), Error> {
+        for number in books.last().map_or(0, |(number, _)| number + 1)..self.count {
+            let settlement = books.recheck(&json::read(&self.file(number))?, source, progress)?;
+            books.enter(settlement)?;
+        }
+        Ok(())
+    }
+}

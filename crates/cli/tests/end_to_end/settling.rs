@@ -1,0 +1,123 @@
+//! Statements through crashes, lost indexes and forks, and what can be checked of one alone.
+
+use std::fs;
+use std::time::Instant;
+
+use serde_json::{Value, json};
+use tallyline_devnet::Role;
+use tallyline_protocol::Bundle;
+
+use crate::liar::Liar;
+use crate::program::{Background, Ran, eventually};
+use crate::rig::Rig;
+
+const SETTLE: &str = "settle --network network.toml --statements books --json";
+
+fn settle(rig: &Rig, options: &str) -> Ran {
+    rig.run(&format!("{SETTLE} {options}"))
+}
+
+fn statements(rig: &Rig) -> Vec<Value> {
+    let read = |number| fs::read(rig.devnet.dir().join(format!("books/statement-{number:06}.json"))).ok();
+    (0..).map_while(read).map(|bytes| serde_json::from_slice(&bytes).unwrap()).collect()
+}
+
+#[test]
+fn each_payment_is_settled_once_though_settlements_are_killed_at_any_point() {
+    const ROUNDS: u32 = 40;
+    let rig = Rig::bare();
+    let started = Instant::now();
+    settle(&rig, "").expect(0);
+    let whole_run = started.elapsed();
+    let payments: Vec<_> = (0..ROUNDS).map(|offset| rig.payment(offset.into(), 1)).collect();
+    let payment = |round: u32| payments[round as usize];
+    for round in 0..ROUNDS {
+        // The payment is confirmed by stamps that straddle a settlement, and gets one more after the next.
+        rig.stamp_at(0..3, payment(round));
+        let settlement = Background::start(rig.devnet.dir(), SETTLE);
+        std::thread::sleep(whole_run * round / ROUNDS);
+        drop(settlement);
+        rig.stamp_at(3..5, payment(round));
+        if round > 0 {
+            rig.stamp_at(5..6, payment(round - 1));
+        }
+        if round % 4 == 0 {
+            settle(&rig, "").expect(0);
+        }
+    }
+    settle(&rig, "").expect(0);
+    settle(&rig, "--check").expect(0);
+    let settled: u64 = statements(&rig).iter().map(|it| it["payments"].as_u64().unwrap()).sum();
+    assert_eq!(settled, u64::from(ROUNDS));
+}
+
+#[test]
+fn an_index_that_is_behind_ahead_damaged_or_gone_changes_no_statement() {
+    let rig = Rig::bare();
+    let (books, mut offsets) = (rig.devnet.dir().join("books"), 0..);
+    let mut settle_one_more = |damage: &str| {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", damage]).current_dir(&books).status().unwrap().success());
+        rig.stamp_at(0..6, rig.payment(offsets.next().unwrap(), 1));
+        settle(&rig, "").json()["payments"].take()
+    };
+    settle(&rig, "").expect(0);
+    assert_eq!(settle_one_more("cp -r index old"), 1);
+    assert_eq!(settle_one_more("rm -r index; mv old index"), 1);
+    assert_eq!(settle_one_more("rm statement-000002.json"), 2);
+    assert_eq!(settle_one_more("find index -type f -path '*/tables/*' -exec shred -x -n1 -s64 {} +"), 1);
+    assert_eq!(settle_one_more("find index -name current -delete"), 1);
+    assert_eq!(settle_one_more("rm -r index log"), 1);
+    assert_eq!(settle(&rig, "--check").json()["number"], 5);
+}
+
+#[test]
+fn a_recheck_names_the_validator_whose_branch_it_lacks_and_takes_it_from_another_source() {
+    let mut rig = Rig::whole();
+    let payment = rig.payment(0, 10);
+    let [ours, theirs] =
+        [payment, rig.payment(10, 1)].map(|it| [Bundle::new(rig.devnet.network(), vec![it])]);
+    // It is confirmed only on the liar's branch, and no archive may spread it while that is being arranged.
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(4..5, rig.payment(0, 1));
+    rig.stamp_at(0..4, payment);
+    rig.restart(Role::Archive, 0..2);
+    let liar = Liar::start(&mut rig, &theirs, &ours);
+    let statement = settle(&rig, "--from validators").json();
+    assert_eq!(statement["positions"][1]["net"].as_u64().map(|net| net >= 10), Some(true));
+    drop(liar);
+
+    let complaint = eventually("the archive has caught up", || {
+        Some(settle(&rig, "--check --from archive-0").expect(1).stderr).filter(|it| !it.contains("missing"))
+    });
+    assert!(complaint.contains("validator 5, sequence 1: this validator has forked"), "{complaint}");
+    assert!(complaint.contains("Add `--from`"), "{complaint}");
+
+    // Nothing but the liar's log is taken from the folder.
+    (0..5).for_each(|honest| {
+        fs::remove_file(rig.devnet.dir().join(format!("books/log/logs/{honest}.bin"))).unwrap()
+    });
+    assert_eq!(settle(&rig, "--check --from archive-0 --from books/log").json(), statement);
+}
+
+#[test]
+fn verify_checks_a_statement_alone_and_says_what_it_cannot() {
+    let mut rig = Rig::bare();
+    rig.stamp_at(0..6, rig.payment(0, 10));
+    let hashes = [(); 3].map(|()| settle(&rig, "").json()["hash"].take());
+    rig.runtime.block_on(rig.processes.stop());
+    let verify = |rest: &str| rig.run(&format!("verify --network network.toml books/statement-00000{rest}"));
+
+    let verdict = verify("0.json --json").json();
+    assert_eq!(json!([verdict["kind"], verdict["recomputed"]]), json!(["statement", false]));
+    assert_eq!(verdict["hash"], hashes[0]);
+    rig.run(verdict["recheck"].as_str().unwrap().strip_prefix("tallyline ").unwrap()).expect(0);
+    assert!(verify("1.json").expect(0).stdout.contains("NOT been recomputed"));
+    verify("1.json --previous books/statement-000000.json").expect(0);
+    verify("2.json --previous books/statement-000000.json").expect(1);
+
+    let path = rig.devnet.dir().join("books/statement-000000.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"payments\": 1", "\"payments\": 2"))
+        .unwrap();
+    assert!(verify("0.json").expect(1).stderr.contains("its hash"));
+}
