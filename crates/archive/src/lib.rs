@@ -11,6 +11,7 @@
 //! Memory holds the index rows since the last checkpoint and a few bounded caches. It does not grow with history.
 
 mod address;
+mod background;
 mod config;
 mod cursor;
 mod desk;

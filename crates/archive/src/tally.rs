@@ -3,7 +3,7 @@
 //! Votes are kept for each bundle and not for each payment, which is what makes 18 million a second affordable.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Quorum, Timestamp, ValidatorIndex};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Quorum, Timestamp, ValidatorIndex};
 
 use crate::address::{Address, Bitmap};
 
@@ -20,7 +20,7 @@ pub(crate) struct Ballot {
 
 /// No two of its ballots have a vote of one validator for one payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Packed", into = "Packed")]
+#[serde(try_from = "Packed", into = "Packed")]
 pub(crate) struct Tally {
     size: usize,
     ballots: Vec<Ballot>,
@@ -61,6 +61,12 @@ impl Tally {
             self.voters.insert(ballot.validator.as_usize());
             self.ballots.push(ballot);
         }
+    }
+
+    /// Whether it can be the tally of a bundle of `size` payments in this network.
+    pub fn fits(&self, size: usize, quorum: Quorum) -> bool {
+        self.size == size
+            && self.ballots.iter().all(|ballot| ballot.validator.as_usize() < quorum.validators())
     }
 
     pub fn ballots(&self) -> &[Ballot] {
@@ -124,8 +130,14 @@ impl From<Tally> for Packed {
     }
 }
 
-impl From<Packed> for Tally {
-    fn from(Packed { size, ballots, announced, invalid }: Packed) -> Self {
+impl TryFrom<Packed> for Tally {
+    type Error = &'static str;
+    fn try_from(Packed { size, ballots, announced, invalid }: Packed) -> Result<Self, Self::Error> {
+        if size > MAX_BUNDLE_PAYMENTS
+            || ballots.iter().any(|ballot| ballot.0.as_usize() >= MAX_BUNDLE_PAYMENTS)
+        {
+            return Err("a position or a validator does not fit in a bitmap");
+        }
         let (mut source, mut time) = (0u64, 0u64);
         let unpack = |(validator, source_step, time_step, exclusions)| {
             (source, time) = (source.wrapping_add_signed(source_step), time.wrapping_add_signed(time_step));
@@ -133,6 +145,6 @@ impl From<Packed> for Tally {
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Self { size, ballots, voters, announced, invalid }
+        Ok(Self { size, ballots, voters, announced, invalid })
     }
 }

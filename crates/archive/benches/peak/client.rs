@@ -84,9 +84,9 @@ impl Client {
         while let Some(chunk) = response.chunk().await.unwrap() {
             unread += std::str::from_utf8(&chunk).unwrap();
             while let Some((line, rest)) = unread.split_once('\n') {
-                line.strip_prefix("data: ")
-                    .into_iter()
-                    .for_each(|json| self.hear(serde_json::from_str(json).unwrap()));
+                if let Some(json) = line.strip_prefix("data: ") {
+                    self.hear(serde_json::from_str(json).unwrap()).await;
+                }
                 unread = rest.to_owned();
             }
         }
@@ -169,11 +169,14 @@ impl Client {
         is_right.then_some(()).ok_or_else(|| format!("{status:?}").into())
     }
 
-    fn hear(&self, Incoming { id, proof, .. }: Incoming) {
+    async fn hear(self: &Arc<Self>, Incoming { id, proof, .. }: Incoming) {
         let offer = self.load.unheard.lock().remove(&id).expect("a till hears each of its payments once");
         self.record("till", offer.final_at.get().expect("it is final").elapsed());
-        let verdict = ProofFile::decode(self.network(), &proof.0).unwrap().verify(self.network());
-        assert!(matches!(verdict, Ok(Verdict::Confirmed(confirmation)) if confirmation.id() == id));
         self.receipt_bytes.lock().record(proof.0.len() as u64).unwrap();
+        let client = self.clone();
+        // This takes milliseconds too.
+        let verify = move || ProofFile::decode(client.network(), &proof.0).unwrap().verify(client.network());
+        let verdict = tokio::task::spawn_blocking(verify).await.unwrap();
+        assert!(matches!(verdict, Ok(Verdict::Confirmed(confirmation)) if confirmation.id() == id));
     }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Evidence, NetworkId, Receipt, Record};
+use tallyline_protocol::{Body, Evidence, Network, NetworkId, Payment, Receipt, Record};
 
 use crate::address::{Address, Bitmap, Spot};
 
@@ -39,6 +39,16 @@ pub(crate) struct Outcome {
 impl Outcome {
     pub fn of(bundle: Address) -> Self {
         Self { bundle, ..Self::default() }
+    }
+
+    /// Whether all that it announces is among its bundle's `payments`, and between banks of the network.
+    pub fn fits(&self, payments: &[Payment], network: &Network) -> bool {
+        let is_known = |payment: &Payment| {
+            [payment.terms.payer, payment.terms.payee]
+                .iter()
+                .all(|account| network.bank(account.bank).is_some())
+        };
+        self.confirmed.iter().chain(self.dead.iter()).all(|index| payments.get(index).is_some_and(is_known))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -17,6 +17,7 @@ use tallyline_store::sync_folders;
 use super::table::{Layered, Table};
 use super::{Direction, Outcome};
 use crate::address::{Address, Spot};
+use crate::background;
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
@@ -51,7 +52,12 @@ fn words(hash: &[u8; 32]) -> [u64; 4] {
 impl Index {
     pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self> {
         // With two workers, fjall's first spins on compactions that are queued while the second is busy.
-        let database = Database::builder(folder).cache_size(cache_bytes).worker_threads(1).open()?;
+        let open = || {
+            background::give_way();
+            Database::builder(folder).cache_size(cache_bytes).worker_threads(1).open()
+        };
+        let database =
+            std::thread::scope(|scope| scope.spawn(open).join()).expect("opening does not panic")?;
         let index = Self {
             roots: Table::open(&database, "roots", true)?,
             tallies: Table::open(&database, "tallies", false)?,

@@ -88,8 +88,9 @@ fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
     let table: Table<2, ()> = Table::open(&database, "scattered", false).unwrap();
     let (mut truth, busy) = (BTreeSet::new(), 1 << 63);
     for step in [Layered::freeze as fn(&_), |table| Layered::ingest(table).unwrap(), |_| ()] {
-        let tag =
-            |row: u64| if row % 3 == 0 { row.wrapping_mul(0x9e37_79b9_7f4a_7c15) } else { busy + row % 3 };
+        let tag = |row: u64| {
+            if row.is_multiple_of(3) { row.wrapping_mul(0x9e37_79b9_7f4a_7c15) } else { busy + row % 3 }
+        };
         let rows: Vec<_> =
             (truth.len() as u64..).take(2000).map(|row| [tag(row), row * 7919 % 10_007]).collect();
         table.scatter(rows.iter().chain(&rows[..50]).map(|&key| (key, ())));

@@ -2,6 +2,7 @@
 
 use super::Drill;
 use crate::disk::has_whole_manifests;
+use crate::error::Error;
 
 fn drill() -> (Drill, tempfile::TempDir) {
     let folder = tempfile::tempdir().unwrap();
@@ -33,5 +34,30 @@ fn a_damaged_list_of_files_costs_a_rebuild_and_no_answer() {
         let list = path.with_file_name(format!("v{}", pointer[0]));
         let list = drill.files.index.keys().position(|path| *path == list).unwrap();
         drill.rot(folder.path(), &[(9, list as u16, 55, vec![0xff; 8])]).unwrap();
+    }
+}
+
+#[test]
+fn a_tally_with_an_impossible_validator_or_size_is_an_error() {
+    let (drill, folder) = drill();
+    // In the first row of `tallies`, after the key: the size, the number of ballots, and the first one's validator.
+    for (position, bytes) in [(8, vec![5]), (10, vec![7]), (8, vec![0xd7, 0x2e]), (10, vec![0xd7, 0x2e])] {
+        let answered = drill.forge(folder.path(), &[(23, 0, position, bytes)]);
+        assert!(matches!(answered, Err(Error::DamagedIndex)), "{position}: {answered:?}");
+    }
+}
+
+#[test]
+fn a_record_of_no_validator_or_out_of_order_is_an_error() {
+    let (drill, folder) = drill();
+    // After the entry's kind: the validator, and the sequence number.
+    for (position, byte) in [(1, 106), (2, 0)] {
+        let is_refused = |entry| {
+            matches!(
+                drill.forge(folder.path(), &[(0, entry, position, vec![byte])]),
+                Err(Error::DamagedJournal(_))
+            )
+        };
+        assert!((0..4).filter(|&entry| is_refused(entry)).count() > 0);
     }
 }

@@ -116,7 +116,11 @@ impl<'a> Inquiry<'a> {
     }
 
     pub fn tally(&mut self, address: Address) -> Result<Arc<Tally>> {
-        self.tallies.get(address, || self.holdings.index.tally(address, Tally::clone))
+        let size = self.parcel(address)?.payments().len();
+        self.tallies.get(address, || {
+            let tally = self.holdings.index.tally(address, Tally::clone)?;
+            tally.fits(size, self.quorum).then_some(tally).ok_or(Error::DamagedIndex)
+        })
     }
 
     pub fn payment(&mut self, spot: Spot) -> Result<Payment> {
@@ -218,17 +222,17 @@ impl<'a> Inquiry<'a> {
     /// above the start of this one. That is a handful, unless the payment is old and its payer busy.
     fn neighbours(&self, terms: &Terms) -> Result<Neighbours> {
         let (payer, range, mut found) = (account_tag(&terms.payer), terms.range(), Neighbours::default());
-        let mut from = [payer, range.start.0 + 1, 0];
+        let mut from = [payer, range.start.0.saturating_add(1), 0];
         loop {
             let rest = from..=[payer, u64::MAX, u64::MAX];
             let rows = self.holdings.index.outgoing.scan(rest, Direction::Ascending, SCAN_ROWS)?;
             for &([_, end, spot], (amount, floor)) in &rows {
-                found.overlapping.extend((end - amount.0 < range.end.0).then_some(Spot(spot)));
+                found.overlapping.extend((end.saturating_sub(amount.0) < range.end.0).then_some(Spot(spot)));
                 found.above_floor.extend((floor > range.start).then_some(Spot(spot)));
             }
             found.above_floor.drain(..found.above_floor.len().saturating_sub(MAX_FLOORS));
             match rows.get(SCAN_ROWS - 1) {
-                Some(&([_, end, spot], _)) => from = [payer, end, spot + 1],
+                Some(&([_, end, spot], _)) => from = [payer, end, spot.saturating_add(1)],
                 None => return Ok(found),
             }
         }

@@ -99,6 +99,12 @@ impl Summary {
         standing.is_some_and(|standing| standing.evidence.iter().any(|(held, _)| held == kind))
     }
 
+    /// Whether a seal's validator exists, and its log has not got this far.
+    pub fn lacks(&self, seal: &Seal) -> bool {
+        let SealHeader { validator, sequence, .. } = seal.header;
+        self.validators.get(validator.as_usize()).is_some_and(|standing| sequence >= standing.next())
+    }
+
     pub fn add_seal(&mut self, seal: &Seal) {
         let standing = &mut self.validators[seal.header.validator.as_usize()];
         if seal.header.sequence != standing.next() {

@@ -24,6 +24,7 @@ use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
 use crate::address::{Address, Bitmap, Spot};
+use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
@@ -142,10 +143,16 @@ impl Indexer {
                 let bundle = Bundle::decode(&self.holdings.network, body.clone());
                 self.apply_bundle(address, Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?));
             }
+            Entry::Record(record) if !self.holdings.summary.read().lacks(&record.seal) => {
+                return Err(Error::DamagedJournal(address.0));
+            }
             Entry::Record(record) => self.apply_records(&[(address, record)])?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Outcome(outcome) => {
                 let parcel = self.holdings.parcel(outcome.bundle)?;
+                if !outcome.fits(parcel.payments(), &self.holdings.network) {
+                    return Err(Error::DamagedJournal(address.0));
+                }
                 paid = self.holdings.index.add_outcome(address, outcome, parcel.payments())?;
                 self.holdings.summary.write().add_outcome(outcome, parcel.payments());
                 self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
@@ -170,8 +177,7 @@ impl Indexer {
         self.touched.extend(self.holdings.index.add_records(records)?);
         let mut summary = self.holdings.summary.write();
         for (_, Record { seal, .. }) in records {
-            let next = summary.validators[seal.header.validator.as_usize()].next();
-            assert!(seal.header.sequence >= next, "the follower never goes back in a log");
+            assert!(summary.lacks(seal), "the follower never goes back in a log");
             summary.add_seal(seal);
         }
         Ok(())
@@ -241,6 +247,7 @@ impl Indexer {
         let open = self.docket.bundles();
         holdings.index.freeze();
         let save = move || {
+            background::give_way();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             holdings.journal.sync()?;
             // A crash from here on leaves tables that are ahead of the checkpoint file. Replay writes them again.

@@ -1,0 +1,13 @@
+//! Work that nobody is waiting for.
+
+/// Against an ordinary thread on the same core, a tenth of the time.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 10;
+
+/// Makes this thread, and those that it starts, give way to the rest. A checkpoint or a merge takes a whole core for
+/// seconds, and questions would queue behind it. It cannot starve the writer: when that waits for it, a core is free.
+pub(crate) fn give_way() {
+    // Elsewhere this would lower the whole process. If it fails, only latency suffers.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(NICENESS);
+}
