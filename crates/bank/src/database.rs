@@ -5,7 +5,7 @@ use std::path::Path;
 use fjall::{Keyspace, KeyspaceCreateOptions, PersistMode};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{Amount, Offset, PublicKey, Range, wire};
-use tallyline_store::{create_folder_durably, sync_folders};
+use tallyline_store::{Manifests, create_folder_durably, sync_folders};
 
 use crate::Error;
 use crate::ledger::{Books, Changes, Credit, Dispute, Totals};
@@ -35,6 +35,9 @@ pub struct Database {
 impl Database {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         create_folder_durably(folder)?;
+        if Manifests::check(folder)? == Manifests::Damaged {
+            return Err(Error::Inconsistent("the books are damaged; remove `books` to rebuild them"));
+        }
         // A second worker would spin whenever a compaction is queued behind another.
         let database = fjall::Database::builder(folder).worker_threads(1).cache_size(CACHE_BYTES).open()?;
         // What a killed predecessor wrote may not have reached the disk, and is about to be signed for.

@@ -15,6 +15,7 @@ pub mod ledger;
 mod orders;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use config::{Config, OpeningDeposit};
 pub use error::Error;
@@ -31,6 +32,7 @@ use crate::feed::Follower;
 pub const THREADS: usize = 2;
 
 const MIN_TOKEN_BYTES: usize = 16;
+const LAST_WRITE_POLL: Duration = Duration::from_millis(2);
 
 /// Runs the bank until `shutdown`, or until its disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
@@ -62,5 +64,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         Some(Ok(Err(error))) = feeds.join_next() => Err(error),
     };
     feeds.shutdown().await;
+    drop(follower);
+    // A write on another thread outlives the task that began it, and keeps the folder locked against a successor.
+    while Arc::strong_count(&bank) > 1 {
+        tokio::time::sleep(LAST_WRITE_POLL).await;
+    }
     outcome
 }

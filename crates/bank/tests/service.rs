@@ -201,17 +201,26 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     let before = rig.until(0, |standing| standing.received == 30).await;
     let books = rig.config.data.join("books");
-    for keyspace in 0..5 {
+    for keyspace in 0..6 {
         rig.stop().await;
         let folders = std::fs::read_dir(books.join("keyspaces")).unwrap().map(|entry| entry.unwrap().path());
         // The first is the store's own.
         let mut folders: Vec<_> = folders.filter(|folder| !folder.ends_with("0")).collect();
         folders.sort();
-        std::fs::remove_file(folders[keyspace].join("current")).unwrap();
+        match folders.get(keyspace) {
+            Some(folder) => std::fs::remove_file(folder.join("current")).unwrap(),
+            None => {
+                // Only the checksum is wrong, which the store does not notice by itself.
+                let mut current = std::fs::read(folders[0].join("current")).unwrap();
+                current[8] ^= 1;
+                std::fs::write(folders[0].join("current"), current).unwrap();
+            }
+        }
         for _ in 0..2 {
             let started =
                 tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new()));
-            assert!(matches!(started.await, Ok(Err(Error::Inconsistent(_)))), "keyspace {keyspace}");
+            let outcome = started.await;
+            assert!(matches!(outcome, Ok(Err(Error::Inconsistent(_)))), "keyspace {keyspace}: {outcome:?}");
         }
         rig.restart_without(&[&books]).await;
         assert_eq!(rig.standing(0).await.unwrap(), before);

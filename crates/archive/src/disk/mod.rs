@@ -10,7 +10,6 @@ mod entry;
 mod index;
 mod journal;
 mod layer;
-mod manifests;
 mod snapshot;
 mod table;
 #[cfg(test)]
@@ -22,5 +21,4 @@ pub(crate) use index::{Index, account_tag};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
-pub(crate) use manifests::has_whole_manifests;
 pub(crate) use table::Direction;

@@ -1,7 +1,8 @@
 //! Damage of each kind, and what fuzzing found.
 
+use tallyline_store::Manifests;
+
 use super::Drill;
-use crate::disk::has_whole_manifests;
 use crate::error::Error;
 
 fn drill() -> (Drill, tempfile::TempDir) {
@@ -13,7 +14,7 @@ fn drill() -> (Drill, tempfile::TempDir) {
 fn undamaged_files_give_every_answer() {
     let (drill, folder) = drill();
     drill.rot(folder.path(), &[]).unwrap();
-    assert!(has_whole_manifests(&folder.path().join("tables")).unwrap());
+    assert_eq!(Manifests::check(&folder.path().join("tables")).unwrap(), Manifests::Whole);
     assert!(folder.path().join("checkpoint").exists(), "the index was rebuilt for nothing");
 }
 

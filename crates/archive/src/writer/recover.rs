@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::Network;
-use tallyline_store::Disk;
+use tallyline_store::{Disk, Manifests};
 
 use super::{Indexer, Writer};
 use crate::address::Address;
 use crate::config::Tuning;
-use crate::disk::{Checkpoint, Entry, Index, Journal, has_whole_manifests};
+use crate::disk::{Checkpoint, Entry, Index, Journal};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
@@ -71,7 +71,7 @@ fn open_index(
             return Err(Error::WrongNetwork(checkpoint.network));
         }
         Some(Checkpoint { summary, open, last_keys, .. })
-            if summary.fits(network, journal.length()?) && has_whole_manifests(&tables)? =>
+            if summary.fits(network, journal.length()?) && Manifests::check(&tables)? == Manifests::Whole =>
         {
             let index = Index::open(&tables, cache_bytes)?;
             if index.has_keys(&last_keys)? {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
-use tallyline_store::{create_folder_durably, sync_folders};
+use tallyline_store::{Manifests, create_folder_durably, sync_folders};
 
 use super::stream::Arrival;
 use crate::{Fate, Paid};
@@ -22,6 +22,9 @@ pub(super) struct Drawer {
 impl Drawer {
     pub fn open(folder: &Path, network: Arc<Network>) -> fjall::Result<Self> {
         create_folder_durably(folder)?;
+        if Manifests::check(folder)? == Manifests::Damaged {
+            return Err(std::io::Error::other("the till's lists of files are damaged").into());
+        }
         let database = Database::builder(folder).worker_threads(1).open()?;
         // What a killed predecessor wrote may not have reached the disk.
         database.persist(PersistMode::SyncAll)?;
