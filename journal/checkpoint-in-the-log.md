@@ -39,6 +39,10 @@ for a replay of about 1.5 GB at 14 million accounts. Small tables are spread ove
   690 MB of fresh memory, on machines where touching a page cost 8 µs. It showed as spikes at seconds 8, 14, 34 and 92 of the
   reference run, each at twice as many accounts as the last, and p99 was 578 ms. Shares now slope from one to two, so some shard
   is always growing, and the same run gave 121 ms. (Two machines with bad links were also replaced between the runs.)
+- **That change could have lost accounts.** It moved accounts between shards, and replay takes any account from any slice, so
+  an older log still started. But half a cycle of old slices and half of new ones do not cover everyone, and the rest would
+  have been pruned. A second reading found it; no test had changed the sharding. Now a slice with an account that is not of its
+  shard holds pruning back for a whole new cycle.
 - **Only a signed entry's checkpoint allows pruning.** An unsigned tail may still be dropped.
 
 ## Measured

@@ -16,6 +16,8 @@ all traffic would stampede onto whichever recovered first. An avoided route gets
 real payment pays for the experiment. Hedges go only to prompt routes, and two prompt receipts pay for one. Retries
 wait for a window on each route, which halves on "busy". Those that may have been stamped go first, and the rest
 newest first, which brings latency back soonest after an outage. [Why that order](sparing-slow-validators.md#retries-that-starved).
+Retries queue by the route that they shun. With one queue, of which only the first 64 were looked at, those that needed a full route
+shut out those that an idle one would have taken.
 
 No gateway ends a payment by its word. "Invalid" is checked, and "overlaps" needs a second gateway and is still
 passed on only as a hint.

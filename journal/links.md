@@ -35,3 +35,18 @@ cost more.
 - A machine that is silent for 5 s fails the link (keepalive and `TCP_USER_TIMEOUT`); with the interface taken down
   in a network namespace, it took 5.1 s. A frozen process on a live machine
   still acknowledges, so that is left to the layers above, which never wait for one peer.
+
+## The spike at second 30
+
+Both good reference runs had a p99 of over 260 ms in second 30, and near 120 in the others. The suspects were all in validators:
+the first pruning, the turnover of remembered payments, table growth, writeback. **It was none of them.**
+
+- In each run one gateway of the sixteen was late, and not the same one: 1,835 and 1,996 payments, or about 260 ms of its traffic.
+  The slowest payment at any other gateway in that second took 139 and 160 ms, and they use the same validators.
+- That gateway was running. No payment waited over 32 ms for its bundle, and its wallets, on the same machine, were on time.
+  What was slow was the wait for validators' answers: over 256 ms for 44 and 45 bundles, and for none at a gateway compared with it.
+- The run with every payer new pruned and forgot on the same schedule, and has no spike.
+
+So one machine's links to more than 30 validators paused together, which fits the stalls that those machines' tunnels are known
+for, though the probe of one link from that machine shows nothing in that second. Hedging did its work: the slowest took 368 and
+417 ms. Why it fell in the same second twice is not known. Nothing was changed, and it was not tried again on one machine.

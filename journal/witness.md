@@ -52,6 +52,9 @@ witness's entry is written over it, and only if the local record's checksums agr
 mended so: in the last file it passes for a torn tail and is refilled, and in an older one the operator is told to empty
 the folder. A witness's own damage is found only when it is read.
 
+**Small steps add up.** Each reading used to be compared only with the last, so a clock that gained 2 s at every seal was
+followed without limit. Steps that the witness has not made now count together towards the 5 s, less a drift of 0.1%.
+
 ## What remains
 
 If both disks are rolled back and nobody shows a seal in time, the validator counts as one of the β. So does one whose
