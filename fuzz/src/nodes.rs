@@ -57,7 +57,7 @@ fn start(node: &Node) {
             let mut config: $role::Config = config::load(&node.config).unwrap();
             config.resolve_paths(&node.config);
             $($role::$create(&config).unwrap();)?
-            let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+            let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
             std::thread::spawn(move || {
                 panic!("a node stopped: {:?}", runtime.block_on($role::run(config, Shutdown::new())))
             });

@@ -98,7 +98,16 @@ impl Bank {
         while done < orders.count() {
             let (mut ledger, end) = (self.ledger(), orders.count().min(done + REPLAY_BATCH));
             for earlier in done..end {
-                let outcome = ledger.handle_order(&orders.read(earlier)?)?;
+                let order = orders.read(earlier)?;
+                // A deposit's name is written with its sum and its count, so damage has hidden those two.
+                if let Order::Deposit(account, name, _) = &order
+                    && self.database.deposit(account, name)?.is_some()
+                {
+                    return Err(Error::Inconsistent(
+                        "the books have half of a deposit; remove `books` to rebuild them",
+                    ));
+                }
+                let outcome = ledger.handle_order(&order)?;
                 outcome
                     .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted"))?;
             }

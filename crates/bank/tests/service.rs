@@ -228,6 +228,21 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
 }
 
 #[tokio::test]
+async fn a_bank_refuses_books_that_name_a_deposit_and_do_not_count_it() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    // No checksum covers a batch's place in the store's journal. This makes the second batch older than the first.
+    let path = rig.config.data.join("books/0.jnl");
+    let mut journal = std::fs::read(&path).unwrap();
+    let second = journal.windows(4).position(|trailer| trailer == b"FJL\x03").unwrap() + 4;
+    journal[second + 5..second + 13].fill(0);
+    std::fs::write(&path, journal).unwrap();
+    let outcome =
+        tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
+    assert!(matches!(outcome, Ok(Err(Error::Inconsistent(why))) if why.contains("half")), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_bank_refuses_another_banks_disk() {
     let mut rig = Rig::start().await;
     rig.stop().await;
