@@ -19,8 +19,10 @@ checks. Each cell is p99 in ms, and bundles a second.
 | 7,500 (16 gateways) | 86, 200 | 91, 100 | 126, 40 | **88, 155** |
 | 60,000 | 86, 201 | 90, 202 | 90, 127 | **85, 251** |
 
-Adaptive cuts at 48 payments if 4 ms have passed, and at 512 at once. Smaller bundles come out of a budget of one in
+Adaptive then cut at 48 payments if 4 ms had passed, and at 512 at once. Smaller bundles come out of a budget of one in
 25 ms, of which a quiet gateway saves up three.
+
+[Many small gateways](small-gateways.md) changed those numbers; the figures here are from before.
 
 ## Why adaptive
 

@@ -14,7 +14,7 @@ although any validator may withhold them, and any gateway may invent them.
 
 A validator that takes more than two near round trips and 20 ms is passed over, until that fades some seconds later.
 [reader-pipeline.md](reader-pipeline.md) says when a second one is asked. "Near" is
-the round trip that β + 1 validators match, since an average is something that liars could creep upward.
+the time for an answer that β + 1 validators match, since an average is something that liars could creep upward.
 
 Bundles with no more than β stamps cost their validator's budget, 256 kB a second. Charging every body and refunding it
 later needs a count for each root; charging only those still lone when they arrive needs nothing. The price is that one
@@ -42,3 +42,20 @@ that payers have.
 
 A fork whose sides go to different readers is found by asking each archive for its newest seals once a second. A reader
 keeps each log's last 1,024 seals to compare with, so an archive that is further behind than that shows nothing.
+
+## Why payees seemed 50 ms behind payers
+
+On separate machines a payee's median was 45 to 60 ms above the payer's, and bodies were suspected. But a late body holds up its
+record, and so the past-perfect point, whose lag was only 58 ms with the far validators 40 ms away. And the difference was the
+same in a trickle. On one machine, with delays of 20, 40 and 80 ms and one clock, the payee was 4 ms behind with 11 validators, and
+ahead with 150. A payee's wait is measured across two machines' clocks, so the likely cause is their offset. That is not proved.
+
+A reader with no near validator does wait a round trip more, for the body: with all at 80 ms, payee and lag both grew by 90 ms.
+
+That run showed a fault. "Near" came from each link's quickest answer ever, so when every path grew longer, every body was overdue
+and fetched twice, for good: 30 MB/s where 14 were needed. It now comes from how long answers have been taking.
+
+## A jump is reported
+
+A reader that jumped over part of a log said nothing, and so could pass a declared gap without showing it. It now reports the
+stretch as `skipped`. Calling it a gap would have put words in the validator's mouth.

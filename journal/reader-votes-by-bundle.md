@@ -37,7 +37,8 @@ average of 90 to 130, and runs differed by a fifth. An idle machine was not meas
 Ranges include repeats of 14 to 20 s. The process peaks at 1.2 GiB, the model included, at 15 s and at 30 s alike.
 
 With 150 gateways the target of 50 MB/s is missed. Each stamp names its bundle by a 32-byte root, and there are 900,000
-a second. Bundling for 40 ms instead of 25 would meet it, by arithmetic, at the payer's expense.
+a second. Bundling for 40 ms instead of 25 would meet it, by arithmetic, at the payer's expense. They now
+[bundle for longer](small-gateways.md), and it is met.
 
 ## Wrong guesses
 

@@ -1,6 +1,7 @@
 //! What a reader reports.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tallyline_protocol::{
@@ -31,6 +32,9 @@ pub enum Event {
     Horizon(Timestamp),
     /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late.
     Gap(ValidatorIndex, Gap),
+    /// The reader has jumped over the part of a log between these times, because it was pruned or its bodies could
+    /// not be had. The validator may have voted there, or declared gaps.
+    Skipped(ValidatorIndex, Range<Timestamp>),
     /// Verified evidence. Each kind is reported once for each validator.
     Evidence(Box<Evidence>),
 }
@@ -78,7 +82,8 @@ impl Event {
         match self {
             Self::Pending(seen) | Self::Contested(seen) | Self::Abandoned(seen) => Some(seen),
             Self::Confirmed(seen, _) | Self::Narrowed(seen, _) | Self::Dead(seen, _) => Some(seen),
-            Self::PastPerfect(_) | Self::Horizon(_) | Self::Gap(..) | Self::Evidence(_) => None,
+            Self::PastPerfect(_) | Self::Horizon(_) | Self::Evidence(_) => None,
+            Self::Gap(..) | Self::Skipped(..) => None,
         }
     }
 }

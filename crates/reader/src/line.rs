@@ -41,6 +41,11 @@ pub enum Line {
         from: Timestamp,
         to: Timestamp,
     },
+    Skipped {
+        validator: ValidatorIndex,
+        from: Timestamp,
+        to: Timestamp,
+    },
     Evidence {
         validator: ValidatorIndex,
         #[serde(default)]
@@ -65,6 +70,9 @@ impl From<&Event> for Line {
             Event::PastPerfect(timestamp) => Self::PastPerfect { timestamp },
             Event::Horizon(timestamp) => Self::Horizon { timestamp },
             Event::Gap(validator, gap) => Self::Gap { validator, from: gap.from, to: gap.to },
+            Event::Skipped(validator, ref times) => {
+                Self::Skipped { validator, from: times.start, to: times.end }
+            }
             Event::Evidence(ref evidence) => {
                 Self::Evidence { validator: evidence.accused(), kind: evidence.kind().to_owned() }
             }

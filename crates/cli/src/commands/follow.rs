@@ -150,6 +150,9 @@ impl Args {
             Event::Gap(validator, gap) => {
                 writeln!(out, "gap        validator {validator} was away from {} to {}", gap.from, gap.to)
             }
+            Event::Skipped(validator, times) => {
+                writeln!(out, "skipped    validator {validator}'s log from {} to {}", times.start, times.end)
+            }
             Event::Evidence(evidence) => {
                 writeln!(out, "EVIDENCE   validator {}: {}", evidence.accused(), evidence.kind())
             }

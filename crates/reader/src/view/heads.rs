@@ -61,9 +61,14 @@ impl Heads {
         }
     }
 
-    pub(super) fn handle_seal(&mut self, header: &SealHeader) {
-        if header.sequence != self.logs[header.validator.as_usize()].next {
+    pub(super) fn handle_seal(&mut self, header: &SealHeader, report: &mut Report) {
+        let Log { head, next, .. } = self.logs[header.validator.as_usize()];
+        if header.sequence != next {
             self.note_hole(header.validator, header.timestamp);
+            // Where a reader begins is no jump, and the horizon says so already.
+            if next != Sequence(0) {
+                report.push(Event::Skipped(header.validator, head..header.timestamp));
+            }
         }
         let log = &mut self.logs[header.validator.as_usize()];
         // Only a liar's time goes back, and a liar's head may be anything.

@@ -58,7 +58,7 @@ impl View {
                 self.take_stamp(key, header.validator, Cast::new(record, index), now);
             }
         }
-        self.heads.handle_seal(header);
+        self.heads.handle_seal(header, &mut self.report);
         self.crosscheck.handle_record(record, &mut self.report);
         self.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
     }

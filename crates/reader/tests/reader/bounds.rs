@@ -181,6 +181,19 @@ fn adjacent_gaps_are_reported_as_one() {
 }
 
 #[test]
+fn a_jump_in_a_log_is_reported_and_a_late_start_is_not() {
+    let mut stage = Stage::new();
+    for seconds in 0..6 {
+        let record = stage.sign(3, at(seconds), Vec::new());
+        if [1, 2, 5].contains(&seconds) {
+            stage.show(record);
+        }
+    }
+    stage.settle();
+    assert_eq!(stage.lines(), [Line::Skipped { validator: ValidatorIndex(3), from: at(2), to: at(5) }]);
+}
+
+#[test]
 fn events_have_their_stable_json_form() {
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);

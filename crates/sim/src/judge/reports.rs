@@ -93,7 +93,7 @@ impl Judge {
             Event::Evidence(evidence) => self.accused(by.address, &evidence),
             Event::Contested(_) => self.count("contested payments"),
             Event::Gap(index, gap) => self.shown_gap(by.address, index, gap),
-            Event::Abandoned(_) => {}
+            Event::Abandoned(_) | Event::Skipped(..) => {}
         }
     }
 
