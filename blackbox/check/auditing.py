@@ -28,15 +28,19 @@ def the_audit_is_the_log_that_the_definitions_give(h: History):
 
 @check("P7")
 def one_cut_has_one_digest(h: History):
-    digests = {line["digest"] for c in h.commands("audit") + h.commands("same cut") for line in c["lines"]}
+    audits = h.commands("audit") + h.commands("same cut") + h.commands("two sources")
+    digests = {line["digest"] for command in audits for line in command["lines"]}
     if len(digests) > 1:
         yield f"one cut gave {sorted(digests)}"
 
 
 @check("P7", STUCK)
 def every_source_can_be_audited(h: History):
-    """A source that holds the other side of a liar's fork cannot have the cut, and must say whose fault that is."""
-    for step in ("settle", "audit", "same cut", "newest", "recheck"):
+    """A source that holds the other side of a liar's fork cannot have the cut, and must say whose fault that is.
+
+    With the statements' own export as a second source, nothing is excused.
+    """
+    for step in ("settle", "audit", "same cut", "two sources", "newest", "recheck"):
         if not h.commands(step):
             yield f"the step '{step}' never ran"
         for command in h.commands(step):
@@ -56,11 +60,11 @@ def the_audit_orders_payments_by_their_ranges(h: History):
 
 
 @check("P7")
-def true_receipts_are_accepted(h: History):
+def true_receipts_and_statements_are_accepted(h: History):
     """Otherwise refusing the spoiled ones would show nothing."""
     if not h.commands("unspoiled"):
-        yield "no receipt was verified"
-    yield from (f"a true receipt was refused: {c['error']}" for c in h.commands("unspoiled") if c["code"])
+        yield "nothing was verified"
+    yield from (f"{c['arguments'][1]} was refused: {c['error']}" for c in h.commands("unspoiled") if c["code"])
 
 
 @check("P7")

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import itertools
 import json
 import shutil
 
@@ -16,6 +17,7 @@ async def settle_meanwhile(session: Session) -> None:
     """These may fail while nodes are down. What they do return is signed, and must still stand at the end."""
     while session.running():
         await asyncio.sleep(SETTLE_EVERY_S)
+        await session.command("settle", "--statements", "books", timeout_s=session.random.uniform(0.01, 0.3))  # killed
         await session.command("settle", "--statements", "books", timeout_s=20)
 
 
@@ -37,7 +39,10 @@ async def close(session: Session) -> None:
         run("audit", "--cut", "cut.json", "--from", "books/log", "--jsonl", "audit.jsonl", step="audit"),
         *(run("audit", "--cut", "cut.json", "--from", source, step="same cut") for source in sources),
         *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
+        *(run("audit", "--cut", "cut.json", "--from", s, "--from", "books/log", step="two sources") for s in sources),
         run("settle", "--statements", "books", "--check", step="recheck"),
+        run("settle", "--statements", "books", "--check", "--from", sources[-1], "--from", "books/log", step="recheck"),
+        *(run("verify", new, "--previous", old, step="unspoiled") for old, new in itertools.pairwise(statements)),
         _spoil_books(session),
         _ask_for_order(session),
     )
@@ -75,6 +80,7 @@ async def _spoil_books(session: Session) -> None:
     statement = json.loads(newest.read_text())
     statement["payments"] += 1
     newest.write_text(json.dumps(statement))
+    await session.command("verify", newest, step="spoiled")
     await session.command("settle", "--statements", copy, "--check", step="spoiled")
     log = session.random.choice(sorted(copy.glob("log/logs/*.bin")))
     content = log.read_bytes()

@@ -367,7 +367,7 @@ def the_audit_answers_backwards(h):
     h.commands("order")[0]["lines"][0]["order"] = "before"
 
 
-@caught_by("true_receipts_are_accepted")
+@caught_by("true_receipts_and_statements_are_accepted")
 def verify_refuses_everything(h):
     h.commands("unspoiled")[0]["code"] = 1
 
@@ -509,3 +509,9 @@ def nothing_was_pruned(h):
 @caught_by("a_failed_write_stops_the_node")
 def a_node_ignores_its_disk(h):
     h.events["failing disk"].append({"nodes": ["validator-1"], "stopped": False})
+
+
+@caught_by("every_source_can_be_audited")
+def a_second_source_does_not_mend_a_fork(h):
+    a_liar_goes_free(h)
+    h.commands("two sources")[0].update(code=1, error="validator 1 has forked")
