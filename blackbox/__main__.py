@@ -60,7 +60,7 @@ def main() -> int:
     command.add_argument("--out", type=path, help="the folder to make for the records")
     command.add_argument("--only", action="append", choices=SCENARIOS)
     command.add_argument(
-        "--at-once", type=int, default=min(3, max(1, os.cpu_count() // 8)), help="scenarios side by side"
+        "--at-once", type=int, default=min(4, max(1, os.cpu_count() // 8)), help="scenarios side by side"
     )
 
     command = commands.add_parser("record", parents=[shared], help="use a running network, and write down what happens")
