@@ -10,14 +10,14 @@ use super::options::NetworkOptions;
 use crate::nodes::placement::{Group, place};
 
 const EXAMPLES: &str = "\
-A run on 68 machines named node0 to node67, where T is a time some way ahead:
+A run on 68 machines named m0 to m67, where T is a time some way ahead:
 
   everywhere:  tallyline-lab plan --dir net --validators 150 --gateways 16 \\
-                   --on validator=node0..16 --on validator=node17..33 --on validator=node34..49 \\
-                   --on gateway=node50..65 --on archive=node66
+                   --on validator=m0..16 --on validator=m17..33 --on validator=m34..49 \\
+                   --on gateway=m50..65 --on archive=m66
   everywhere:  tallyline-lab host --dir net --host $(hostname) --save out/host.json &
-  node67:      tallyline-lab watch --network net/network.toml --save out/watch.json &
-  node50..65:  tallyline-lab load --network net/network.toml --rate 120000 --seconds 120 \\
+  m67:      tallyline-lab watch --network net/network.toml --save out/watch.json &
+  m50..65:  tallyline-lab load --network net/network.toml --rate 120000 --seconds 120 \\
                    --shard $I/16 --start-at $T --save out/load.json
   at home:     tallyline-lab merge copies-of-out/
 
@@ -31,8 +31,8 @@ pub struct Args {
     /// The folder to make
     #[arg(long)]
     dir: PathBuf,
-    /// A group of machines for a role: names, ranges such as node0..9, or @FILE. With a suffix, as in
-    /// node0..8:3,node9:1, they get nodes in that proportion. Without a group for witnesses, each
+    /// A group of machines for a role: names, ranges such as m0..9, or @FILE. With a suffix, as in
+    /// m0..8:3,m9:1, they get nodes in that proportion. Without a group for witnesses, each
     /// goes on another machine of its validator's group
     #[arg(long = "on", value_name = "ROLE=HOSTS", required = true)]
     groups: Vec<Group>,
