@@ -58,7 +58,11 @@ fn proofs() -> Vec<ProofFile> {
         [1, LIAR].into_iter().flat_map(accusations).map(|evidence| ProofFile::Evidence(evidence.into()));
     let receipts = (0..4).map(|index| ProofFile::Receipt(Receipt(endorsement(index))));
     let refund = RefundProof { payments: vec![endorsement(3)] };
-    receipts.chain([ProofFile::Death(death), ProofFile::Refund(refund)]).chain(evidence).collect()
+    let votes: Vec<_> =
+        HISTORY.logs[..5].iter().map(|log| (HISTORY.bundle.place(0), log[0].clone(), 0)).collect();
+    let votes = [votes, vec![(HISTORY.bundle.place(0), HISTORY.fork.clone(), 0)]].concat();
+    let packed = ProofFile::Packed(PackedReceipt::new(HISTORY.bundle.payments()[0], &votes));
+    receipts.chain([packed, ProofFile::Death(death), ProofFile::Refund(refund)]).chain(evidence).collect()
 }
 
 fn batch(indexes: &[usize]) -> ReceiptBatch {

@@ -15,6 +15,9 @@ pub(crate) struct Address(pub u64);
 pub(crate) struct Spot(pub u64);
 
 impl Address {
+    /// The highest that has spots.
+    pub const MAX: Self = Self(u64::MAX / MAX_BUNDLE_PAYMENTS as u64);
+
     pub fn spot(self, index: usize) -> Spot {
         Spot(self.0 * MAX_BUNDLE_PAYMENTS as u64 + index as u64)
     }

@@ -6,6 +6,7 @@ use crate::death::{Death, DeathProof};
 use crate::evidence::{Conviction, Evidence};
 use crate::hash::NetworkId;
 use crate::network::Network;
+use crate::packed::PackedReceipt;
 use crate::receipt::{Confirmation, ProofError, Receipt};
 use crate::refund::{Refund, RefundProof};
 use crate::wire;
@@ -23,6 +24,8 @@ pub enum ProofFile {
     Evidence(Box<Evidence>),
     /// Some of an account's money can never reach anyone else.
     Refund(RefundProof),
+    /// A payment is final, in fewer bytes.
+    Packed(PackedReceipt),
 }
 
 /// What a [`ProofFile`] proved.
@@ -67,6 +70,7 @@ impl ProofFile {
     pub fn verify(&self, network: &Network) -> Result<Verdict, ProofError> {
         match self {
             Self::Receipt(receipt) => receipt.verify(network).map(Verdict::Confirmed),
+            Self::Packed(packed) => packed.unpack(network)?.verify(network).map(Verdict::Confirmed),
             Self::Death(proof) => proof.verify(network).map(Verdict::Dead),
             Self::Evidence(evidence) => evidence.verify(network).map(Verdict::Convicted),
             Self::Refund(proof) => proof.verify(network).map(Verdict::Refundable),

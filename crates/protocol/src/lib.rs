@@ -24,6 +24,7 @@ mod hash;
 mod known;
 pub mod merkle;
 mod network;
+mod packed;
 mod payment;
 mod range;
 mod receipt;
@@ -46,6 +47,7 @@ pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
 pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
+pub use packed::{PackedReceipt, PackedVote};
 pub use payment::{
     Account, Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms,
 };

@@ -70,6 +70,8 @@ pub enum ProofError {
     Excluded(ValidatorIndex),
     #[error("a Merkle path does not lead to its root")]
     BadPath,
+    #[error("the receipt is not packed as it must be")]
+    BadPacking,
     #[error("a payment or bundle is listed with no votes")]
     NoVotes,
     #[error("{held} votes are too few: {needed} are needed")]

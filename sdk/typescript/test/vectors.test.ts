@@ -86,7 +86,7 @@ function summary(proved: Verdict) {
 }
 
 test("receipts, proofs of death and evidence", () => {
-  for (const { name, bytes, expect } of cases("proofs.jsonl")) {
+  for (const { name, bytes, expect } of [...cases("proofs.jsonl"), ...cases("packed.jsonl")]) {
     deepEqual(
       outcome(() => summary(verifyProof(network, hex.decode(bytes)))),
       expect,

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{Network, PaymentId, ProofFile, Timestamp, Verdict, wire};
-use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, State, Status};
+use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tokio::time::{interval, sleep};
 
 use crate::load::{Load, Offer};
 
 /// A tenth of a second at peak, so that some are unseen, some pending and some confirmed.
 const RECENT_BUNDLES: usize = 240;
+const RECEIPTS_WEIGHED: u32 = 300;
 
 /// Which payments a client asks about.
 #[derive(Clone, Copy, Debug)]
@@ -33,15 +34,13 @@ pub struct Client {
     /// Statuses asked for, and not yet answered rightly or wrongly.
     waiting: AtomicU64,
     wrong: AtomicU64,
-    receipt_bytes: Mutex<Histogram<u64>>,
 }
 
 impl Client {
     pub fn new(load: Arc<Load>) -> Arc<Self> {
         let (http, (latencies, waiting, wrong)) =
             (reqwest::Client::builder().no_proxy().build().unwrap(), Default::default());
-        let receipt_bytes = Mutex::new(Histogram::new(3).unwrap());
-        Arc::new(Self { http, load, latencies, waiting, wrong, receipt_bytes })
+        Arc::new(Self { http, load, latencies, waiting, wrong })
     }
 
     pub async fn wait_until(&self, mut done: impl FnMut(&Status) -> bool) {
@@ -107,12 +106,35 @@ impl Client {
         }
     }
 
+    /// Fetches and checks some receipts, in each form.
+    pub async fn weigh_receipts(&self) {
+        for packed in [false, true] {
+            let (mut sizes, mut checking) = (Vec::new(), Duration::ZERO);
+            for id in (0..RECEIPTS_WEIGHED)
+                .filter_map(|_| self.draw(Age::Any))
+                .map(|it| it.payment.id(self.network()))
+            {
+                let Proof { proof } =
+                    self.get(&format!("/v1/payments/{id}/receipt?packed={packed}")).await.unwrap();
+                let began = Instant::now();
+                self.check_receipt(id, &proof.0);
+                checking += began.elapsed();
+                sizes.push(proof.0.len());
+            }
+            sizes.sort_unstable();
+            let [p50, p99] = [50, 99].map(|percent| sizes[sizes.len() * percent / 100]);
+            println!(
+                "receipt, packed {packed}: p50 {p50} bytes, p99 {p99}, checked in {:.1?}",
+                checking / RECEIPTS_WEIGHED
+            );
+        }
+    }
+
     pub fn report(&self) {
         for (name, latencies) in &*self.latencies.lock() {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|it| latencies.value_at_quantile(it) as f64 / 1e3);
             println!("{name}: p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms, of {}", latencies.len());
         }
-        println!("a receipt: {:.0} bytes", self.receipt_bytes.lock().mean());
         assert_eq!(self.wrong.load(Relaxed), 0, "there were wrong answers");
     }
 
@@ -172,11 +194,13 @@ impl Client {
     async fn hear(self: &Arc<Self>, Incoming { id, proof, .. }: Incoming) {
         let offer = self.load.unheard.lock().remove(&id).expect("a till hears each of its payments once");
         self.record("till", offer.final_at.get().expect("it is final").elapsed());
-        self.receipt_bytes.lock().record(proof.0.len() as u64).unwrap();
         let client = self.clone();
         // This takes milliseconds too.
-        let verify = move || ProofFile::decode(client.network(), &proof.0).unwrap().verify(client.network());
-        let verdict = tokio::task::spawn_blocking(verify).await.unwrap();
+        tokio::task::spawn_blocking(move || client.check_receipt(id, &proof.0)).await.unwrap();
+    }
+
+    fn check_receipt(&self, id: PaymentId, proof: &[u8]) {
+        let verdict = ProofFile::decode(self.network(), proof).unwrap().verify(self.network());
         assert!(matches!(verdict, Ok(Verdict::Confirmed(confirmation)) if confirmation.id() == id));
     }
 }

@@ -20,7 +20,6 @@ pub const BUNDLE_PAYMENTS: u64 = 50;
 pub const TILLS: Range<u64> = 30_000..30_050;
 const WALLETS: u64 = 14_000_000;
 const MERCHANTS: u64 = 60_000;
-const SEAL_INTERVAL: Duration = Duration::from_millis(10);
 /// Each is a thread that signs its own payments. Eight could not sign the peak on a CPU without IFMA.
 const GATEWAYS: u64 = 16;
 const SEALERS: u16 = 2;
@@ -63,12 +62,12 @@ impl Offer {
 
 impl Load {
     /// Starts the validators' sealing.
-    pub fn start(committee: Arc<Committee>, splits: bool) -> Arc<Self> {
+    pub fn start(committee: Arc<Committee>, seal_interval: Duration, splits: bool) -> Arc<Self> {
         let load = Arc::new(Self { committee, offers: RwLock::default(), unheard: Mutex::default(), splits });
         for sealer in 0..SEALERS {
             let load = load.clone();
             std::thread::spawn(move || {
-                load.keep_sealing((sealer..VALIDATORS).step_by(SEALERS.into()).collect())
+                load.keep_sealing((sealer..VALIDATORS).step_by(SEALERS.into()).collect(), seal_interval)
             });
         }
         load
@@ -112,11 +111,11 @@ impl Load {
     }
 
     /// Each validator stamps every bundle, and seals at its own phase of the interval.
-    fn keep_sealing(&self, validators: Vec<u16>) {
+    fn keep_sealing(&self, validators: Vec<u16>, interval: Duration) {
         let (mut stamped, mut due) = (vec![0; validators.len()], Instant::now());
         let quorum = self.committee.sample.network.quorum().size();
         for (turn, &validator) in validators.iter().enumerate().cycle() {
-            due += SEAL_INTERVAL / validators.len() as u32;
+            due += interval / validators.len() as u32;
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             let offers: Vec<_> = self.offers.read()[stamped[turn]..].iter().take(512).cloned().collect();
             stamped[turn] += offers.len();

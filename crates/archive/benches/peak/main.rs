@@ -10,6 +10,7 @@
 //! | `RATE`, `SECONDS_TO_RUN` | 120000, 60 | The load. |
 //! | `CORES` | `0-2` | The archive's cores, for `taskset`. |
 //! | `FEED` | 1 | 0 leaves out the bank, which is paid a third of all payments. |
+//! | `SEAL_MS` | 10 | How often each validator seals. |
 //! | `SPLIT` | 0 | 1 splits the votes for each payment to a till between two bundles, as a hedge does. |
 
 mod client;
@@ -52,7 +53,11 @@ async fn run() {
     let mut command = Command::new("taskset");
     command.args(["-c", &setting("CORES", "0-2".to_owned())]).arg(std::env::current_exe().unwrap());
     let archive = Process::start(&mut command, &committee.configs[0]);
-    let load = Load::start(committee.clone(), setting("SPLIT", 0) == 1);
+    let load = Load::start(
+        committee.clone(),
+        Duration::from_millis(setting("SEAL_MS", 10)),
+        setting("SPLIT", 0) == 1,
+    );
     let client = Client::new(load.clone());
     client.wait_until(|status| status.ready).await;
 
@@ -75,6 +80,7 @@ async fn run() {
 
     let (peak_mib, written) =
         (proc_field(pid, "status", "VmHWM:") >> 10, proc_field(pid, "io", "write_bytes:"));
+    client.weigh_receipts().await;
     archive.stop();
     let stored = |part| folder_bytes(&folder.path().join("archive-0").join(part)) / total;
     println!(

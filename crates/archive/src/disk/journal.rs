@@ -62,6 +62,9 @@ impl Journal {
 
     /// The entry at `address` and the address after it, or `None` where the journal ends or is torn.
     pub fn read_if_whole(&self, address: Address) -> Result<Option<(Entry<'static>, Address)>> {
+        if address > Address::MAX {
+            return Err(Error::DamagedIndex);
+        }
         let (start, file) = self.file_of(address.0)?;
         let read = |offset, buffer: &mut [u8]| match file.read_at(offset, buffer) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),

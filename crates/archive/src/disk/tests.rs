@@ -64,6 +64,11 @@ fn damage_in_an_old_file_is_an_error_and_not_a_torn_tail() {
 }
 
 #[test]
+fn an_address_that_no_journal_reaches_is_an_error() {
+    assert!(matches!(replay(&MemoryDisk::new()).0.read(Address(u64::MAX)), Err(Error::DamagedIndex)));
+}
+
+#[test]
 fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
     let folder = tempfile::tempdir().unwrap();
     let database = fjall::Database::builder(folder.path()).open().unwrap();

@@ -100,6 +100,7 @@ impl Drill {
         let fate = (state == State::Confirmed, state == State::Dead);
         assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
         inquiry.votes(&dossier)?;
+        inquiry.packed_receipt(&dossier)?;
         if let Some(proof) = inquiry.proof(&dossier, state, &opposition.rivals)?.filter(|_| is_truthful) {
             ProofFile::decode(&holdings.network, &proof.0).unwrap().verify(&holdings.network).unwrap();
         }

@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use axum::Json;
-use axum::extract::{Path, State as Shared};
+use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_protocol::{Payment, ProofFile, Retry, wire};
+use tallyline_protocol::{Payment, ProofFile, Receipt, Retry, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, State, Votes};
+use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, Votes};
 use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
@@ -50,15 +50,20 @@ pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) ->
 
 /// A confirmed payment's receipt.
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt",
-    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), ReceiptQuery),
     responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn receipt(
     Shared(desk): Shared<Desk>,
     Path(id): Path<String>,
+    Query(query): Query<ReceiptQuery>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&desk, &id, &headers, State::Confirmed, "not_confirmed").await
+    let build = |inquiry: &mut Inquiry, dossier: &Dossier, _: &[Dossier]| match query.packed {
+        Some(true) => inquiry.packed_receipt(dossier),
+        _ => inquiry.receipt(dossier),
+    };
+    proof(&desk, &id, &headers, (State::Confirmed, "not_confirmed"), build).await
 }
 
 /// A dead payment's proof of death.
@@ -71,7 +76,10 @@ pub(super) async fn death(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&desk, &id, &headers, State::Dead, "not_dead").await
+    proof(&desk, &id, &headers, (State::Dead, "not_dead"), |inquiry, dossier, rivals| {
+        inquiry.death(dossier, rivals)
+    })
+    .await
 }
 
 /// Where a payment stands, with its proof. A payment that every validator refused is in no log, so only its
@@ -95,9 +103,12 @@ pub(super) async fn import(
     Json(offered): Json<Proof>,
 ) -> Answer<Json<PaymentStatus>> {
     let verified = desk.read(Lane::Proofs, move |holdings| {
-        Ok(match ProofFile::decode(&holdings.network, &offered.proof.0) {
-            Ok(ProofFile::Receipt(receipt)) => {
-                receipt.verify(&holdings.network).map(|_| receipt).map_err(|error| error.to_string())
+        let network = &holdings.network;
+        let checked = |receipt: Receipt| receipt.verify(network).map(|_| receipt);
+        Ok(match ProofFile::decode(network, &offered.proof.0) {
+            Ok(ProofFile::Receipt(receipt)) => checked(receipt).map_err(|error| error.to_string()),
+            Ok(ProofFile::Packed(packed)) => {
+                packed.unpack(network).and_then(checked).map_err(|error| error.to_string())
             }
             Ok(_) => Err("this proof is not a receipt".to_owned()),
             Err(error) => Err(error.to_string()),
@@ -134,11 +145,11 @@ async fn proof(
     desk: &Desk,
     id: &str,
     headers: &HeaderMap,
-    wanted: State,
-    otherwise: &'static str,
+    (wanted, otherwise): (State, &'static str),
+    build: impl FnOnce(&mut Inquiry, &Dossier, &[Dossier]) -> Result<Base64>,
 ) -> Answer<Response> {
     let found = find(desk, Lane::Proofs, id, move |inquiry, dossier, state, rivals| {
-        Ok((state, if state == wanted { inquiry.proof(dossier, state, rivals)? } else { None }))
+        Ok((state, (state == wanted).then(|| build(inquiry, dossier, rivals)).transpose()?))
     });
     match found.await? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, DeathProof, Endorsement, Part, PaymentVote, ProofFile, Receipt, Vote, wire,
+    Bundle, DeathProof, Endorsement, PackedReceipt, Part, PaymentVote, Place, ProofFile, Receipt, Record,
+    Vote, wire,
 };
 use tallyline_service::api::archive::{State, VoteEntry};
 use tallyline_service::api::text::Base64;
@@ -40,6 +41,18 @@ impl Inquiry<'_> {
     pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
         let receipt = Receipt(self.endorsement(dossier, self.quorum.size())?);
         Ok(Base64(ProofFile::Receipt(receipt).encode(&self.holdings.network)))
+    }
+
+    /// The same in about half the bytes, unless it needs a vote that came in a receipt and has no record here.
+    pub fn packed_receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
+        let casts = dossier.first_votes(self.quorum).into_iter().flatten().filter(|cast| !cast.is_imported());
+        let mut votes: Vec<_> = casts.map(|cast| self.stamp(cast)).collect::<Result<_>>()?;
+        if votes.len() < self.quorum.size() {
+            return self.receipt(dossier);
+        }
+        votes.sort_by_key(|(_, record, _)| record.stamps.len());
+        let packed = PackedReceipt::new(dossier.payment, &votes[..self.quorum.size()]);
+        Ok(Base64(ProofFile::Packed(packed).encode(&self.holdings.network)))
     }
 
     /// The proof for a dead payment. It has every vote for a rival, because a refund may need them all.
@@ -81,7 +94,7 @@ impl Inquiry<'_> {
     }
 
     /// One vote and the place that it was cast on.
-    fn part(&mut self, Cast { spot, ballot }: Cast) -> Result<Part> {
+    fn part(&mut self, cast @ Cast { spot, ballot }: Cast) -> Result<Part> {
         if let Parcel::Imported(imported) = &*self.parcel(spot.address())? {
             let single = |part: &Part| {
                 let vote: &Vote = part.votes.iter().find(|vote| vote.validator == ballot.validator)?;
@@ -89,10 +102,16 @@ impl Inquiry<'_> {
             };
             return imported.0.parts.iter().find_map(single).ok_or(Error::DamagedIndex);
         }
+        let (place, record, stamp) = self.stamp(cast)?;
+        Ok(Part { place, votes: vec![record.vote(stamp)] })
+    }
+
+    /// The place that a logged vote was cast on, its record, and which of that record's stamps it is.
+    fn stamp(&mut self, Cast { spot, ballot }: Cast) -> Result<(Place, Record, usize)> {
         let (bundle, record) = (self.bundle(spot.address())?, self.holdings.record(ballot.source)?);
         let stamp = (record.stamps.iter())
             .position(|stamp| stamp.bundle == bundle.root() && !stamp.exclusions.contains(spot.index()))
             .ok_or(Error::DamagedIndex)?;
-        Ok(Part { place: bundle.place(spot.index()), votes: vec![record.vote(stamp)] })
+        Ok((bundle.place(spot.index()), record, stamp))
     }
 }

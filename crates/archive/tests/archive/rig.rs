@@ -164,6 +164,9 @@ impl Rig {
         match (status.state, proof("receipt").await, proof("death").await) {
             (State::Confirmed, Ok(Verdict::Confirmed(confirmation)), Err(_)) => {
                 assert_eq!(confirmation.id(), id);
+                assert!(
+                    matches!(proof("receipt?packed=true").await, Ok(Verdict::Confirmed(it)) if it.id() == id)
+                );
                 assert!((status.min..=status.max.unwrap()).contains(&confirmation.timestamp()));
             }
             (State::Dead, Err(_), Ok(Verdict::Dead(death))) => assert_eq!(death.id(), id),

@@ -76,6 +76,7 @@ fn read(path: &Path) -> Result<Vec<u8>, Usage> {
 fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
     match ProofFile::decode(network, bytes)? {
         ProofFile::Receipt(receipt) => confirmed(network, &receipt),
+        ProofFile::Packed(packed) => confirmed(network, &packed.unpack(network)?),
         ProofFile::Death(proof) => {
             let id = proof.verify(network)?.id();
             let text = format!("Dead: payment {id} can never be confirmed. It paid nobody.");

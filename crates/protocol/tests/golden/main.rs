@@ -5,6 +5,7 @@
 mod crafted;
 mod evidence;
 mod messages;
+mod packed;
 mod payments;
 mod primitives;
 mod receipts;

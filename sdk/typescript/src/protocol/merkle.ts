@@ -12,14 +12,25 @@ const Root = struct({ count: u16, top: hash });
 
 const node = (left: Hex, right: Hex) => digest("tl/node", Node, { left, right });
 
+function levelAbove(level: readonly Hex[]): Hex[] {
+  return level.flatMap((left, index) => {
+    const right = level[index + 1];
+    return index % 2 === 1 ? [] : [right ? node(left, right) : left];
+  });
+}
+
+export function treePath(leaves: readonly Hex[], index: number): Path {
+  const siblings: Hex[] = [];
+  for (let level = leaves, position = index; level.length > 1; level = levelAbove(level), position >>= 1) {
+    const sibling = level[position ^ 1];
+    if (sibling) siblings.push(sibling);
+  }
+  return { index, count: leaves.length, siblings };
+}
+
 export function treeRoot(leaves: readonly Hex[]): Hex {
   let level = leaves;
-  while (level.length > 1) {
-    level = level.flatMap((left, index, below) => {
-      const right = below[index + 1];
-      return index % 2 === 1 ? [] : [right ? node(left, right) : left];
-    });
-  }
+  while (level.length > 1) level = levelAbove(level);
   return digest("tl/root", Root, { count: leaves.length, top: level[0] ?? "00".repeat(32) });
 }
 

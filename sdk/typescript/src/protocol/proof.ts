@@ -4,6 +4,7 @@ import { ensure } from "../error.js";
 import { decode, hash, variants } from "./codec.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import type { Network } from "./network.js";
+import { PackedReceipt, unpack } from "./packed.js";
 import { type Confirmed, type Dead, DeathProof, Endorsement, verifyDeath, verifyReceipt } from "./receipt.js";
 
 const MAGIC = "TLY1";
@@ -12,6 +13,8 @@ const Proof = variants({
   receipt: { receipt: Endorsement },
   death: { death: DeathProof },
   evidence: { evidence: Evidence },
+  refund: {},
+  packed: { packed: PackedReceipt },
 });
 
 /** What a file proved, and the file, to keep or to show to someone else. */
@@ -31,9 +34,12 @@ export function verifyProof(network: Network, proof: Uint8Array): Verdict {
   const id = decode(hash, proof.subarray(4, 36));
   ensure(id === network.id, "wrong_network", `the proof is for another network, ${id}`);
   const content = decode(Proof, proof.subarray(36));
+  ensure(content.kind !== "refund", "malformed", "only `tallyline verify` reads a proof of a refund");
   switch (content.kind) {
     case "receipt":
       return { ...verifyReceipt(network, content.receipt), proof };
+    case "packed":
+      return { ...verifyReceipt(network, unpack(network, content.packed)), proof };
     case "death":
       return { ...verifyDeath(network, content.death), proof };
     case "evidence":

@@ -20,14 +20,14 @@ import { Path, pathRoot, treeRoot } from "./merkle.js";
 import type { Network } from "./network.js";
 import { digest, type Label, signatureHolds } from "./signature.js";
 
-const MAX_SEAL_STAMPS = 1024;
+export const MAX_SEAL_STAMPS = 1024;
 
-const exclusions = limited(
+export const exclusions = limited(
   bytes,
   (bitmap) => bitmap.length <= 128 && bitmap.at(-1) !== 0,
   "exclusions are too long, or end in a zero byte",
 );
-const gap = optional(struct({ from: u64, to: u64 }));
+export const gap = optional(struct({ from: u64, to: u64 }));
 const position = { validator: u16, sequence: u64, timestamp: u64 };
 
 const Stamp = struct({ bundle: hash, exclusions });
@@ -48,7 +48,7 @@ const PaymentLeaf = struct({ id: hash, signature });
 const BoundHeader = struct({ network: hash, header: SealHeader });
 const BoundVote = struct({ network: hash, ...position, leaf: hash });
 
-const stampLeaf = (stamp: Stamp) => digest("tl/leaf/stamp", Stamp, stamp);
+export const stampLeaf = (stamp: Stamp) => digest("tl/leaf/stamp", Stamp, stamp);
 
 export function sameStamp(a: Stamp, b: Stamp): boolean {
   return a.bundle === b.bundle && equalBytes(a.exclusions, b.exclusions);

@@ -78,7 +78,9 @@ impl FeedPage {
                     proof.verify(network)?;
                     feed.dead.push(proof);
                 }
-                ProofFile::Evidence(_) | ProofFile::Refund(_) => return Err(FeedError::OtherProof),
+                ProofFile::Evidence(_) | ProofFile::Refund(_) | ProofFile::Packed(_) => {
+                    return Err(FeedError::OtherProof);
+                }
             }
         }
         Ok(feed)

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `GET /v1/status` | [`Status`] |
 //! | `GET /v1/payments/{id}` | [`PaymentStatus`]; 404 `unknown_payment` |
-//! | `GET /v1/payments/{id}/receipt`, `…/death` | [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
+//! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
 //! | `POST /v1/payments/lookup` | [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
 //! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes |
@@ -30,6 +30,6 @@ mod status;
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
-pub use payments::{Lookup, PaymentStatus, Proof, State, VoteEntry, Votes};
+pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
 pub use positions::{Position, Positions};
 pub use status::{Gap, Status, ValidatorStatus};

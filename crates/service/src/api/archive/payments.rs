@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, BundleRoot, PaymentId, Timestamp, ValidatorIndex};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::api::text::{self, Base64};
 
@@ -70,6 +70,14 @@ pub struct PaymentStatus {
     /// Its receipt or proof of death, as a proof file. Only a lookup gives it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+}
+
+/// The form in which a receipt is wanted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReceiptQuery {
+    /// Whether to pack it, which halves a large network's receipt. One that cannot be packed comes as it is.
+    pub packed: Option<bool>,
 }
 
 /// A payment to look up.

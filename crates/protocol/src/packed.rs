@@ -1,0 +1,125 @@
+//! A receipt of sealed votes in about half the bytes.
+//!
+//! Every validator's tree is different, so their paths share little. But the trees are over the same few stamps, those
+//! of the bundles that were sent at about the same moment. So those leaves are listed once, and each vote says which of
+//! them its seal has, at a byte each. Unpacking makes an ordinary receipt, and only that is believed.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{BundleRoot, Digest, SealHash};
+use crate::merkle::Tree;
+use crate::network::Network;
+use crate::payment::Payment;
+use crate::receipt::{Endorsement, Part, Place, ProofError, Receipt};
+use crate::seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader};
+use crate::signature::Signature;
+use crate::stamp::{Exclusions, Stamp};
+use crate::units::{Sequence, Timestamp, ValidatorIndex};
+use crate::vote::{Vote, VoteProof};
+
+/// A [`Receipt`] whose votes share their seals' leaves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedReceipt {
+    /// The payment.
+    pub payment: Payment,
+    /// The time that the votes count from.
+    pub earliest: Timestamp,
+    /// The leaves of the seals' other stamps, ascending, and each in use.
+    pub leaves: Vec<Digest>,
+    /// The votes, by bundle.
+    pub parts: Vec<(Place, Vec<PackedVote>)>,
+}
+
+/// A sealed [`Vote`], with its seal's leaves in place of a path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the rest are as in a vote")]
+pub struct PackedVote {
+    pub validator: ValidatorIndex,
+    pub sequence: Sequence,
+    /// Since [`PackedReceipt::earliest`].
+    pub delay_us: u64,
+    pub exclusions: Exclusions,
+    pub previous: SealHash,
+    pub gap: Option<Gap>,
+    /// The seal's stamps before this one, as positions in [`PackedReceipt::leaves`].
+    pub before: Vec<u64>,
+    /// And those after it.
+    pub after: Vec<u64>,
+    pub signature: Signature,
+}
+
+impl PackedReceipt {
+    /// Each vote is given as the payment's place in a bundle, a record, and the position of that bundle's stamp in it.
+    pub fn new(payment: Payment, votes: &[(Place, Record, usize)]) -> Self {
+        let others = |(_, record, own): &(Place, Record, usize)| {
+            let mut leaves: Vec<_> = record.stamps.iter().map(Stamp::leaf).collect();
+            leaves.remove(*own);
+            leaves
+        };
+        let others: Vec<_> = votes.iter().map(others).collect();
+        let leaves = Vec::from_iter(others.iter().flatten().copied().collect::<BTreeSet<_>>());
+        let earliest =
+            votes.iter().map(|(_, record, _)| record.seal.header.timestamp).min().unwrap_or_default();
+        let mut parts: Vec<(Place, Vec<_>)> = Vec::new();
+        for (&(ref place, ref record, own), others) in votes.iter().zip(others) {
+            let mut before: Vec<_> =
+                others.iter().map(|leaf| leaves.partition_point(|it| it < leaf) as u64).collect();
+            let (after, exclusions) = (before.split_off(own), record.stamps[own].exclusions.clone());
+            let Seal { header: SealHeader { validator, sequence, timestamp, previous, gap, .. }, signature } =
+                record.seal;
+            let delay_us = timestamp.0 - earliest.0;
+            let vote = PackedVote {
+                validator,
+                sequence,
+                delay_us,
+                exclusions,
+                previous,
+                gap,
+                before,
+                after,
+                signature,
+            };
+            match parts.iter_mut().find(|(held, _)| held == place) {
+                Some((_, votes)) => votes.push(vote),
+                None => parts.push((place.clone(), vec![vote])),
+            }
+        }
+        Self { payment, earliest, leaves, parts }
+    }
+
+    /// The receipt that it stands for, which is yet to be verified.
+    pub fn unpack(&self, network: &Network) -> Result<Receipt, ProofError> {
+        let (id, votes) = (self.payment.id(network), || self.parts.iter().flat_map(|(_, votes)| votes));
+        // The first two bound the hashing. Without the others, a bit could change unnoticed.
+        let is_tight = votes().count() <= network.quorum().validators()
+            && votes().all(|vote| vote.before.len() + vote.after.len() < MAX_SEAL_STAMPS)
+            && self.leaves.is_sorted_by(|lower, higher| lower < higher)
+            && (votes().flat_map(|vote| vote.before.iter().chain(&vote.after)).map(|&leaf| leaf as usize))
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .eq(0..self.leaves.len());
+        if !is_tight {
+            return Err(ProofError::BadPacking);
+        }
+        let part = |(place, votes): &(Place, Vec<PackedVote>)| {
+            let bundle = place.bundle(&id)?;
+            let votes = votes.iter().map(|vote| self.vote(vote, &bundle)).collect::<Result<_, _>>()?;
+            Ok(Part { place: place.clone(), votes })
+        };
+        let parts = self.parts.iter().map(part).collect::<Result<_, ProofError>>()?;
+        Ok(Receipt(Endorsement { payment: self.payment, parts }))
+    }
+
+    fn vote(&self, vote: &PackedVote, bundle: &BundleRoot) -> Result<Vote, ProofError> {
+        let &PackedVote { validator, sequence, previous, gap, signature, .. } = vote;
+        let mut leaves: Vec<_> =
+            vote.before.iter().chain(&vote.after).map(|&at| self.leaves[at as usize]).collect();
+        leaves.insert(vote.before.len(), vote.exclusions.stamp_leaf(bundle));
+        let path = Tree::new(leaves.into_iter()).path(vote.before.len());
+        let timestamp = Timestamp(self.earliest.0.checked_add(vote.delay_us).ok_or(ProofError::BadPacking)?);
+        let proof = VoteProof::Sealed { previous, gap, path, signature };
+        Ok(Vote { validator, sequence, timestamp, exclusions: vote.exclusions.clone(), proof })
+    }
+}
