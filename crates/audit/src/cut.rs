@@ -53,6 +53,12 @@ impl Cut {
         after(self.head(validator))
     }
 
+    /// Whether each of its logs is at least as long as in `other`, on whichever branch.
+    pub fn reaches(&self, other: &Self) -> bool {
+        let mut heads = other.heads.iter().flatten();
+        heads.all(|head| head.header.sequence < self.end(head.header.validator))
+    }
+
     pub(crate) fn timestamps(&self) -> Vec<Timestamp> {
         self.heads.iter().map(|head| head.map_or(Timestamp::ZERO, |head| head.header.timestamp)).collect()
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
 
 use self::draft::Draft;
-use self::register::{Change, Head, Register};
+use self::register::{Change, Register};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -45,7 +45,6 @@ pub type Inquiry<'a> = &'a mut dyn FnMut(&[PaymentId]) -> Vec<ProofFile>;
 pub struct Books<'a> {
     network: &'a Network,
     register: Register,
-    head: Option<Head>,
 }
 
 /// A statement that has been computed here, and the payments that it holds.
@@ -58,29 +57,23 @@ pub struct Settlement {
 impl<'a> Books<'a> {
     /// Books before the first statement, which leave nothing behind.
     pub fn temporary(network: &'a Network) -> Self {
-        Self { network, register: Register(Table::temporary()), head: None }
+        Self { network, register: Register::temporary() }
     }
 
     /// The books that were kept in `folder`, which the caller has locked. They are believed, so they must be the
     /// caller's own. Books that cannot be read are empty.
     pub fn open(network: &'a Network, folder: &Path) -> Result<Self, Error> {
-        let mut books = Self { network, register: Register(Table::kept(folder)?), head: None };
-        match books.register.head() {
-            Ok(Some(head)) if head.cut.network == network.id() => books.head = Some(head),
-            _ => books.clear()?,
-        }
-        Ok(books)
+        Ok(Self { network, register: Register::open(network, Table::kept(folder)?)? })
     }
 
     /// The number and hash of the last statement entered.
     pub fn last(&self) -> Option<(u64, Digest)> {
-        self.head.as_ref().map(|head| (head.number, head.hash))
+        self.register.head.as_ref().map(|head| (head.number, head.hash))
     }
 
     /// Goes back to before the first statement.
     pub fn clear(&mut self) -> Result<(), Error> {
-        self.head = None;
-        self.register.0.clear()
+        self.register.clear()
     }
 
     /// Draws up the next statement. Receipts that add nothing are left out of it.
@@ -95,7 +88,7 @@ impl<'a> Books<'a> {
         for receipt in receipts {
             offered.entry(verify_receipt(network, receipt)?).or_insert_with(|| receipt.clone());
         }
-        let from = self.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
+        let from = self.register.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         if inquiry.is_some() {
             self.register.each_watched(|transfer| claims.push(transfer.into()))?;
@@ -120,9 +113,12 @@ impl<'a> Books<'a> {
 
     /// Makes a settlement that these books have just given their last. Save its statement first.
     pub fn enter(&mut self, Settlement { statement, changes, .. }: Settlement) -> Result<(), Error> {
-        assert_eq!(statement.previous, self.head.as_ref().map(|head| head.hash), "it was drawn up here");
-        let head = Head { number: statement.number, hash: statement.hash, cut: statement.cut };
-        self.register.apply(&changes, &head).map(|()| self.head = Some(head))
+        assert_eq!(
+            statement.previous,
+            self.register.head.as_ref().map(|head| head.hash),
+            "it was drawn up here"
+        );
+        self.register.apply(&changes, statement)
     }
 
     fn inquire(
@@ -162,9 +158,9 @@ impl<'a> Books<'a> {
         let receipts = draft.import(&self.register, offered)?;
         let Draft { payments, positions, changes } = draft;
         let mut statement = Statement {
-            number: self.head.as_ref().map_or(0, |head| head.number + 1),
+            number: self.register.head.as_ref().map_or(0, |head| head.number + 1),
             hash: Digest([0; 32]),
-            previous: self.head.as_ref().map(|head| head.hash),
+            previous: self.register.head.as_ref().map(|head| head.hash),
             payments: payments.count(),
             payments_digest: payments_digest(payments.count(), payments.iter())?,
             positions: positions.0,

@@ -11,18 +11,22 @@
 //! A payer who gives a false time slows the store, and changes no answer.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Digest, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp};
 
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::scratch::{Item, Sorted};
+use crate::statement::Statement;
 use crate::table::{Row, Table, row};
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
 const HEAD: u8 = 2;
 
-pub(super) struct Register(pub Table);
+pub(super) struct Register {
+    table: Table,
+    pub head: Option<Head>,
+}
 
 /// The last statement entered.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub(super) struct Head {
     pub number: u64,
     pub hash: Digest,
     pub cut: Cut,
+    /// No payment in the register was issued later, which spares most new ones a look in the table.
+    newest: Timestamp,
 }
 
 /// All that a statement needs to know of a valid payment.
@@ -60,29 +66,55 @@ pub(super) enum Change {
 }
 
 impl Register {
-    pub fn head(&self) -> Result<Option<Head>, Error> {
-        self.0.get(&[HEAD])
+    /// A table that cannot be read, or is another network's, is emptied.
+    pub fn open(network: &Network, table: Table) -> Result<Self, Error> {
+        let head = table.get::<Head>(&[HEAD]).ok().flatten().filter(|head| head.cut.network == network.id());
+        let mut register = Self { table, head };
+        if register.head.is_none() {
+            register.clear()?;
+        }
+        Ok(register)
+    }
+
+    pub fn temporary() -> Self {
+        Self { table: Table::temporary(), head: None }
+    }
+
+    pub fn clear(&mut self) -> Result<(), Error> {
+        self.head = None;
+        self.table.clear()
     }
 
     pub fn votes(&self, transfer: &Transfer) -> Result<Option<Votes>, Error> {
-        self.0.get(&key((PAYMENT, transfer.issued_at, &transfer.id)))
+        if self.head.as_ref().is_none_or(|head| head.newest < transfer.issued_at) {
+            return Ok(None);
+        }
+        self.table.get(&key((PAYMENT, transfer.issued_at, &transfer.id)))
     }
 
     pub fn each_watched(&self, visit: impl FnMut(Transfer) -> Result<(), Error>) -> Result<(), Error> {
-        self.0.scan(&[WATCHED], visit)
+        self.table.scan(&[WATCHED], visit)
     }
 
     /// All or nothing.
-    pub fn apply(&mut self, changes: &Sorted<Change>, head: &Head) -> Result<(), Error> {
-        let mut last = None;
-        let is_first = |change: &Result<Change, Error>| {
-            change
-                .as_ref()
-                .map(|change| key(change.place()))
-                .map_or(true, |key| last.replace(key) != Some(key))
+    pub fn apply(&mut self, changes: &Sorted<Change>, statement: Statement) -> Result<(), Error> {
+        let Statement { number, hash, cut, .. } = statement;
+        let newest = self.head.as_ref().map_or(Timestamp::ZERO, |head| head.newest);
+        let (mut head, mut changes, mut last) = (Head { number, hash, cut, newest }, changes.iter(), None);
+        let mut has_ended = false;
+        let mut next = || {
+            while let Some(change) = changes.next().transpose()? {
+                let (key, (_, issued_at, _)) = (key(change.place()), change.place());
+                head.newest = head.newest.max(issued_at);
+                if last.replace(key) != Some(key) {
+                    return Ok(Some(change.row()));
+                }
+            }
+            Ok((!std::mem::replace(&mut has_ended, true)).then(|| row(&[HEAD], &head)))
         };
-        let rows = changes.iter().filter(is_first).map(|change| Ok(change?.row()));
-        self.0.load(rows.chain([Ok(row(&[HEAD], head))]))
+        self.table.load(std::iter::from_fn(|| next().transpose()))?;
+        self.head = Some(head);
+        Ok(())
     }
 }
 

@@ -144,6 +144,20 @@ fn each_offence_gives_evidence_that_verifies() {
 }
 
 #[test]
+fn of_many_stamps_on_one_bundle_each_payments_first_counts_and_only_a_different_one_convicts() {
+    let mut transcript = Transcript::new(6);
+    let payments = [0, 1].map(|payer| transcript.sample.payment(payer, 2, 0, 10));
+    let bundle = transcript.submit(&payments, 0..3);
+    transcript.seal(3, vec![stamp(&bundle, []); 3]);
+    (0..5).for_each(|_| transcript.seal(4, vec![stamp(&bundle, [1])]));
+    assert_eq!(state(&transcript, &payments[1]), Some(State::Pending));
+    transcript.seal(4, vec![stamp(&bundle, [])]);
+    assert_eq!(state(&transcript, &payments[1]), Some(State::Confirmed));
+    transcript.seal(2, vec![stamp(&bundle, [])]);
+    assert_eq!(convictions(&transcript), [(2, "double_vote"), (4, "double_vote")]);
+}
+
+#[test]
 fn no_number_of_votes_confirms_a_forgery() {
     let mut transcript = Transcript::new(6);
     let mut forged = transcript.sample.payment(0, 1, 0, 10);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tallyline_audit::{Books, Cut, Error, Progress, Statement, json};
+use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
 use tallyline_service::load_network;
 
@@ -91,8 +91,10 @@ fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> 
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (origins, log) = (Origins::new(&args.from, Origin::Network), folder.log());
-    if let Some(last) = folder.last()? {
-        // This fetches nothing, unless the statements came without their log.
+    if let Some(last) = folder.last()?
+        && !Export::open_or_create(network, &log)?.cut().reaches(&last.cut)
+    {
+        // The statements came without their log, which must be fetched along the branches that they name.
         origins.fetch(network, Some(&last.cut), Some(&log), progress)?;
     }
     let export = origins.fetch(network, given.as_ref(), Some(&log), progress)?.export;

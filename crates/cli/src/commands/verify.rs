@@ -13,8 +13,10 @@ use tallyline_service::load_network;
 use super::settle::Summary;
 use crate::exit::Usage;
 
-/// Far above any honest proof or statement. A longer file is cut short here, and then fails to decode.
-const MAX_PROOF_BYTES: u64 = 1 << 30;
+/// Far above any honest proof. A longer file is cut short here, and then fails to decode.
+const MAX_PROOF_BYTES: u64 = 64 << 20;
+/// A statement may carry thousands of receipts, as text.
+const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -48,9 +50,7 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let (bytes, previous) = (read(&args.file)?, args.previous.as_deref().map(read).transpose()?);
     let outcome = match previous {
-        _ if bytes.trim_ascii_start().starts_with(b"{") => {
-            statement(&network, &args, &bytes, previous.as_deref())
-        }
+        _ if is_statement(&bytes) => statement(&network, &args, &bytes, previous.as_deref()),
         Some(_) => bail!(Usage("--previous goes only with a statement".into())),
         None => check(&network, &bytes),
     };
@@ -69,8 +69,15 @@ pub fn run(args: Args) -> Result<()> {
 
 fn read(path: &Path) -> Result<Vec<u8>, Usage> {
     let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(MAX_PROOF_BYTES).read_to_end(&mut bytes));
+    let read = File::open(path).and_then(|file| {
+        (&file).take(MAX_PROOF_BYTES).read_to_end(&mut bytes)?;
+        file.take(if is_statement(&bytes) { MAX_STATEMENT_BYTES } else { 0 }).read_to_end(&mut bytes)
+    });
     read.map(|_| bytes).map_err(|error| Usage(format!("{}: {error}", path.display())))
+}
+
+fn is_statement(bytes: &[u8]) -> bool {
+    bytes.trim_ascii_start().starts_with(b"{")
 }
 
 fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
