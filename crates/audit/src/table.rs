@@ -12,7 +12,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
-use tallyline_store::{create_folder_durably, sync_folders};
+use tallyline_store::{Manifests, create_folder_durably, sync_folders};
 use tempfile::TempDir;
 
 use crate::error::Error;
@@ -43,14 +43,14 @@ impl Table {
         Self { memory: BTreeMap::new(), store: None, home: None, temporary: None }
     }
 
-    /// The caller must hold a lock that covers `home`. A table that cannot be opened is started afresh.
+    /// The caller must hold a lock that covers `home`. A table that is damaged is started afresh.
     pub fn kept(home: &Path) -> Result<Self, Error> {
         let mut table = Self { home: Some(home.to_owned()), ..Self::temporary() };
-        if home.exists() {
-            match open(home) {
-                Ok(store) => table.store = Some(store),
-                Err(_) => table.clear()?,
-            }
+        if matches!(Manifests::check(home), Ok(Manifests::Whole)) {
+            table.store = open(home).ok();
+        }
+        if table.store.is_none() {
+            table.clear()?;
         }
         Ok(table)
     }

@@ -67,8 +67,9 @@ fn an_index_that_is_behind_ahead_damaged_or_gone_changes_no_statement() {
     assert_eq!(settle_one_more("rm statement-000002.json"), 2);
     assert_eq!(settle_one_more("find index -type f -path '*/tables/*' -exec shred -x -n1 -s64 {} +"), 1);
     assert_eq!(settle_one_more("find index -name current -delete"), 1);
+    assert_eq!(settle_one_more("find index -name 'v[0-9]*' -exec shred -x -n1 -s16 {} +"), 1);
     assert_eq!(settle_one_more("rm -r index log"), 1);
-    assert_eq!(settle(&rig, "--check").json()["number"], 5);
+    assert_eq!(settle(&rig, "--check").json()["number"], 6);
 }
 
 #[test]
