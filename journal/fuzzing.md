@@ -23,5 +23,11 @@ Two findings, both needing a faulty witness, and both now tests in `crates/valid
 - A checkpoint that named a shard which does not exist made replay panic.
 - An acknowledgement in place of the entries asked for ended a refill early.
 
-Not fuzzed: TLS framing, HTTP, config files, the wallet's event stream, an audit's exported folder, and the archive's and
-the bank's own files.
+Not fuzzed: TLS framing, HTTP, config files, the wallet's event stream, and the archive's and the bank's own files.
+
+## Exports and statements
+
+`export` writes a whole exported folder from its input, audits it, extends it and audits it again. Any log that comes out must
+have the true digest of its cut. `statement` was rewritten to draw up a chain from whatever cuts and receipts it is given, so
+that a wrong hash no longer stops it at the door. Each ran for eleven minutes on one core of a busy machine: 0.47 million runs
+and 21 million. Neither found anything. The history is too small to reach the files of the embedded store.
