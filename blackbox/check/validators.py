@@ -131,7 +131,9 @@ def every_absence_is_declared_and_shown(h: History):
             yield f"validator {validator} declared no gap for {start}..{end}"
             continue
         for name, events in shown.items():
-            gaps = [(e["from"], e["to"]) for e in events if "to" in e and e["validator"] == validator]
+            gaps = [
+                (e["from"], e["to"]) for e in events if e.get("event", "gap") == "gap" and e["validator"] == validator
+            ]
             if not _covered(gaps, start, end):
                 yield f"{name} shows no gap of validator {validator} for {start}..{end}"
 

@@ -230,6 +230,13 @@ def a_reader_hides_gaps(h):
     h.readers["reader-first"] = [event for event in h.readers["reader-first"] if event["event"] != "gap"]
 
 
+@caught_by("every_absence_is_declared_and_shown")
+def a_reader_jumps_over_a_gap(h):
+    for event in h.readers["reader-first"]:
+        if event["event"] == "gap":
+            event["event"] = "skipped"
+
+
 @caught_by("every_scheduled_crash_was_seen")
 def a_crash_goes_unseen(h):
     h.events["away"].clear()
