@@ -58,4 +58,4 @@ and fetched twice, for good: 30 MB/s where 14 were needed. It now comes from how
 ## A jump is reported
 
 A reader that jumped over part of a log said nothing, and so could pass a declared gap without showing it. It now reports the
-stretch as `skipped`. Calling it a gap would have put words in the validator's mouth.
+stretch as `skipped`. Calling it a gap would have put words in the validator's mouth. That was half of the cure: see `jumps-and-gaps.md`.

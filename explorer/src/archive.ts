@@ -9,6 +9,7 @@ export interface Validator {
   connected: boolean;
   next: number;
   head: number;
+  whole_since: number | null;
   lag_ms: number | null;
   skew_ms: number | null;
   gap_count: number;

@@ -89,7 +89,7 @@ export function Validators({ status, inspect }: { status: Status; inspect: (subj
 }
 
 function Details({ validator, inspect }: { validator: Validator; inspect: (subject: Subject) => void }) {
-  const { index, name, connected, next, head, gaps, evidence } = validator;
+  const { index, name, connected, next, head, whole_since, gaps, evidence } = validator;
   const examine = (kind: string) => async () => {
     const found = (await archive.evidence()).find((held) => held.validator === index && held.kind === kind);
     return fromBase64(found?.proof);
@@ -108,6 +108,12 @@ function Details({ validator, inspect }: { validator: Validator; inspect: (subje
         <dd>{head > 0 ? clock(head) : "–"}</dd>
         <dt>Seals</dt>
         <dd>{count(next)}</dd>
+        {whole_since !== null && (
+          <>
+            <dt>Not seen</dt>
+            <dd>part of the log before {clock(whole_since)}, and any gaps in it</dd>
+          </>
+        )}
         <dt>Gaps</dt>
         <dd>
           {MEASURES.Gaps(validator)}

@@ -33,7 +33,7 @@ pub enum Event {
     /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late.
     Gap(ValidatorIndex, Gap),
     /// The reader has jumped over the part of a log between these times, because it was pruned or its bodies could
-    /// not be had. The validator may have voted there, or declared gaps.
+    /// not be had. The validator may have voted there, or declared gaps besides any that were reported.
     Skipped(ValidatorIndex, Range<Timestamp>),
     /// Verified evidence. Each kind is reported once for each validator.
     Evidence(Box<Evidence>),

@@ -101,13 +101,13 @@ impl Chain {
         }
     }
 
-    /// Drops all that is received and not taken, and goes on from `sequence`.
-    pub(super) fn jump_to(&mut self, sequence: Sequence) {
+    /// Drops all that is received and not taken, and goes on from `sequence`. Returns the seals that were queued.
+    pub(super) fn jump_to(&mut self, sequence: Sequence) -> Vec<Seal> {
         (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
         self.stream += 1;
-        self.queue.clear();
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
         (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
+        self.queue.drain(..).map(|(record, _)| record.seal).collect()
     }
 
     /// Notes a welcome, and returns where the stream must start.

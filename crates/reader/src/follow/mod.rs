@@ -42,6 +42,9 @@ pub enum Followed {
     Bundle(Arc<Bundle>),
     /// The next record of its validator's log. If it breaks the chain or turns time back, evidence says so.
     Record(Arc<VerifiedRecord>),
+    /// The seal of a record that is being jumped over, with [`Options::skip_holes`]. It holds, and so does any gap
+    /// that it declares, but its votes will never be yielded, so it must not move a head.
+    Passed(Box<Seal>),
     /// A broken link or a reversed time, once for each kind and validator.
     Evidence(Box<Evidence>),
     /// The validator no longer has the record that is needed next; its oldest is this one. Unless
@@ -202,7 +205,7 @@ impl Follower {
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
             if let Some(sequence) = chain.way_out(now).filter(|_| self.skip_holes && !catching_up) {
-                chain.jump_to(sequence);
+                self.followed.extend(chain.jump_to(sequence).into_iter().map(Box::new).map(Followed::Passed));
                 self.bodies.withdraw(chain.validator);
             }
             chain.look_ahead(&mut self.bodies, self.until, now);
@@ -261,16 +264,17 @@ impl Follower {
         if cut_off {
             self.followed.push_back(Followed::Pruned(validator, first));
             if self.skip_holes {
-                self.jump(validator, first, now);
+                let passed = self.jump(validator, first, now);
+                self.followed.extend(passed.into_iter().map(Box::new).map(Followed::Passed));
             }
         }
         cut_off
     }
 
-    fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {
+    fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) -> Vec<Seal> {
         self.check_records(now);
-        self.chains[validator.as_usize()].jump_to(sequence);
         self.bodies.withdraw(validator);
+        self.chains[validator.as_usize()].jump_to(sequence)
     }
 
     /// Checks what the driver has left unchecked, unless that would overtake what it is checking.

@@ -37,6 +37,8 @@ struct Log {
     next: Sequence,
     /// Votes up to this time may have been missed.
     hole: Option<Timestamp>,
+    /// When the first record taken was made, if it was not the log's first and the user is still to be told.
+    late_start: Option<Timestamp>,
 }
 
 impl Log {
@@ -65,8 +67,9 @@ impl Heads {
         let Log { head, next, .. } = self.logs[header.validator.as_usize()];
         if header.sequence != next {
             self.note_hole(header.validator, header.timestamp);
-            // Where a reader begins is no jump, and the horizon says so already.
-            if next != Sequence(0) {
+            if next == Sequence(0) {
+                self.logs[header.validator.as_usize()].late_start = Some(header.timestamp);
+            } else {
                 report.push(Event::Skipped(header.validator, head..header.timestamp));
             }
         }
@@ -114,6 +117,19 @@ impl Heads {
     pub(super) fn state_horizon(&mut self, report: &mut Report) {
         if std::mem::replace(&mut self.stated_horizon, self.horizon) < self.horizon {
             report.push(Event::Horizon(self.horizon));
+        }
+    }
+
+    /// The horizon says where a reader began, but up to β logs may have begun later than that, and for them it has
+    /// to be said apart. Which they are is known once enough logs have begun to give a past-perfect point.
+    pub(super) fn report_late_starts(&mut self, report: &mut Report) {
+        if self.reachable == Timestamp::ZERO {
+            return;
+        }
+        for (validator, log) in (0..).map(ValidatorIndex).zip(&mut self.logs) {
+            if let Some(start) = log.late_start.take().filter(|&start| start > self.horizon) {
+                report.push(Event::Skipped(validator, self.horizon..start));
+            }
         }
     }
 

@@ -98,6 +98,8 @@ impl View {
         match followed {
             Followed::Bundle(bundle) => _ = self.take_bundle(bundle),
             Followed::Record(record) => self.take_record(&record, now),
+            // What comes next is unknown, so its gap is joined to no later one.
+            Followed::Passed(seal) => self.report.handle_gap(seal.header.validator, seal.header.gap, true),
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
             Followed::Answer(validator, answer) => self.take_answer(validator, &answer),
             // The hole shows in the sequence numbers.
@@ -121,6 +123,7 @@ impl View {
     /// Does all the work that is due. `now` need only be steady, not right.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.heads.refresh();
+        self.heads.report_late_starts(&mut self.report);
         self.check_overdue_bundles(now);
         self.list_and_confirm(now);
         self.heads.report_past_perfect(self.unchecked.front().map(|oldest| oldest.floor), &mut self.report);

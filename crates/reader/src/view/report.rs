@@ -35,8 +35,8 @@ impl Report {
     }
 
     /// Takes what each seal declares. A validator with no clients declares a gap in every heartbeat, so
-    /// adjacent gaps are reported as one, up to any seal that has stamps.
-    pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>, has_stamps: bool) {
+    /// adjacent gaps are reported as one, up to any seal that `ends` one, as a seal with stamps does.
+    pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>, ends: bool) {
         let open = &mut self.gaps[validator.as_usize()];
         let ended = match (open.as_mut(), declared) {
             (Some(gap), Some(more)) if gap.to == more.from => {
@@ -45,7 +45,7 @@ impl Report {
             }
             _ => std::mem::replace(open, declared),
         };
-        let closed = open.take_if(|gap| has_stamps || gap.to.since(gap.from) >= GAP_PIECE);
+        let closed = open.take_if(|gap| ends || gap.to.since(gap.from) >= GAP_PIECE);
         self.events.extend(ended.into_iter().chain(closed).map(|gap| Event::Gap(validator, gap)));
     }
 

@@ -181,7 +181,7 @@ fn adjacent_gaps_are_reported_as_one() {
 }
 
 #[test]
-fn a_jump_in_a_log_is_reported_and_a_late_start_is_not() {
+fn a_jump_in_a_log_is_reported() {
     let mut stage = Stage::new();
     for seconds in 0..6 {
         let record = stage.sign(3, at(seconds), Vec::new());
@@ -191,6 +191,15 @@ fn a_jump_in_a_log_is_reported_and_a_late_start_is_not() {
     }
     stage.settle();
     assert_eq!(stage.lines(), [Line::Skipped { validator: ValidatorIndex(3), from: at(2), to: at(5) }]);
+}
+
+#[test]
+fn a_log_that_begins_above_the_horizon_is_reported_as_skipped_up_to_there() {
+    let mut stage = start_mid_log(Begin::Horizon(at(100)), |validator| if validator == 3 { 120 } else { 1 });
+    stage.seal(0..VALIDATORS, at(121), &[]);
+    let mut lines = stage.lines();
+    lines.retain(|line| matches!(line, Line::Skipped { .. }));
+    assert_eq!(lines, [Line::Skipped { validator: ValidatorIndex(3), from: at(100), to: at(120) }]);
 }
 
 #[test]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromValidator, Start, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Record, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Gap, Record, SealHeader, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
 };
-use tallyline_reader::{Begin, Followed, Follower, Options};
+use tallyline_reader::{Begin, Followed, Follower, Line, Options, View};
 
 use crate::stage::{VALIDATORS, at, stamp};
 
@@ -71,6 +71,23 @@ impl Rig {
             let log = &mut self.validators[usize::from(validator)].log;
             log.push(self.sample.record(validator, log.last(), timestamp, stamps.to_vec()));
         }
+    }
+
+    /// A heartbeat that declares all the time since the validator's last seal a gap.
+    fn wake(&mut self, validator: u16, to: Timestamp) {
+        self.seal([validator], to, &[]);
+        let [.., last, new] = &mut self.validators[usize::from(validator)].log[..] else { unreachable!() };
+        let header =
+            SealHeader { gap: Some(Gap { from: last.seal.header.timestamp, to }), ..new.seal.header };
+        new.seal = header.sign(&self.sample.network, &self.sample.validators[usize::from(validator)]);
+    }
+
+    /// What a view that is fed all that was followed tells its user.
+    fn lines(&self) -> Vec<Line> {
+        let mut view = View::new(Arc::new(self.sample.network.clone()), &Options::default());
+        self.followed.iter().for_each(|followed| view.handle_followed(followed.clone(), self.now));
+        view.handle_timeout(self.now);
+        std::iter::from_fn(|| view.poll_event()).map(|event| Line::from(&event)).collect()
     }
 
     fn run(&mut self, length: Duration) {
@@ -221,6 +238,31 @@ fn a_log_that_stays_stuck_is_skipped_if_that_is_allowed() {
     rig.seal([0], at(62), &[]);
     rig.run(ms(100));
     assert_eq!(rig.taken(0), [1]);
+}
+
+/// A validator freezes before it has served a body, wakes 30 s later, and has pruned the body by then.
+#[test]
+fn a_jump_shows_the_gaps_in_the_seals_that_it_passes() {
+    for has_pruned_more in [false, true] {
+        let mut rig = live(&Options::default());
+        rig.seal([0], at(1), &[]);
+        let pruned = rig.stamp(1);
+        rig.bodies.clear();
+        rig.seal([0], at(2), &[pruned]);
+        rig.wake(0, at(32));
+        rig.run(ms(100));
+        if has_pruned_more {
+            rig.seal([0], at(33), &[]);
+            (rig.validators[0].first, rig.validators[0].cursor) = (4, None);
+        } else {
+            rig.run(ms(4000));
+        }
+        rig.seal([0], at(40), &[]);
+        rig.run(ms(2500));
+        let validator = ValidatorIndex(0);
+        let gap = Line::Gap { validator, from: at(2), to: at(32) };
+        assert_eq!(rig.lines(), [gap, Line::Skipped { validator, from: at(1), to: at(40) }]);
+    }
 }
 
 #[test]

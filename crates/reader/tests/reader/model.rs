@@ -134,8 +134,9 @@ proptest! {
 
     /// With no liars, a reader that knows less must say no more than one that knows everything.
     #[test]
-    fn a_reader_that_starts_late_forgets_and_imports_never_overclaims(
+    fn a_reader_that_starts_late_jumps_forgets_and_imports_never_overclaims(
         seed: u64,
+        jumps_in_ten in prop::sample::select(vec![0, 0, 1, 3]),
         start in prop::sample::select(vec![0, 0, 3, 6]),
         memory_bytes in 0..60_000_usize,
     ) {
@@ -152,6 +153,9 @@ proptest! {
         let mut stage = Stage::with(all_knowing.sample.clone(), &Options { memory_bytes, ..Options::default() });
         world.bundles.iter().for_each(|bundle| _ = stage.bundle(bundle.payments()));
         for record in world.shuffle(&all_knowing.logs, start) {
+            if world.random.random_ratio(jumps_in_ten, 10) {
+                continue;
+            }
             stage.show(record);
             if let Some(receipt) = receipts.pop_if(|_| world.random.random_ratio(1, 30)) {
                 stage.view.handle_receipt(&receipt).unwrap();
