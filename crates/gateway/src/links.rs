@@ -69,7 +69,10 @@ impl Wallet {
 
     async fn read(&self, receiver: &mut Receiver, submitter: Submitter, tolls: Tolls) -> Result<(), Error> {
         loop {
-            let payments = arrived(receiver).await?;
+            // What has been read is decoded and held, so in a flood a link is read no further ahead than its credit.
+            let in_flood = self.alarm.lock().is_raised(Instant::now());
+            let enough = if in_flood { self.credit.lock().left() } else { usize::MAX };
+            let payments = arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await?;
             let mut rest = &payments[..];
             while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
                 let covered = self.credit.lock().spend(rest.len());
@@ -120,9 +123,9 @@ impl Wallet {
 
 /// The next submission and any that are already behind it. Links take turns at the relay, and a turn should be
 /// worth as much to one that sends many small frames as to one that sends a large one.
-async fn arrived(receiver: &mut Receiver) -> Result<Vec<Payment>, Error> {
+async fn arrived(receiver: &mut Receiver, enough: usize) -> Result<Vec<Payment>, Error> {
     let ToGateway::Submit(mut payments) = receiver.next().await?;
-    while payments.len() < MAX_BUNDLE_PAYMENTS {
+    while payments.len() < enough {
         tokio::select! {
             biased;
             next = receiver.next() => match next {

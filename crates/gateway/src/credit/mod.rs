@@ -103,6 +103,10 @@ impl Credit {
         covered
     }
 
+    pub(crate) fn left(&self) -> usize {
+        self.payments
+    }
+
     pub(crate) fn is_blamed(&self) -> bool {
         self.blamed
     }
