@@ -37,6 +37,11 @@ run also copied its part from another export, checking it once more, and looked 
 | 20 million, and nothing new | 0.3 s | | 17 MiB |
 
 All ten ran at 134,000 to 274,000 payments a second. The index took 42 bytes a payment. `--check` of all ten took 44 s and 614 MiB.
+
+Against a devnet of six validators, `settle` ran with a pause of 3 s while 3 million payments went through. The shared machine
+carried only about 55,000 a second. Each run took at most 6.6 s and 247 MiB, and 11 to 18 µs of CPU a payment. The 17
+statements rechecked, and held the 2,999,003 payments that an audit confirmed.
+
 Following a live network at its peak was not measured, nor an index too large for the page cache, nor payers who lie about
 `issued_at`, who would cost a lookup for every payment and more compaction.
 
