@@ -85,6 +85,8 @@ def catalogue(n, f, gateways):
         **{name: {"seconds": 15, **changes} for name, changes in shapes.items()},
         "reference": {"seconds": 120},
         "new-payers": {"seconds": 120, "load": ["--shape=new-payers"]},
+        # 14 million accounts, and then 72 million payments missed. It needs a layout with no archive, or a large disk.
+        "long-outage": {"seconds": 760, "load": ["--shape=in-turn"], "faults": [fault("kill", [0], 120, 600)]},
         "frozen": {
             "seconds": 60,
             "host": skews(n, f),

@@ -26,6 +26,8 @@ pub enum Shape {
     Burst,
     /// No payer pays twice.
     NewPayers,
+    /// Every wallet pays in turn, so validators soon hold all the accounts.
+    InTurn,
 }
 
 /// The description of a built-in load.
@@ -83,6 +85,7 @@ impl BuiltIn {
         let hot = random.random_bool(self.hot_share).then_some(self.shape);
         let payer = match hot {
             _ if self.shape == Shape::NewPayers => number,
+            _ if self.shape == Shape::InTurn => number % self.wallets,
             Some(Shape::HotPayer) => 0,
             _ if random.random_bool(BUSY_PAYERS_SHARE) => zipf(self.wallets, random),
             _ => random.random_range(0..self.wallets),
