@@ -56,6 +56,8 @@ class Run:
         self.visitor = Visitor(self.host, layout.readers[0], args.port)
         self.folder = args.work / "run"
         self.net, self.results = self.folder / "net", self.folder / "results"
+        # Not among the results, since at 150 validators these receipts take tens of megabytes.
+        self.own_rivals, self.rivals = self.folder / "own-rivals", self.folder / "rivals"
         self.processes, self.notes, self.placed, self.start = {}, {}, {}, 0
 
     def lab(self, command, *options):
@@ -92,6 +94,7 @@ class Run:
         scenario = self.scenario
         shutil.rmtree(self.folder, ignore_errors=True)
         self.results.mkdir(parents=True)
+        self.rivals.mkdir()
         (self.folder / "faults.json").write_text(json.dumps(scenario.faults))
         # New keys, so that what is left of the last network on a slower machine cannot join this one.
         options = [f"--dir={self.net}", f"--seed={self.seed}", f"--base-port={self.args.port + 1}", "--json"]
@@ -112,7 +115,8 @@ class Run:
         """Starts this machine's nodes and reader, and agrees with the others on when the load begins."""
         self.start_nodes()
         if self.host in self.layout.readers:
-            self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), "--until-told")
+            options = ["--until-told", f"--rivals={self.rivals}", f"--faults={self.folder}/faults.json"]
+            self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), *options)
         deadline = time.monotonic() + READY_S
         for command in {"host", "watch"} & set(self.processes):
             output = self.processes[command].stdout
@@ -128,6 +132,7 @@ class Run:
         if self.host in loads:
             options = [f"--shard={loads.index(self.host)}/{len(loads)}", f"--patience-s={scenario.patience_s}"]
             options.append(f"--presign={math.ceil(scenario.rate / len(loads) * scenario.signed_s)}")
+            options.append(f"--save-rivals={self.own_rivals}")
             self.lab("load", *self.recording(), *self.workload(), self.saving("load"), *options)
         if scenario.flood and self.host == self.layout.attackers[0]:
             self.lab("flood", f"--dir={self.net}", f"--kind={scenario.flood}", *self.workload(), self.saving("flood"))
@@ -165,9 +170,13 @@ class Run:
         with suppress(FileNotFoundError):
             saved = json.loads((self.results / f"load-{self.host}.json").read_text())
             receipts = saved["paid"]["tally"]["honest_confirmed"]
+            self.visitor.offer(self.name, self.own_rivals.read_bytes())
         longest_s = scenario.lead_s + scenario.seconds + scenario.patience_s + 10
         paid = self.meet("paid", receipts, self.layout.loads + self.layout.attackers, longest_s)
         receipts = sum(paid["values"].values())
+        if "watch" in self.processes:
+            with ThreadPoolExecutor(4) as pool:
+                list(pool.map(self.take_rivals, self.layout.loads))
         self.tell("watch", receipts)
         if self.host in self.layout.archives:
             self.await_archive(receipts)
@@ -177,6 +186,11 @@ class Run:
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
         self.stop()
+
+    def take_rivals(self, host):
+        """Fetches a shard's receipts of double spends, in which a liar may have a vote that it put in no log."""
+        if receipts := self.visitor.take(self.name, host):
+            (self.rivals / host).write_bytes(receipts)
 
     def url(self, node):
         port = (self.net / "config" / f"{node}.toml").read_text().split("[http]")[1].split('"')[1].split(":")[1]

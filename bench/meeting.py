@@ -1,6 +1,6 @@
 """How the machines of a run keep in step: they meet at one of them, and leave their results there.
 
-Only numbers and result files pass this way. Nothing is authenticated, so it is for a private network.
+Only numbers, receipts and result files pass this way. Nothing is authenticated, so it is for a private network.
 """
 
 import http.client
@@ -22,6 +22,8 @@ class Venue(ThreadingHTTPServer):
     def __init__(self, port, folder):
         super().__init__(("", port), Visit)
         self.folder, self.meetings, self.changed = folder, {}, threading.Condition()
+        #: What each machine last offered to the others, and in which run.
+        self.offers = {}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def attend(self, name, host, value, needed, patience_s):
@@ -42,21 +44,36 @@ class Venue(ThreadingHTTPServer):
 
 class Visit(BaseHTTPRequestHandler):
     def do_POST(self):
-        self.answer(self.server.attend(**json.loads(self.body())))
+        self.answer(json.dumps(self.server.attend(**json.loads(self.body()))).encode())
 
     def do_PUT(self):
-        run, host = re.fullmatch(r"/(\w[\w.-]*)/(\w[\w.-]*)", self.path).groups()
-        (self.server.folder / run).mkdir(parents=True, exist_ok=True)
-        (self.server.folder / run / f"{host}.tar.zst").write_bytes(self.body())
-        self.answer(True)
+        kind, run, host = self.subject()
+        if kind == "offer":
+            self.server.offers[host] = run, self.body()
+        else:
+            (self.server.folder / run).mkdir(parents=True, exist_ok=True)
+            (self.server.folder / run / f"{host}.tar.zst").write_bytes(self.body())
+        self.answer(b"")
+
+    def do_GET(self):
+        _, run, host = self.subject()
+        offered_in, offer = self.server.offers.get(host, (None, None))
+        self.answer(offer if offered_in == run else b"")
+
+    def subject(self):
+        return re.fullmatch(r"/(offer|results)/(\w[\w.-]*)/(\w[\w.-]*)", self.path).groups()
 
     def body(self):
-        return self.rfile.read(int(self.headers["Content-Length"]))
+        length = int(self.headers["Content-Length"])
+        if len(body := self.rfile.read(length)) < length:
+            raise ConnectionError("the request was cut short")
+        return body
 
-    def answer(self, value):
+    def answer(self, body):
         self.send_response(200)
+        self.send_header("Content-Length", len(body))
         self.end_headers()
-        self.wfile.write(json.dumps(value).encode())
+        self.wfile.write(body)
 
     def log_message(self, *_):
         pass
@@ -71,10 +88,17 @@ class Visitor:
     def meet(self, name, value, needed, patience_s):
         """Returns the meeting's `time` by the venue's clock, everybody's `values`, and who was `missing`."""
         visit = {"name": name, "host": self.host, "value": value, "needed": needed, "patience_s": patience_s}
-        return self.ask("POST", "/", json.dumps(visit).encode(), patience_s + 30)
+        return json.loads(self.ask("POST", "/", json.dumps(visit).encode(), patience_s + 30))
+
+    def offer(self, run, data):
+        self.ask("PUT", f"/offer/{run}/{self.host}", data, 15)
+
+    def take(self, run, host):
+        """What `host` has offered in this run, which may be nothing."""
+        return self.ask("GET", f"/offer/{run}/{host}", None, 15)
 
     def leave(self, run, results):
-        self.ask("PUT", f"/{run}/{self.host}", results, 15)
+        self.ask("PUT", f"/results/{run}/{self.host}", results, 15)
 
     def ask(self, method, path, body, patience_s):
         deadline = time.monotonic() + patience_s
@@ -82,9 +106,10 @@ class Visitor:
             connection = http.client.HTTPConnection(*self.address, timeout=2 * POLL_S)
             try:
                 connection.request(method, path, body)
-                if answer := json.load(connection.getresponse()):
+                # A meeting that is not over yet is answered with null.
+                if (answer := connection.getresponse().read()) != b"null":
                     return answer
-            except (OSError, ValueError, http.client.HTTPException):
+            except (OSError, http.client.HTTPException):
                 time.sleep(0.1)
             finally:
                 connection.close()

@@ -32,3 +32,10 @@ only while a fault lasts, not on the reader's word.
 
 **A race in the lab itself.** One power loss ended with a validator exiting by itself. The lab sends SIGUSR2 and then SIGCONT, in
 case the validator is paused. If it had stopped itself between the two, it woke on a dead disk, and rightly gave up. It now stops again.
+
+**The same on several machines.** There nothing showed readers those receipts, and `liars` failed with 26 double spends unconfirmed
+at each of two readers. Each had a receipt and eight of the nine votes needed, and the equivocator's log held the other payment.
+Now the shards' receipts go by way of the meeting to the readers, which apply the same rule. All are sent, since only a reader knows
+which it lacks; asking first would save bytes and cost a second exchange (not measured). On loopback, with 11 validators at 20,000 a
+second, the run failed before with 12 unconverged, and passes with 15 receipts shown to each reader. If the readers get the receipts but
+are not told who lied, it still fails, as it must.

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use tallyline_devnet::Manifest;
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{Timestamp, wire};
 use tallyline_service::{config, load_network};
 
 use super::options::{LoadOptions, signer};
@@ -48,6 +48,9 @@ pub struct Args {
     /// Save the fleet's measurements for `merge`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Save the receipts of double spends, for `watch --rivals`
+    #[arg(long, value_name = "FILE")]
+    save_rivals: Option<PathBuf>,
     #[command(flatten)]
     load: LoadOptions,
 }
@@ -75,6 +78,10 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let presigned = load.presign(workload, signer, args.start_at)?;
     let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
     let nodes = nodes.into_iter().map(|(name, node)| (name, node.samples())).collect();
+    if let Some(path) = &args.save_rivals {
+        std::fs::write(path, wire::encode(&goal.rivals))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let mut parts = readers.finish(&goal).await?;
     parts.push(Part::Hosted(Hosted { nodes, crashed: Vec::new() }));
 

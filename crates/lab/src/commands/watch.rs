@@ -1,17 +1,18 @@
 //! `watch`: a full reader that measures itself.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyline_protocol::{Timestamp, wire};
+use tallyline_protocol::{Receipt, Timestamp, wire};
 use tallyline_reader::{Begin, Options};
 use tallyline_service::{Shutdown, load_network};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::clock::{self, parse_seconds};
+use crate::faults::Faults;
 use crate::history::{Sampler, Writer, unused_file};
 use crate::payee::{Goal, Payee};
 use crate::report::{Part, Reader, Window};
@@ -42,6 +43,13 @@ pub struct Args {
     /// it has confirmed as many or comes no nearer
     #[arg(long, conflicts_with_all = ["seconds", "supervised"])]
     until_told: bool,
+    /// A folder that by then holds every shard's `--save-rivals`. It is shown those receipts for which it lacks
+    /// only votes that the faults hid
+    #[arg(long, value_name = "DIR", requires_all = ["until_told", "faults"])]
+    rivals: Option<PathBuf>,
+    /// The faults that `host` was given
+    #[arg(long, value_name = "FILE", requires = "rivals")]
+    faults: Option<PathBuf>,
     /// Tells its history from other readers'
     #[arg(long, default_value = "0")]
     name: String,
@@ -69,8 +77,12 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     let save =
         |watched| args.save.as_ref().map(|path| Part::Watched(Box::new(watched)).save(path)).transpose();
     if args.until_told {
-        let receipts = await_order(&mut payee, start).await?.parse().context("that is not a number")?;
-        payee.catch_up(Goal::honest(receipts)).await;
+        let faults = Faults::load(args.faults.as_deref())?;
+        let honest = await_order(&mut payee, start).await?.parse().context("that is not a number")?;
+        let rivals = args.rivals.as_deref().map(read_rivals).transpose()?.unwrap_or_default();
+        // Only a fault that never ends excuses a validator's absence now.
+        let (liars, struck) = (faults.liars(), faults.struck_at(Duration::MAX));
+        payee.catch_up(Goal { honest, rivals, liars, struck }).await;
         return save(payee.finish().await?).map(drop);
     }
     let (shutdown, mut save_at) = (Shutdown::on_signals()?, start);
@@ -84,6 +96,16 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     let watched = payee.finish().await?;
     super::print(&Reader::of(&watched, Window { start, end: clock::now() }, 0), json)?;
     save(watched).map(drop)
+}
+
+fn read_rivals(folder: &Path) -> Result<Vec<Receipt>> {
+    let read = |path: &Path| anyhow::Ok(wire::decode::<Vec<Receipt>>(&std::fs::read(path)?)?);
+    let mut rivals = Vec::new();
+    for entry in std::fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
+        let path = entry?.path();
+        rivals.extend(read(&path).with_context(|| format!("cannot read {}", path.display()))?);
+    }
+    Ok(rivals)
 }
 
 async fn await_order(payee: &mut Payee, start: Timestamp) -> Result<String> {
