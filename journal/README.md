@@ -38,6 +38,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Links
 
 - [Links](links.md): TLS 1.3 with raw keys, and what the fan-out costs.
+- [The slow first second](cold-start.md): it was the kernel's receive window.
 - [Floods](floods.md): each kind of attack on each port, before and after.
 
 ## Readers
