@@ -23,7 +23,37 @@ Two findings, both needing a faulty witness, and both now tests in `crates/valid
 - A checkpoint that named a shard which does not exist made replay panic.
 - An acknowledgement in place of the entries asked for ended a refill early.
 
-Not fuzzed: TLS framing, HTTP, config files, the wallet's event stream, and the archive's and the bank's own files.
+## Ports and files
+
+Every place that decodes bytes from elsewhere was then listed, and those with no target got one. Where a port or a folder is the
+way in, the target runs the real nodes in its own process. That is slow, but nothing is imitated. Each ran for 621 s on a busy
+machine, with no finding in that last run.
+
+| Target | What it reaches | Thousands of runs |
+|---|---|---|
+| `frames` | Length prefixes and farewells, cut anywhere, with every read cancelled | 154,869 |
+| `handshake` | Either side of TLS, up to where a key is needed | 829 |
+| `requests` | Greetings and requests on a validator's, a gateway's and an archive's links | 69 |
+| `http_gateway`, `http_archive`, `http_bank` | Paths, parameters, cursors, headers and bodies | 659, 532, 707 |
+| `answers` | The JSON that wallets read from archives and banks | 24,703 |
+| `event_stream` | A till's stream | 6,456 |
+| `config_files` | Every role's config, both kinds of key file, a devnet's plan and manifest | 4,333 |
+| `purse_entries` | Any entries in a purse's log | 78,810 |
+| `wallet_files`, `bank_files` | Flipped, zeroed, cut and missing files of a purse, a till and a bank | 42, 19 |
+
+The findings were all in how fjall takes damage, and are tests in `crates/bank/tests/service.rs` and `crates/wallet/tests/liars.rs`:
+
+- **A keyspace that lacks one file is deleted, and made again empty.** Losing the sums loses deposits, and losing the names of
+  credits would count them twice. A bank and a till now refuse to start.
+- **A list of files is read without its checksum.** One made a till ask for 141 GB. `store::Manifests` now checks first.
+- **No checksum covers a batch's place in the journal.** A bank showed a limit of 0, since an older row hid its deposit. That is
+  caught now for a deposit that the count of orders also misses. **It is not caught in general:** such damage to a credit's batch
+  would leave an old row in force until `books` is removed and rebuilt.
+
+Writing `purse_entries` showed that replay panicked on an entry for a payment that it did not hold. That is now an error.
+
+Not fuzzed: the PEM files for HTTPS, which go straight to rustls; the lab's own files; and what the relay and the reader do with
+a liar's messages once decoded, which is the simulator's part. `bank_files` has deposits but no credits.
 
 ## Exports and statements
 
