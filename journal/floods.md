@@ -60,11 +60,48 @@ only one that has been quiet for 2 s goes. HTTP uses the same rule. Handshakes h
 shown by tests, not by the table, whose honest links were open before the flood.
 
 **The kernel held megabytes for each deaf client.** Strangers' unsent bytes are now capped at 128 KiB. Peak TCP memory
-under `deaf`, the attackers' included, went from 9.7 and 11 GiB to 3.8 and 7.3. Receive buffers are left to the kernel,
-since a fixed size would cap a distant wallet's link.
+under `deaf`, the attackers' included, went from 9.7 and 11 GiB to 3.8 and 7.3.
+
+## Clients that never read, again
+
+A profile and the kernel's count of each socket, at 40,000 a second under `deaf`, showed four costs.
+
+- **The attackers' own**, which is the largest: over a core, most of it the kernel clearing pages for 3 to 4 GB of their send
+  buffers. They share the machine, so that comes out of the nodes' cores. The flood was left as it is.
+- **An honest link waited its turn among known forgers.** A link that is new during a flood shared one toll with 128 of them.
+  Blamed links now have a toll of their own. The first second's p99 went from 377 to 95 ms, in one run each.
+- **Receive buffers had been left to the kernel**, which grew them to 644 MB over six validators. Now a stranger's window is
+  64 KiB at a validator or an archive and over HTTP, and 512 KiB on a gateway's links: 64 MB. At a round trip of 80 ms that should
+  limit one link to about 3,500 and 28,000 payments a second; not measured.
+- **A validator read and copied a megabyte for each deaf link.** A stranger's queue is now 128 KiB, and a validator's memory under
+  the flood went from 497 to 287 MiB. Strangers' reads from disk rest three times as long as they took, and in a flood a gateway
+  reads no further ahead than a link's credit.
+
+Below is the slowest honest payment in ms, in every run of three series. All payments were confirmed in all of them. Nodes, wallets
+and attackers were held to 12 cores of a shared machine, **which other work was not kept from**. In brackets are the cores that it took,
+where that was measured. No history was checked. Only the second and third series have the limit on reading ahead.
+
+| Load | Flood | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| 6 validators, 80,000/s, 8 s | `deaf` at `132d720`, alternately | **3,839** | 858 | **2,676** | **13,970** | **1,859** |
+| | `deaf` | 352 | 302 | **3,166** | **2,966** | 974 |
+| | `forged-links` | 161 | 187 | 749 | 129 | 350 |
+| | `status` | 122 | 161 | 129 | 198 | 420 |
+| 6 validators, 60,000/s, 8 s | `deaf` | 337 (1.8) | **2,756** (6.0) | **10,259** (7.6) | **20,617** (8.0) | 274 (1.6) |
+| | `forged-links` | 146 (1.0) | **2,573** (4.6) | **3,833** (8.3) | **4,519** (7.6) | **2,696** (5.0) |
+| | `status` | 115 (0.2) | **1,549** (6.7) | **5,862** (8.5) | **7,115** (4.8) | 551 (3.2) |
+| 11 validators, 20,000/s, 6 s | `deaf` | 145 (2.2) | 228 (3.8) | 117 (3.2) | 256 (3.4) | 74 (1.7) |
+
+So the load that missed before now holds, and **the promise is not shown at higher rates**. 80,000 a second takes about ten of the
+twelve cores with no flood. In every miss the wallets themselves sent at least 300 ms late at p99, and in the second series every miss
+had lost over a third of its cores. Payees fared worse than payers when cores were short: up to 5 s where payers stayed under 1.
+The older build also lacks other changes of the same day.
 
 ## What remains
 
+- Strangers' links are bounded to one thread of a validator, but that thread has the same priority as the rest. Readers are
+  strangers too, and lowering it was not tried.
+- A gateway holds a frame of up to 1 MB for each of its 4,096 links.
 - More than 256 addresses, each with a busy link, still keep other strangers from a validator. Listed keys get in.
 - Strangers share one budget for signatures, so forgers slow wallets that go straight to validators. Not measured.
 - A gateway's credit is by link. Replays less than 500 ms old count as new, and so does a receipt with a postdated vote.

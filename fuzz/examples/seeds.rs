@@ -186,8 +186,8 @@ fn main() {
         cursor: String::new(),
         more: false,
         caught_up_to: Timestamp::ZERO,
-        extract: Base64(encode(&extract(index % 4)).into()),
-        proofs: vec![Base64(proof.encode(network()).into())],
+        extract: Base64(encode(&extract(index % 4))),
+        proofs: vec![Base64(proof.encode(network()))],
     };
     write("feed_page", proofs().iter().enumerate().map(|proof| serde_json::to_string(&page(proof)).unwrap()));
 }
