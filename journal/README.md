@@ -34,6 +34,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
 - [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
 - [The log on disk](log-on-disk.md): its format, and making syncs cheap.
+- [A validator's CPU](validator-cpu.md): larger batches when behind, and checking no copy twice.
 
 ## Links
 

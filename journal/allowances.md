@@ -47,12 +47,12 @@ The one slow run was not explained, and may have been the machine.
 
 ## Why carried
 
-- The most that sent once can save is 9% of a validator's CPU with IFMA and 21% without. When payers are new it costs 10% and 4%,
+- The most that sent once can save is 9% of a validator's CPU with IFMA and 21% without. When nearly all are new it costs 10% and 4%,
   and the peak has to be carried then too.
 - To know every payer a validator must keep them all, since a payment's id covers its allowance. That is 1,808 MiB for 14 million
   (measured in one process, commit `26616ff`), more than its whole budget.
 - A smaller table does little. Drawing 29 million payers from the lab's uneven distribution, 6% had paid within the last quarter of a
-  million payments, 12% within a million, and 29% within four million. With IFMA it breaks even at about a half.
+  million payments, 12% within a million, and 29% within four million. By the rows above, with IFMA it takes about a half to break even.
 - What a validator can vote on would depend on what it had been told before. One that was away is sent bundles twice, just when it is needed.
 
 ## The wrong guess

@@ -58,7 +58,7 @@ BLS is the real rival. **At 150 validators it is the best for wallets:** a twent
 
 - Signatures add up only if all are over one message, and each validator's timestamp differs. So its receipt has no sway range. It proves
   finality and nothing about order, and a reader cannot take it as votes.
-- It costs a validator about 0.2 ms a bundle: 8% and 18% more CPU above. At the peak's 2,500 bundles a second that would be 3 to 4 µs a payment
+- It costs a validator about 0.2 ms a bundle: 18% and 7% more CPU above. At the peak's 2,500 bundles a second that would be 3 to 4 µs a payment
   on top of 11, and validators' CPU is what the network runs out of first.
 - It needs a second kind of key, and an archive cannot make one from the log.
 
