@@ -14,6 +14,7 @@ use tallyline_protocol::{Payment, PaymentId, Timestamp};
 
 use crate::cadence::Cadence;
 use crate::options::{Options, ms};
+use crate::window::RATION_PAYMENTS;
 
 /// An origin stays trusted while fewer than one of this many of its payments is forged.
 const FORGERY_COST: i32 = 64;
@@ -90,10 +91,16 @@ impl Intake {
     /// When the next bundle of a line should be cut, if anything waits in it.
     pub fn due(&self, standing: Standing) -> Option<Timestamp> {
         let line = &self.lines[standing as usize];
-        let oldest = line.lanes[line.turns.front()?][0].since;
+        let oldest = line.next_since()?;
         let is_full = line.waiting >= self.full(standing);
         let due = if is_full { oldest } else { line.cadence.due(line.waiting, oldest) };
         Some(due.max(line.resting_until))
+    }
+
+    /// Whether a line has gathered all that a rationed relay can wait for, without having to shed it.
+    pub fn is_worth_a_ration(&self, now: Timestamp, standing: Standing) -> bool {
+        let (line, patience) = (&self.lines[standing as usize], ms(self.options.max_wait_ms) * 2 / 3);
+        line.waiting >= RATION_PAYMENTS || line.next_since().is_some_and(|since| now.since(since) >= patience)
     }
 
     /// Takes the payments of the next bundle from a line that has some, with one turn for each lane.
@@ -183,6 +190,11 @@ impl Line {
     fn new(options: &Options) -> Self {
         let (lanes, turns, waiting, resting_until) = Default::default();
         Self { lanes, turns, waiting, cadence: Cadence::new(options), resting_until }
+    }
+
+    /// When the payment that is next to be served came.
+    fn next_since(&self) -> Option<Timestamp> {
+        Some(self.lanes[self.turns.front()?][0].since)
     }
 
     fn push(&mut self, waiting: Waiting) {

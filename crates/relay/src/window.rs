@@ -8,6 +8,11 @@
 //! A stall is not an overload: the validators that still run can do the work now, and refusing it only brings it
 //! back later as retries. So time in which nothing finishes is excused, up to a bound, and the excuse wears off
 //! at a pace that the backlog has to match. Validators that are merely too slow earn none.
+//!
+//! Once so many validators say `Busy` that no quorum is left, the relay is *rationed*. Each drops different bundles,
+//! and charges for a small one as for a larger, so what is sent beyond their rate spoils the rest. The limit then
+//! holds whether or not anything is late, and what is always allowed shrinks to one bundle, since every relay takes
+//! that much. Liars are too few to bring this about.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +23,13 @@ use crate::options::ms;
 
 /// Always allowed, so that a stalled relay finds out when the stall is over.
 const LEAST_PAYMENTS: usize = 512;
+/// The same while rationed, and the size of a bundle that then does not wait: twice what validators charge for any.
+pub(crate) const RATION_PAYMENTS: usize = 32;
+/// How long rationing outlasts the last `Busy`. It is brief at first, since the trouble may be over.
+const BRIEF_RATION: Duration = ms(400);
+/// If it is needed again within [`RELAPSE`] of its end, it was rationing that had stopped the `Busy`s.
+const LONG_RATION: Duration = ms(60_000);
+const RELAPSE: Duration = ms(5000);
 /// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
 const STEPS: usize = 16;
 /// A shorter silence is only the time between two bundles.
@@ -36,6 +48,8 @@ pub(crate) struct Window {
     /// How much of the present delay is due to stalls that have ended.
     excused: Duration,
     limited_until: Timestamp,
+    rationed_until: Option<Timestamp>,
+    rationed_for: Duration,
 }
 
 impl Window {
@@ -48,6 +62,8 @@ impl Window {
             finished_at: Timestamp::ZERO,
             excused: Duration::ZERO,
             limited_until: Timestamp::ZERO,
+            rationed_until: None,
+            rationed_for: BRIEF_RATION,
         }
     }
 
@@ -60,30 +76,42 @@ impl Window {
         self.total += payments;
     }
 
+    /// The validators that have not lately said `Busy` are fewer than a quorum.
+    pub fn ration(&mut self, now: Timestamp) {
+        self.rationed_for = match self.rationed_until {
+            Some(until) if now < until => self.rationed_for,
+            Some(until) if now < until + RELAPSE => LONG_RATION,
+            _ => BRIEF_RATION,
+        };
+        self.rationed_until = Some(now + self.rationed_for);
+    }
+
+    pub fn is_rationed(&self, now: Timestamp) -> bool {
+        self.rationed_until.is_some_and(|until| now < until)
+    }
+
     /// How many payments the next bundle may have, given when the oldest flight left and how many are in flight.
-    /// Validators that are `shedding` have said that they are overloaded, so nothing is excused.
-    pub fn room(
-        &mut self,
-        now: Timestamp,
-        oldest: Option<Timestamp>,
-        shedding: impl FnOnce() -> bool,
-        load: impl FnOnce() -> usize,
-    ) -> usize {
+    pub fn room(&mut self, now: Timestamp, oldest: Option<Timestamp>, load: impl FnOnce() -> usize) -> usize {
         self.forget(now);
         let delay = now.since(oldest.unwrap_or(now));
         self.excused = self.excused.min(delay);
         let excuse = self.excuse(now, oldest.unwrap_or(now));
-        let is_late = delay > self.target + excuse || delay > self.target && shedding();
+        let is_late = delay > self.target + excuse;
         let is_still_out = now < self.limited_until && oldest.is_some() && self.total == 0;
         if is_late || is_still_out {
             // Lifting the limit at the first good news would let all that waits rush in, and make it late again.
             self.limited_until = now + self.target;
         }
-        if now >= self.limited_until {
-            return usize::MAX;
+        if self.is_rationed(now) && delay > BRIEF_RATION {
+            // One of many relays seldom hears `Busy`, and must not rush in while its bundles still queue.
+            self.rationed_until = self.rationed_until.max(Some(now + BRIEF_RATION));
         }
-        let limit = LEAST_PAYMENTS + self.total;
-        if load() < limit { limit / STEPS } else { 0 }
+        let limit = match (self.is_rationed(now), now < self.limited_until) {
+            (true, _) => RATION_PAYMENTS + self.total,
+            (false, true) => LEAST_PAYMENTS + self.total,
+            (false, false) => return usize::MAX,
+        };
+        if load() < limit { RATION_PAYMENTS.max(limit / STEPS) } else { 0 }
     }
 
     /// How late a bundle that left at `sent_at` may be through stalls, the present one included.

@@ -22,8 +22,7 @@ impl Dispatcher {
                 self.heard(now, from, root, false);
                 // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
                 if rejection == Rejection::Busy {
-                    self.peers[from.as_usize()].was_busy(now);
-                    self.owe(from, &root);
+                    self.take_busy(now, from, &root);
                 }
             }
             FromValidator::Body(root, body) => {
@@ -41,6 +40,14 @@ impl Dispatcher {
     fn heard(&mut self, now: Timestamp, from: ValidatorIndex, root: BundleRoot, queued: bool) {
         for lost in self.peers[from.as_usize()].heard(now, root, queued) {
             self.owe(from, &lost);
+        }
+    }
+
+    fn take_busy(&mut self, now: Timestamp, from: ValidatorIndex, root: &BundleRoot) {
+        self.peers[from.as_usize()].was_busy(now);
+        self.owe(from, root);
+        if self.peers.iter().filter(|peer| !peer.is_shedding(now)).count() < self.network.quorum().size() {
+            self.window.ration(now);
         }
     }
 

@@ -77,6 +77,9 @@ impl Dispatcher {
 
     fn next_pack(&mut self, now: Timestamp, standing: Standing) -> Option<Work> {
         self.intake.due(standing).filter(|&due| due <= now)?;
+        if self.window.is_rationed(now) && !self.intake.is_worth_a_ration(now, standing) {
+            return None;
+        }
         let room = Some(self.room(now)).filter(|&room| room > 0)?;
         let batch = self.intake.cut(now, standing, room);
         self.jobs.packing += batch.len();

@@ -164,9 +164,8 @@ impl Dispatcher {
             }
         }
         let oldest = self.flights.values().find(|flight| flight.load() > 0).map(|flight| flight.sent_at);
-        let willing = || self.peers.iter().filter(|peer| !peer.is_shedding(now)).count();
         let load = || self.jobs.packing + self.flights.values().map(Flight::load).sum::<usize>();
-        self.window.room(now, oldest, || willing() < self.network.quorum().size(), load)
+        self.window.room(now, oldest, load)
     }
 
     /// Forgets a flight, and gives up on any payments that are still open in it.

@@ -23,6 +23,7 @@ fn plan(stall: Stall, for_ms: u64, then_ms: u64) -> Plan {
         validators: 6,
         slow_percent: &[],
         recent_payments: Pace::default().recent_payments,
+        quota_per_s: None,
         stall,
         stall_ms,
         load_ms,
@@ -55,6 +56,12 @@ fn gateway_dies_in_overload() -> Plan {
         stall_ms: 4000..4000,
         ..plan(Stall::GatewayDies, 0, 10_000)
     }
+}
+
+/// Validators could check far more, but allow the gateways only `quota_per_s`, and are offered twice that.
+fn rationed(gateways: usize, quota_per_s: u32) -> Plan {
+    let quota = Plan { quota_per_s: Some(quota_per_s), ..plan(Stall::Nothing, 0, 19_000) };
+    Plan { gateways, payments_per_s: 2 * quota_per_s, ..quota }
 }
 
 fn run(plan: Plan) -> Figures {
@@ -103,6 +110,24 @@ fn a_lasting_overload_is_shed_and_confirms_at_capacity() {
     let figures = run(overload());
     assert!(figures.counts.busy > 0);
     assert!(figures.confirmed_during(2000..6000) >= 4 * 11_000);
+}
+
+/// Retries come a few at a time, and a validator charges for each bundle as for 16 payments.
+#[test]
+fn gateways_that_exceed_a_quota_confirm_at_its_rate_until_the_backlog_is_gone() {
+    for (gateways, least_percent) in [(2, 90), (4, 90), (16, 75)] {
+        let figures = run(rationed(gateways, 800));
+        assert!(figures.counts.busy > 0);
+        for span_ms in [5000..20_000, 20_000..35_000] {
+            assert!(figures.confirmed_during(span_ms) >= 15 * 800 * least_percent / 100);
+        }
+    }
+}
+
+#[test]
+fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
+    let figures = run(Plan { payments_per_s: 400, load_ms: 35_000, ..rationed(4, 800) });
+    assert!(figures.latency_ms(100, 20_000..) < 300);
 }
 
 #[test]

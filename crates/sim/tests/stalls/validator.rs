@@ -53,8 +53,8 @@ impl Validator {
         }
     }
 
-    pub fn handle(&mut self, now: Duration, gateway: usize, request: ToValidator, checked: &Checked) {
-        let (client, sender) = (Client(gateway as u64), Sender::Listed(gateway));
+    pub fn handle(&mut self, now: Duration, from: (Client, Sender), request: ToValidator, checked: &Checked) {
+        let (client, sender) = from;
         match request {
             ToValidator::Submit(root, body) => {
                 self.intake.handle_submission(Submission { client, sender, root, body }, now);

@@ -13,7 +13,7 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, FromGateway, FromValidator};
 use tallyline_protocol::{Payment, SecretKey, Terms, ValidatorIndex};
 use tallyline_relay::{self as relay, Done, Origin, Output};
-use tallyline_validator::rules::{Pace, Quotas};
+use tallyline_validator::rules::{Client, Pace, Quotas, Sender};
 use tallyline_wallet::{self as wallet, CourierOptions, Outcome, Submission};
 
 use crate::figures::Figures;
@@ -55,6 +55,8 @@ pub struct Plan {
     pub slow_percent: &'static [u32],
     /// How many payments a validator keeps the votes of.
     pub recent_payments: usize,
+    /// If set, the validators do not know the gateways, and this is what they allow strangers in a second.
+    pub quota_per_s: Option<u32>,
     pub stall: Stall,
     pub stall_ms: Range<u64>,
     pub load_ms: u64,
@@ -127,6 +129,7 @@ impl World {
         let mut quotas = Quotas::default();
         quotas.waiting_payments = scaled(quotas.waiting_payments);
         quotas.checked_payments = scaled(quotas.checked_payments);
+        quotas.stranger_payments_per_s = plan.quota_per_s.unwrap_or_default();
         let pace = Pace { recent_payments: plan.recent_payments, ..Pace::default() };
         let validator = |index: usize| {
             let slow = plan.slow_percent.get(index).map(|percent| plan.payments_per_s * percent / 100);
@@ -256,12 +259,11 @@ impl World {
             while !self.is_link_stalled(gateway, index)
                 && let Some(frame) = arrived(&mut self.gateways[gateway].to_validators[index], self.now)
             {
-                self.validators[index].handle(
-                    self.now,
-                    gateway,
-                    wire::decode(&frame).unwrap(),
-                    &self.checked,
-                );
+                let client = Client(gateway as u64);
+                let sender =
+                    self.plan.quota_per_s.map_or(Sender::Listed(gateway), |_| Sender::Stranger(client));
+                let request = wire::decode(&frame).unwrap();
+                self.validators[index].handle(self.now, (client, sender), request, &self.checked);
             }
         }
         let hears_witness = index != 0 || !self.is_stalled(Stall::Witness);
