@@ -26,6 +26,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Counting votes](counting-votes.md): a million votes a second, checked once and late.
 - [Duplicates](duplicates.md): answering a payment that comes again with its first votes.
 - [Overload](gateway-overload.md): what is shed and when; stragglers and forgers.
+- [Rationing](rationing.md): why a relay collapsed under a quota, and how it now keeps to one.
 - [Sparing slow validators](sparing-slow-validators.md): sharing the one vote that a quorum can do without.
 - [Recovering from a stall](recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it.
 
@@ -45,6 +46,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Readers
 
 - [Following](reader-following.md): 150 logs in step, and whom to ask for a body.
+- [Jumps and gaps](jumps-and-gaps.md): what a reader says about a stretch of a log that it skips.
 - [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
 - [The pipeline](reader-pipeline.md): keeping up on real machines.

@@ -28,6 +28,7 @@ told `Busy`. So there is one rule for shedding, whether the bottleneck is the va
 and a client that asks for less than its share is not shed at all.
 
 A stall of up to 2 s no longer counts as lateness: see [recovering from a stall](recovering-from-a-stall.md).
+When validators say `Busy`, the limit is tighter: see [rationing](rationing.md).
 
 ## Stragglers
 

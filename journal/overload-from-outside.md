@@ -11,7 +11,7 @@ The network needs a small capacity, the same on any machine.
 
 The second row was the same with a short memory of votes and a long one, so forgetting was the wrong guess. It was already slow at 100 payments a
 second, before the crowd came: the quota seems to charge for each bundle, and retries come in small ones. That is an effect of so small a quota,
-but it shows that a relay which is charged by the bundle can stay collapsed after the load has gone.
+but it shows that a relay which is charged by the bundle can stay collapsed after the load has gone. [Rationing](rationing.md) mended that.
 
 The crowd first had 40 s of patience, and 4,606 of 32,000 were still waiting when it gave up, with the backlog draining steadily. It now has
 as long as the whole crowd needs at the lowest rate that the check accepts.

@@ -1,0 +1,42 @@
+# Rationing a relay that is told `Busy`
+
+**Problem.** With validators held to 800 payments a second by the strangers' quota and offered twice that, gateways fell to about 65 a second
+and stayed there after the load had gone ([overload, from outside](overload-from-outside.md)). In virtual time, four gateways fell to nothing.
+
+**Cause.** Three things fed each other. Retries come a few at a time, and a validator charges for any bundle as for 16 payments. Each relay
+always allowed itself 512 payments in flight, which in such bundles is up to ten seconds of the whole quota. And the limit was lifted whenever
+nothing was late. So validators dropped most bundles, each of them different ones, and what they did stamp ran out of time short of a quorum.
+
+**Rule.** Once the validators that have not lately said `Busy` are fewer than a quorum, the relay is rationed. It keeps in flight only what
+finished in the last 500 ms, plus 32 payments, and a bundle waits for 32 payments or 100 ms. The rest is told `Busy` at the gateway, where it
+has cost the validators nothing. Liars alone are too few to start this. Validators are unchanged: their least charge protects readers.
+
+In virtual time, the share of the quota that was confirmed in seconds 5 to 20 of the overload, and when the last payment was:
+
+| | 2 gateways | 4 | 16 |
+|---|---|---|---|
+| Before | 79%, by 50 s | 61%, never | 12%, not by 80 s |
+| The smaller limit alone | 97%, by 45 s | 96%, by 50 s | 77%, not by 80 s |
+| **With fuller bundles, as built** | 98%, slowest 40 s | 96%, slowest 42 s | 79%, slowest 55 s |
+
+With real processes on a shared machine, default bundle timing, one run each. The load lasts for the first 20 s:
+
+| Confirmed a second, in each 10 s | | | | | | Receipts of 32,000 |
+|---|---|---|---|---|---|---|
+| Before | 484 | 602 | 114 | 66 | 65 | 9,392 after 60 s |
+| Rationed | 781 | 802 | 621 | 609 | 597 | All, the slowest in 52 s |
+
+**What failed.**
+
+- Re-sending dropped bundles oldest first, so that validators would agree on which to stamp. It made no difference, and is not kept.
+- Rationing for 5 s after the last `Busy`. It slowed service after an outage, which a test of the relay caught. And a load that fits the quota
+  only in full bundles relapsed every 8 s. Now it lasts 400 ms, or 60 s if it is needed again within 5 s.
+- Letting those 400 ms end while bundles still queued. One of sixteen relays seldom hears `Busy`, and they rushed in too early.
+
+**Limits.**
+
+- A relay learns of a quota only by exceeding it. Sixteen gateways confirm almost nothing for the first 4 s. At half of the quota in small
+  bundles, payments take seconds at first (up to 1.6 s with real processes and 5.6 s in virtual time), and the same must be expected each time
+  a 60 s ration ends. So the black-box scenario still misses P4 in its first seconds if it is run with the default timing.
+- After the load, a backlog can drain at only 65 to 80% of the quota. The likely cause is that couriers hold retries back while receipts are slow.
+- Not measured: rationing with 150 gateways, or at peak load.
