@@ -20,9 +20,10 @@ impl Dispatcher {
             }
             FromValidator::Rejected(root, rejection) => {
                 self.heard(now, from, root, false);
-                // Our bundles are valid, so only a liar calls one bad, and sending it again would not help.
-                if rejection == Rejection::Busy {
-                    self.take_busy(now, from, &root);
+                match rejection {
+                    Rejection::Busy => self.take_busy(now, from, &root),
+                    // Our bundles are valid, so only a liar calls one bad. It must not pass for one that keeps up.
+                    Rejection::Bad(_) => self.peers[from.as_usize()].distrust(now),
                 }
             }
             FromValidator::Body(root, body) => {

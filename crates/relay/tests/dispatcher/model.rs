@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Rejection};
 use tallyline_protocol::{
-    Account, Body, Bundle, BundleRoot, Exclusions, PaymentId, Range, Stamp, Timestamp, Vote,
+    Account, Body, Bundle, BundleError, BundleRoot, Exclusions, PaymentId, Range, Stamp, Timestamp, Vote,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -16,6 +16,8 @@ pub enum Conduct {
     /// Takes messages and never answers.
     Silent,
     Busy,
+    /// Says that every bundle is malformed.
+    Slanders,
     Refuses(Refusal),
     FalseSignatures,
     /// Leaves out a third of each bundle, a different third from its neighbours.
@@ -50,6 +52,9 @@ impl Model {
         let mut answer = match self.conduct {
             Conduct::Silent => return None,
             Conduct::Busy => return Some(FromValidator::Rejected(bundle.root(), Rejection::Busy)),
+            Conduct::Slanders => {
+                return Some(FromValidator::Rejected(bundle.root(), Rejection::Bad(BundleError::Malformed)));
+            }
             _ => self.stamp(sample, now, bundle),
         };
         match (&self.conduct, &mut answer.vote) {

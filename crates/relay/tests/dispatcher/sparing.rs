@@ -48,3 +48,23 @@ fn the_spared_are_called_on_when_one_who_was_counted_on_fails() {
         world.expect_confirmed(4400, 500);
     }
 }
+
+/// Of eleven, the nine honest ones have come to answer in 200 ms, so two of them are spared each bundle for as long
+/// as the last two seem to keep up.
+fn late_but_for_two_liars(their_round_trip_ms: u64) -> World {
+    let mut world = World::new(11);
+    world.validators[9..].iter_mut().for_each(|model| model.round_trip_ms = their_round_trip_ms);
+    world.stream(1, 500);
+    world.validators[..9].iter_mut().for_each(|model| model.round_trip_ms = 200);
+    world.stream(1, 500);
+    assert!(spared(&world) > 0);
+    world
+}
+
+#[test]
+fn a_liar_that_promptly_calls_every_bundle_bad_is_not_counted_on() {
+    let mut world = late_but_for_two_liars(20);
+    world.validators[9..].iter_mut().for_each(|model| model.conduct = Conduct::Slanders);
+    world.stream(1, 3000);
+    world.expect_confirmed(4000, 300);
+}
