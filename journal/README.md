@@ -54,6 +54,8 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Archives
 
 - [Storage](archive-storage.md): one journal, and an index that is a function of it.
+- [Latency](archive-latency.md): why statuses and tills waited, and what is still missed.
+- [Packed receipts](packed-receipts.md): half the bytes, from the same seals.
 - [Outcomes](archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback.
 - [The explorer](explorer.md): one committed page, and showing 150 validators at once.
 

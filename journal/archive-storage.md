@@ -28,6 +28,8 @@ each bank.
 
 ## Measured
 
+These runs are of the first version. [A later entry](archive-latency.md) has its profile, what was changed, and new figures.
+
 `cargo bench -p tallyline-archive`: 150 scripted validators over TLS that seal every 10 ms, bundles of 50, 14 million
 payers, 500 status queries a second for payments of every age, and a bank that is paid a third of everything reading
 its feed. The archive is confined to three cores of a 32-core virtual machine.
@@ -67,12 +69,12 @@ Later, on an otherwise idle Zen 3 with no IFMA, 4.8 million payments a run:
 
 In the first four, the benchmark's eight signing threads could not offer the full rate on that CPU; the last has sixteen, and its
 rate includes 1.5 s to drain. A payment took 436 to 439 bytes. **The p99 of 10 ms is missed**, so the neighbours were not the only
-cause. The likely one is that queries wait for three cores that are 80% busy. That was not profiled.
+cause. The likely one is that queries wait for three cores that are 80% busy.
 
 ## What went wrong, and what is left
 
 - With two workers, fjall's first spins while the second compacts: 13.6 s of CPU beside 14.0 s of work. One worker now.
-- The guess that the three random keys would dominate was wrong. The profile is flat, and inserting them is under a
+- The guess that the three random keys would dominate was wrong. The profile is flat, and inserting them is about a
   tenth of it.
 - **Compaction grows with the logarithm of history**, and nothing beyond 28.8 million payments was run. A rough count of
   levels says that hours of unbroken peak would need more than its one thread. Nothing slows the writer for it, so

@@ -61,3 +61,17 @@ a liar's messages once decoded, which is the simulator's part. `bank_files` has 
 have the true digest of its cut. `statement` was rewritten to draw up a chain from whatever cuts and receipts it is given, so
 that a wrong hash no longer stops it at the door. Each ran for eleven minutes on one core of a busy machine: 0.47 million runs
 and 21 million. Neither found anything. The history is too small to reach the files of the embedded store.
+
+## An archive's files
+
+Both targets open a real archive's files as `kill -9` left them, give it what it lacks, and ask it everything, at about 50 runs a
+second. `archive_files` overwrites, cuts and removes files, and wants an error or the truth. `archive_rows` changes index rows, journal
+entries and the checkpoint under checksums that hold, and wants no panic. The first ran for 23 minutes and 64,000 runs after its first two
+findings were mended. The second's last ten minutes, 33,000 runs, found nothing. The tests are in `crates/archive/src/drill` and `src/disk`.
+
+- **Wrong answers.** With a keyspace's `current` file missing, or its list of files damaged, the archive served histories and logs with
+  parts missing. It now checks the lists, and one key of each table, and rebuilds the index from the journal.
+- **Panics**, now errors: a tally with an unknown validator or the wrong size, a record of no validator or out of order, and an
+  address near 2⁶⁴.
+- **Not mended:** fjall sizes an allocation from the end of a table's file before it checks the checksum, so damage there aborts
+  the start with `memory allocation failed`. No answer is wrong, and removing `index` cures it. `archive_files` can still find it.
