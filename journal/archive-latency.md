@@ -41,6 +41,7 @@ Not built: a feed in binary, and a process of its own for queries, which would s
 | Zen 5, shared, load 15–24: old | 62, 27, 68 | 2.2–2.7 | 769 | 213, 19, 18 | 1,394, 427, 620 |
 | `8c325d7` | 15.2, 7.6, 8.8 | 1.8–2.1 | 771 | 16, 13, 14 | 203, 65, 74 |
 
+In the first series, and the Zen 5's old runs, the benchmark checked receipts on the threads that also ask.
 A latency includes the benchmark's own delay in asking, 2 to 4 ms at p99 in most runs. Four single runs of the new code on the
 Zen 5 at loads of 60 to 100 gave 6, 27, 67 and 148 ms; in the last the archive got half of its cores.
 
