@@ -33,6 +33,14 @@ remembers the Merkle leaves of the last 262,144 valid payments, in 10 MiB. A lea
 | | 17% | 17.8, 17.6, 17.8 | 14.9, 15.2, 14.8 | 16% |
 | 90,000 a second | 6% | 11.5, 12.2 | 11.0, 11.4 | 6% |
 
+Without IFMA the gain is smaller, and a large batch takes long enough to show. These are three alternate runs of six validators on a 32-core EPYC.
+In those marked †, its host was short of CPU.
+
+| | Before: µs a payment | p99, ms | After: µs a payment | p99, ms |
+|---|---|---|---|---|
+| 20,000 a second | 56†, 55, 52 | 47†, 45, 42 | 55†, 52, 56† | 47†, 44, 48† |
+| 60,000 a second | 45†, 47, 48 | 3,031†, 70, 64 | 43†, 43, 43† | 144†, 80, 1,696† |
+
 Optimising the whole program at link time took off another 5%: 11.9, 11.8 and 12.0 became 11.3 in all three. The build is much slower, so that is the
 `dist` profile and not `release`.
 
