@@ -41,6 +41,30 @@ All ten at 70% confirmed about 88,000, where each can do 84,000.
 
 No check is weakened: a receipt is still a quorum of validators who each checked every signature.
 
+## What a second reading found
+
+**Liars can choose to be counted on.** In the relay's own tests, nine honest validators of eleven came to answer in 200 ms, and two lied.
+With no sparing the slowest payment takes 226 ms, whatever the two do.
+
+| The two liars | Slowest payment | After the fix |
+|---|---|---|
+| Call every bundle malformed, at once | 2,786 ms, and 131 failed | 246 ms |
+| Answer in 390 ms, and drop every other tenth of a second | 921 ms | 726 ms |
+| Answer `Busy`, or refuse, after 390 ms | 621 ms | The same |
+
+The first kind had nothing unanswered, so it seemed to keep up. It is now distrusted. For the second, a bundle now goes to the spared once it has
+waited 200 ms longer than their queue, unless the relay is overloaded: without that exception, three validators at 55% confirmed 84,000 a second
+and not 92,000. Sparing still lets liars add some 500 ms while honest validators are late. With those at 300 ms the slowest payment took about 950 ms.
+
+**Turns make many holes, and this is not fixed.** A payer who is in every bundle of a gateway leaves a new hole in a slow validator 10 times a second
+in the first case of the table of options, 25 times in the second, and up to 40 in the third. Floors lag by an hour, so after 100 to 400 s of such sparing
+that validator has its 4,096 holes and refuses the payer. If a quorum then lacks it, the payer waits while its wallet sends old payments again, for 16
+holes of each validator every 250 ms. The holes were counted in virtual time. The wait was not measured.
+
+**The test's scale.** It first ran at 6,000 a second, and failed: p99 is 390 and 957 ms there, against a limit of 300. The cause is that a batch of 384
+payments takes so small a validator 85 to 160 ms. With batches a twentieth of the size too, that run gives 189 and 202 ms. The test as it stands gives 166 and 154 ms,
+no more if it lasts 6 s, and 816 and 541 ms with no sparing.
+
 ## Retries that starved
 
 The same runs left 3,142 and 1,908 payments final, but with no receipt. The guess was that shed payments kept losing, and taking retries from both ends of the

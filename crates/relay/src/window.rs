@@ -90,6 +90,10 @@ impl Window {
         self.rationed_until.is_some_and(|until| now < until)
     }
 
+    pub fn is_limited(&self, now: Timestamp) -> bool {
+        now < self.limited_until || self.is_rationed(now)
+    }
+
     /// How many payments the next bundle may have, given when the oldest flight left and how many are in flight.
     pub fn room(&mut self, now: Timestamp, oldest: Option<Timestamp>, load: impl FnOnce() -> usize) -> usize {
         self.forget(now);

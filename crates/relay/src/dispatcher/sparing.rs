@@ -43,6 +43,7 @@ impl Dispatcher {
     pub(super) fn call_on_the_spared(&mut self, now: Timestamp) {
         let strains: Vec<_> = self.peers.iter().map(|peer| peer.strain(now)).collect();
         let (quorum, patience) = (self.network.quorum().size(), ms(self.options.straggler_ms));
+        let is_overloaded = self.window.is_limited(now);
         for flight in self.flights.values_mut().filter(|flight| flight.delivery.contains(&Delivery::Spared)) {
             let is_counted_on = |(validator, delivery): &(usize, &Delivery)| match delivery {
                 Delivery::Answered => self.peers[*validator].is_trusted(now),
@@ -53,11 +54,15 @@ impl Dispatcher {
             // A liar can answer just enough to be counted on, and never this bundle.
             let is_overtaken = self.pace.since(flight.sent_at) > patience / 2;
             let is_needed = is_short || is_overtaken || flight.is_short_of_votes();
-            let is_late = now.since(flight.sent_at) > patience;
+            // The spared were the slowest, so a bundle that has far outlasted their queue is being withheld.
+            let age = now.since(flight.sent_at);
+            let is_late_for = |strain| match strain {
+                Strain::None => age > patience,
+                Strain::Behind(wait) => !is_overloaded && age > patience.max(wait + patience / 2),
+                Strain::Stopped => false,
+            };
             for (validator, delivery) in flight.delivery.iter_mut().enumerate() {
-                if *delivery == Delivery::Spared
-                    && (is_needed || is_late && strains[validator] == Strain::None)
-                {
+                if *delivery == Delivery::Spared && (is_needed || is_late_for(strains[validator])) {
                     *delivery = Delivery::Owed;
                     self.peers[validator].owed = true;
                 }

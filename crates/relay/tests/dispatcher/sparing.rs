@@ -68,3 +68,13 @@ fn a_liar_that_promptly_calls_every_bundle_bad_is_not_counted_on() {
     world.stream(1, 3000);
     world.expect_confirmed(4000, 300);
 }
+
+#[test]
+fn a_bundle_that_slow_liars_withhold_goes_to_the_spared_though_they_are_still_behind() {
+    let mut world = late_but_for_two_liars(390);
+    for conduct in [Conduct::Silent, Conduct::Honest].iter().cycle().take(30) {
+        world.validators[9..].iter_mut().for_each(|model| model.conduct = conduct.clone());
+        world.stream(1, 97);
+    }
+    world.expect_confirmed(1000 + 30 * 97, 800);
+}
