@@ -1,11 +1,10 @@
 //! An archive's config file.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tallyline_service::HttpConfig;
-use tallyline_service::config::resolve;
+use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Where an archive keeps its things and serves them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,12 +48,8 @@ impl Default for Tuning {
     }
 }
 
-impl Config {
-    /// Makes relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        for path in [&mut self.network, &mut self.keys, &mut self.data] {
-            *path = resolve(config_file, &path);
-        }
-        self.http.resolve_paths(config_file);
+impl NodeConfig for Config {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.keys, &mut self.data].into_iter().chain(self.http.paths())
     }
 }

@@ -1,11 +1,10 @@
 //! A bank's config file.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount};
-use tallyline_service::HttpConfig;
-use tallyline_service::config::resolve;
+use tallyline_service::{HttpConfig, NodeConfig};
 
 /// All that a bank's service is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,14 +38,10 @@ pub struct OpeningDeposit {
     pub amount: Amount,
 }
 
-impl Config {
-    /// Makes relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        let paths =
-            [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token];
-        for path in paths {
-            *path = resolve(config_file, &path);
-        }
-        self.http.resolve_paths(config_file);
+impl NodeConfig for Config {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token]
+            .into_iter()
+            .chain(self.http.paths())
     }
 }

@@ -16,7 +16,7 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{HttpConfig, NodeKeys, Shutdown, write_private};
+use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 

@@ -1,12 +1,11 @@
 //! A gateway's config file.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tallyline_relay::Options;
-use tallyline_service::HttpConfig;
-use tallyline_service::config::resolve;
+use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Who a gateway is and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,11 +27,8 @@ pub struct Config {
     pub relay: Options,
 }
 
-impl Config {
-    /// Makes relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        self.network = resolve(config_file, &self.network);
-        self.keys = resolve(config_file, &self.keys);
-        self.http.resolve_paths(config_file);
+impl NodeConfig for Config {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.keys].into_iter().chain(self.http.paths())
     }
 }

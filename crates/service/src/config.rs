@@ -30,6 +30,24 @@ impl ConfigError {
     }
 }
 
+/// A node's config file.
+pub trait NodeConfig: DeserializeOwned {
+    /// Every file and folder that it names.
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf>;
+
+    /// Reads `config_file`, and resolves its paths.
+    fn load(config_file: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load(config_file)?;
+        config.resolve_paths(config_file);
+        Ok(config)
+    }
+
+    /// Makes relative paths start from the folder of `config_file`.
+    fn resolve_paths(&mut self, config_file: &Path) {
+        self.paths().for_each(|path| *path = resolve(config_file, &path));
+    }
+}
+
 /// Reads a TOML file. An unknown, missing or mistyped key is an error that names the key and the file.
 pub fn load<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, ConfigError> {
     let path = path.as_ref();

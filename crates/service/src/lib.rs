@@ -14,7 +14,7 @@ mod monitor;
 mod shutdown;
 
 pub use clock::{Clock, SystemClock};
-pub use config::{ConfigError, load_network};
+pub use config::{ConfigError, NodeConfig, load_network};
 pub use descriptors::raise_descriptor_limit;
 pub use file::{create_private, write_atomic, write_private};
 pub use http::{HttpConfig, Problem};

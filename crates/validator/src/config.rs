@@ -1,12 +1,12 @@
 //! A validator's config file.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::PublicKey;
-use tallyline_service::{HttpConfig, config::resolve};
+use tallyline_service::{HttpConfig, NodeConfig};
 use tallyline_store::Options;
 
 use crate::rules::{Pace, Quotas};
@@ -122,12 +122,8 @@ impl Tuning {
     }
 }
 
-impl Config {
-    /// Makes relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        for path in [&mut self.network, &mut self.keys, &mut self.data] {
-            *path = resolve(config_file, &path);
-        }
-        self.http.resolve_paths(config_file);
+impl NodeConfig for Config {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.keys, &mut self.data].into_iter().chain(self.http.paths())
     }
 }

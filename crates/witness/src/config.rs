@@ -1,11 +1,11 @@
 //! A witness's config file.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::ValidatorIndex;
-use tallyline_service::{HttpConfig, config::resolve};
+use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Everything that a witness needs to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,12 +39,8 @@ fn default_segment_kib() -> u64 {
     tallyline_store::Options::default().segment_bytes >> 10
 }
 
-impl Config {
-    /// Makes relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        for path in [&mut self.network, &mut self.keys, &mut self.data] {
-            *path = resolve(config_file, &path);
-        }
-        self.http.resolve_paths(config_file);
+impl NodeConfig for Config {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.keys, &mut self.data].into_iter().chain(self.http.paths())
     }
 }

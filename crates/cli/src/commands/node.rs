@@ -1,10 +1,9 @@
 //! `tallyline validator`, `witness`, `gateway`, `archive` and `bank`: one node, until SIGTERM or Ctrl-C.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
-use serde::de::DeserializeOwned;
-use tallyline_service::{Shutdown, config};
+use tallyline_service::{NodeConfig, Shutdown};
 
 use crate::runtime::block_on;
 
@@ -32,37 +31,29 @@ pub struct LogArgs {
 
 pub fn validator(args: LogArgs) -> Result<()> {
     use tallyline_validator::{Config, create_log, run};
-    let config = args.node.load(Config::resolve_paths)?;
+    let config = Config::load(&args.node.config)?;
     if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
 }
 
 pub fn witness(args: LogArgs) -> Result<()> {
     use tallyline_witness::{Config, create_log, run};
-    let config = args.node.load(Config::resolve_paths)?;
+    let config = Config::load(&args.node.config)?;
     if args.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
 }
 
 pub fn gateway(args: Args) -> Result<()> {
     use tallyline_gateway::{Config, THREADS, run};
-    serve(THREADS, args.load(Config::resolve_paths)?, run)
+    serve(THREADS, Config::load(&args.config)?, run)
 }
 
 pub fn archive(args: Args) -> Result<()> {
     use tallyline_archive::{Config, THREADS, run};
-    serve(THREADS, args.load(Config::resolve_paths)?, run)
+    serve(THREADS, Config::load(&args.config)?, run)
 }
 
 pub fn bank(args: Args) -> Result<()> {
     use tallyline_bank::{Config, THREADS, run};
-    serve(THREADS, args.load(Config::resolve_paths)?, run)
-}
-
-impl Args {
-    fn load<C: DeserializeOwned>(&self, resolve_paths: fn(&mut C, &Path)) -> Result<C> {
-        let mut config = config::load(&self.config)?;
-        resolve_paths(&mut config, &self.config);
-        Ok(config)
-    }
+    serve(THREADS, Config::load(&args.config)?, run)
 }
 
 fn serve<C, E>(threads: usize, config: C, run: impl AsyncFnOnce(C, Shutdown) -> Result<(), E>) -> Result<()>

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, kill_process};
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_protocol::Timestamp;
-use tallyline_service::{Clock, Shutdown, SystemClock, config};
+use tallyline_service::{Clock, NodeConfig, Shutdown, SystemClock};
 use tallyline_store::RealDisk;
 use tallyline_validator::{Config, Environment};
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,8 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
     let is_ours = |node: &&Node| node.id.role == Role::Validator && node.config == args.config;
     let node = devnet.nodes().iter().find(is_ours).context("the config is not of a validator there")?;
     let schedule = Schedule::open(devnet.dir(), node.id)?;
-    let mut config: Config = config::load(&node.config)?;
-    config.resolve_paths(&node.config);
+    let mut config = Config::load(&node.config)?;
     config.listen = put_in_front(&devnet, node, &schedule).await?;
 
     let clock = Arc::new(SkewedClock { offset_us: args.offset_ms * 1000, schedule: schedule.clone() });

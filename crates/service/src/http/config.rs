@@ -1,11 +1,9 @@
 //! The `[http]` table of a node's config file.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-
-use crate::config::resolve;
 
 /// Where and how a node serves HTTP. Only `listen` is required.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,12 +51,9 @@ impl HttpConfig {
         }
     }
 
-    /// Makes the TLS files' relative paths start from the folder of `config_file`.
-    pub fn resolve_paths(&mut self, config_file: &Path) {
-        if let Some(TlsFiles { certificate, key }) = &mut self.tls {
-            *certificate = resolve(config_file, &certificate);
-            *key = resolve(config_file, &key);
-        }
+    /// The TLS files, for [`crate::NodeConfig::paths`].
+    pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.tls.iter_mut().flat_map(|TlsFiles { certificate, key }| [certificate, key])
     }
 }
 
