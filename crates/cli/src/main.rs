@@ -4,6 +4,7 @@
 //! payment fails, and 2 on bad usage.
 
 mod commands;
+mod evidence;
 mod exit;
 mod origin;
 mod overdue;

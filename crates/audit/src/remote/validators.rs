@@ -27,8 +27,7 @@ impl<'a> Validators<'a> {
     fn greet(&self, validator: ValidatorIndex) -> Result<(Call, Sequence), Fault> {
         let info = self.network.validator(validator).ok_or(Fault::Missing)?;
         let mut call = Call::open(&self.runtime, &info.name, &info.address, &info.link_key)?;
-        let greeting =
-            Greeting { network: self.network.id(), newest_seal: None, newest_vote: None, submits: false };
+        let greeting = Greeting::to_read(self.network.id());
         call.send(&ToValidator::Greeting(Box::new(greeting)))?;
         match call.receive()? {
             FromValidator::Welcome { next, .. } => Ok((call, next)),

@@ -7,10 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyline_audit::{Cut, Flaw, Log, State, json, listing};
-use tallyline_protocol::{
-    Digest, Evidence, Network, Order, PaymentId, ProofFile, Sequence, Timestamp, ValidatorIndex,
-};
-use tallyline_service::{load_network, write_atomic};
+use tallyline_protocol::{Digest, Evidence, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
+use tallyline_service::load_network;
 
 use crate::origin::{Origin, Origins, with_progress};
 
@@ -109,7 +107,7 @@ pub fn run(args: Args) -> Result<()> {
     args.save_cut.map(|path| json::write(&path, &cut)).transpose()?;
     args.jsonl.map(|path| list(&path, |out| listing::json_lines(&log, out))).transpose()?;
     args.csv.map(|path| list(&path, |out| listing::csv(&log, out))).transpose()?;
-    args.evidence.map(|folder| save_evidence(&network, &evidence, &folder)).transpose()?;
+    args.evidence.map(|folder| crate::evidence::save(&network, &folder, &evidence)).transpose()?;
 
     let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
     let report = Report::new(&log, &evidence, &flaws, order);
@@ -123,15 +121,6 @@ pub fn run(args: Args) -> Result<()> {
 
 fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
     File::create(path).and_then(|file| write(&mut BufWriter::new(file))).context(path.display().to_string())
-}
-
-fn save_evidence(network: &Network, evidence: &[&Evidence], folder: &Path) -> Result<()> {
-    let save = |&evidence: &&Evidence| {
-        let name = format!("validator-{}-{}.evidence", evidence.accused(), evidence.kind());
-        write_atomic(folder.join(name), ProofFile::Evidence(Box::new(evidence.clone())).encode(network))
-    };
-    let saved = std::fs::create_dir_all(folder).and_then(|()| evidence.iter().try_for_each(save));
-    saved.context(folder.display().to_string())
 }
 
 impl Report {

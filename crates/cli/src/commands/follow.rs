@@ -1,15 +1,15 @@
 //! `tallyline follow`: a full reader that prints what it learns.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Serialize;
-use tallyline_protocol::{Account, Evidence, Network, ProofFile, Timestamp};
+use tallyline_protocol::{Account, Network, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
-use tallyline_service::{Clock, Shutdown, SystemClock, load_network, write_atomic};
+use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
 
 /// One thread decides, one serves the links, and the caller's own prints.
 pub const THREADS: usize = 2;
@@ -75,7 +75,8 @@ fn parse_begin(text: &str) -> Result<Begin, &'static str> {
 pub async fn run(args: Args) -> Result<()> {
     let network = Arc::new(load_network(&args.network)?);
     if let Some(folder) = &args.evidence {
-        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        // A folder that cannot be made is better found now than when there is evidence to lose.
+        crate::evidence::save(&network, folder, &[])?;
     }
     let shutdown = Shutdown::on_signals()?;
     match shutdown.until(follow(&args, network)).await {
@@ -103,7 +104,7 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
         tokio::select! {
             events = reader.next() => for event in events.iter().filter(|event| args.concerns(event)) {
                 if let (Event::Evidence(evidence), Some(folder)) = (event, &args.evidence) {
-                    save(&network, evidence, folder)?;
+                    crate::evidence::save(&network, folder, &[evidence])?;
                 }
                 summary.count(event);
                 args.print(event, &mut out)?;
@@ -112,12 +113,6 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
         }
         out.flush()?;
     }
-}
-
-fn save(network: &Network, evidence: &Evidence, folder: &Path) -> Result<()> {
-    let path = folder.join(format!("validator-{}-{}.evidence", evidence.accused(), evidence.kind()));
-    let bytes = ProofFile::Evidence(Box::new(evidence.clone())).encode(network);
-    write_atomic(&path, &bytes).with_context(|| format!("cannot save {}", path.display()))
 }
 
 fn print_json(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {

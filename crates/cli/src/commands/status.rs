@@ -101,7 +101,7 @@ async fn next_seal(
 ) -> Result<(SealHeader, Duration)> {
     let link = tallyline_link::connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await?;
     let (mut receiver, mut sender) = link.split();
-    let greeting = Greeting { network: network.id(), newest_seal: None, newest_vote: None, submits: false };
+    let greeting = Greeting::to_read(network.id());
     let greeted = Instant::now();
     sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
     let FromValidator::Welcome { next, .. } = receiver.next().await? else { bail!("it sent no welcome") };

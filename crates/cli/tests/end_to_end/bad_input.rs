@@ -102,8 +102,7 @@ fn idle_strangers_keep_neither_a_gateway_nor_another_stranger_out() {
     rig.kill(Role::Validator, 5..6);
     let info = rig.devnet.network().file().validators[0].clone();
     let link = || connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES);
-    let greeting =
-        Greeting { network: rig.devnet.network().id(), newest_seal: None, newest_vote: None, submits: false };
+    let greeting = Greeting::to_read(rig.devnet.network().id());
     let welcomed = async || {
         let (mut receiver, mut sender) = link().await.ok()?.split();
         sender.send(&ToValidator::Greeting(Box::new(greeting.clone()))).await.ok()?;

@@ -193,8 +193,7 @@ impl Attacker {
 
     async fn greet(&self, identity: Option<&SecretKey>) -> Result<(Receiver, Sender)> {
         let (mut receiver, mut sender) = self.connect(identity).await?;
-        let greeting =
-            Greeting { network: self.network.id(), newest_seal: None, newest_vote: None, submits: false };
+        let greeting = Greeting::to_read(self.network.id());
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
         receiver.frame().await?;
         Ok((receiver, sender))

@@ -26,6 +26,13 @@ pub struct Greeting {
     pub submits: bool,
 }
 
+impl Greeting {
+    /// The greeting of a client that only reads, and has nothing of this validator's to show.
+    pub fn to_read(network: NetworkId) -> Self {
+        Self { network, newest_seal: None, newest_vote: None, submits: false }
+    }
+}
+
 /// Where in a log to start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {

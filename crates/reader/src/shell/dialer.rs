@@ -96,8 +96,7 @@ impl Dialer {
         let dial = || connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES);
         let (log, requests) = tokio::try_join!(dial(), dial())?;
         let ((log_in, log_out), (replies_in, mut requests_out)) = (log.split(), requests.split());
-        let greeting =
-            Greeting { network: self.network.id(), newest_seal: None, newest_vote: None, submits: false };
+        let greeting = Greeting::to_read(self.network.id());
         requests_out.send(&ToValidator::Greeting(Box::new(greeting))).await?;
 
         let ((log_outbox, log_drain), (outbox, drain)) = (outbox(OUTBOX_BYTES), outbox(OUTBOX_BYTES));
