@@ -80,13 +80,6 @@ pub async fn run(args: Args) -> Result<bool> {
     save_manifest(Vec::new())?;
 
     let save = |hosted| args.save.as_ref().map(|path| Part::Hosted(hosted).save(path)).transpose();
-    let announce = async {
-        match site.wait_ready(clock::now() + START_PATIENCE).await {
-            Ok(()) => println!("ready"),
-            Err(error) => eprintln!("{error:#}"),
-        }
-        std::future::pending().await
-    };
     let strike = async {
         let start = match args.start_at {
             Some(start) => start,
@@ -102,7 +95,7 @@ pub async fn run(args: Args) -> Result<bool> {
         }
     };
     let ended = tokio::select! {
-        never = announce => never,
+        never = announce(&site) => never,
         Err(error) = strike, if args.faults.is_some() => Err(error),
         failed = keep_saving => failed,
         () = shutdown.wait() => anyhow::Ok(()),
@@ -111,6 +104,15 @@ pub async fn run(args: Args) -> Result<bool> {
     let is_clean = hosted.crashed.is_empty();
     save(hosted)?;
     ended.map(|()| is_clean)
+}
+
+/// Says when the nodes are ready, or why they never were, and leaves them running either way.
+async fn announce(site: &Site) -> Result<()> {
+    match site.wait_ready(clock::now() + START_PATIENCE).await {
+        Ok(()) => println!("ready"),
+        Err(error) => eprintln!("{error:#}"),
+    }
+    std::future::pending().await
 }
 
 async fn read_start() -> Result<Timestamp> {

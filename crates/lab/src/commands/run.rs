@@ -39,7 +39,7 @@ const EXAMPLES: &str = r#"Examples:
 
 Kinds of fault: pause, kill, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms), slow_disk
 (delay_ms), skew, backdate and postdate (offset_ms), equivocate, withhold, kill_entry_point (entry_points).
-Pause, kill, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
+Pause, kill, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -9,6 +9,7 @@
 
 mod disk;
 pub mod driver;
+mod kind;
 mod liar;
 mod lies;
 mod proxy;
@@ -27,40 +28,7 @@ use tallyline_protocol::Network;
 
 use crate::history::{Manifest, Outage};
 use crate::usage::Usage;
-
-/// What goes wrong.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Kind {
-    /// Frozen, with its connections open.
-    Pause,
-    /// Killed, and started again afterwards.
-    Kill,
-    /// The same for gateways.
-    KillEntryPoint,
-    /// Killed, and unsynced writes are lost.
-    PowerLoss,
-    /// Killed, and started again on the disk that it had at `snapshot_at_s`: by default, half way to the fault.
-    OldDisk { snapshot_at_s: Option<f64> },
-    /// Killed, and started again with no data.
-    EmptyDisk,
-    /// No byte passes between it and its clients.
-    Cut,
-    /// What it sends arrives later.
-    Slow { delay_ms: f64 },
-    /// Each sync takes longer.
-    SlowDisk { delay_ms: f64 },
-    /// Its clock is wrong.
-    Skew { offset_ms: f64 },
-    /// It signs times that are too early.
-    Backdate { offset_ms: f64 },
-    /// It signs times that are too late.
-    Postdate { offset_ms: f64 },
-    /// It shows each client a log of its own, and votes for whatever it is sent.
-    Equivocate,
-    /// It shows its votes to half of its clients, and bodies to none.
-    Withhold,
-}
+pub use kind::Kind;
 
 /// One entry of a fault file. Unknown fields are ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,29 +55,6 @@ pub struct Fault {
 /// A fault file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Faults(pub Vec<Fault>);
-
-impl Kind {
-    fn is_lie(self) -> bool {
-        matches!(self, Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate | Self::Withhold)
-    }
-
-    fn is_on_the_wire(self) -> bool {
-        matches!(self, Self::Cut | Self::Slow { .. })
-    }
-
-    fn bends_time(self) -> bool {
-        matches!(self, Self::Skew { .. } | Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate)
-    }
-
-    fn kills(self) -> bool {
-        use Kind::{EmptyDisk, Kill, KillEntryPoint, OldDisk, PowerLoss};
-        matches!(self, Kill | KillEntryPoint | PowerLoss | OldDisk { .. } | EmptyDisk)
-    }
-
-    fn reaches_inside(self) -> bool {
-        self == Self::PowerLoss || !(self.kills() || self == Self::Pause)
-    }
-}
 
 impl Fault {
     /// When it begins.

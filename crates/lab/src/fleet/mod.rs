@@ -8,6 +8,7 @@
 
 mod inquiries;
 mod ledger;
+mod news;
 mod presign;
 mod standalone;
 #[cfg(test)]
@@ -15,21 +16,21 @@ mod tests;
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Receipt, Timestamp};
-use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route, Submission};
+use tallyline_protocol::{Network, Timestamp};
+use tallyline_wallet::{Courier, CourierOptions, Route, Submission};
 
 use crate::clock;
 use crate::history::Writer;
 use crate::nodes::Metered;
 use crate::payee::Goal;
 use crate::report::Paid;
-use crate::workload::{Kind, Shard};
+use crate::workload::Shard;
 use ledger::{Ledger, Way};
+use news::{News, Rivals, stamp_deliveries};
 pub use presign::Presigned;
 use standalone::Standalone;
 
@@ -40,24 +41,10 @@ const IDLE_TICK: Duration = Duration::from_millis(20);
 const TURN: usize = 16_384;
 /// The courier takes no receipts while it takes submissions, so it gets only so many at once.
 const SLICE: usize = 256;
-/// Bounds the receipts of double spends that are kept.
-const MAX_KEPT_VOTES: usize = 500_000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// With a fixed start, so much time is kept for signing, even if some gateways have not answered.
 const SIGNING_TIME: Duration = Duration::from_millis(1500);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-
-/// The outcome of one submission, stamped with the time as soon as it was verified.
-#[derive(Clone, Copy, Debug)]
-struct News {
-    id: PaymentId,
-    at: Timestamp,
-    confirmation: Option<Confirmation>,
-    /// The size of its stand-alone receipt, if that was measured.
-    receipt_bytes: Option<usize>,
-    /// Whether it is what the archives said.
-    from_archives: bool,
-}
 
 /// How the wallets behave, and what is recorded of them.
 #[derive(Clone, Copy, Debug)]
@@ -82,9 +69,6 @@ pub struct Fleet {
     ledger: Ledger,
     rivals: Rivals,
 }
-
-/// The receipts of double spends. A liar's vote may be in one of these and in no log.
-type Rivals = Arc<Mutex<Vec<Receipt>>>;
 
 impl Fleet {
     /// Connects to the gateways. A shard prefers its own share of them. One that is silent does not delay `start`.
@@ -189,45 +173,5 @@ impl Fleet {
             batch.into_iter().for_each(|news| self.ledger.handle_news(news));
         }
         taken
-    }
-}
-
-async fn stamp_deliveries(
-    network: Arc<Network>,
-    mut deliveries: Deliveries,
-    sender: Sender<Vec<News>>,
-    rivals: Rivals,
-) {
-    let mut measured = false;
-    while let Some(batch) = deliveries.next().await {
-        let at = clock::now();
-        let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
-            let Outcome::Confirmed(confirmed) = delivery.outcome else {
-                return News {
-                    id: delivery.id,
-                    at,
-                    confirmation: None,
-                    receipt_bytes: None,
-                    from_archives: false,
-                };
-            };
-            if Kind::of(&confirmed.payment().terms.reference) == Some(Kind::DoubleSpend) {
-                let mut rivals = rivals.lock();
-                let has_room = rivals.len() * network.quorum().size() < MAX_KEPT_VOTES;
-                rivals.extend(has_room.then(|| confirmed.receipt(&network)));
-            }
-            let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
-            let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
-            News {
-                id: delivery.id,
-                at,
-                confirmation: Some(confirmed.confirmation()),
-                receipt_bytes,
-                from_archives: false,
-            }
-        });
-        if sender.send(news.collect()).is_err() {
-            return;
-        }
     }
 }

@@ -135,7 +135,7 @@ impl Wallets {
             Finding::Contested | Finding::Nothing => None,
         };
         let id = payment.id(&self.network);
-        News { id, at: clock::now(), confirmation, receipt_bytes: None, from_archives: true }
+        News { from_archives: true, ..News::new(id, clock::now(), confirmation) }
     }
 
     async fn attempt(&self, payment: &Payment, gateway: usize, pause: Duration) -> Result<News> {
@@ -157,12 +157,6 @@ impl Wallets {
         };
         let id = payment.id(&self.network);
         ensure!(confirmation.id() == id, "the receipt is for another payment");
-        Ok(News {
-            id,
-            at: clock::now(),
-            confirmation: Some(confirmation),
-            receipt_bytes: Some(bytes.len()),
-            from_archives: false,
-        })
+        Ok(News { receipt_bytes: Some(bytes.len()), ..News::new(id, clock::now(), Some(confirmation)) })
     }
 }

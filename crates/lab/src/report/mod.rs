@@ -2,13 +2,15 @@
 //!
 //! A latency of `None`, or `null`, is infinite: that quantile falls among payments that were never answered.
 
+mod costs;
 mod latency;
 mod parts;
+mod reader;
 #[cfg(test)]
 mod tests;
 mod text;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -17,11 +19,10 @@ use tallyline_protocol::Timestamp;
 use crate::check::Verdict;
 use crate::clock::second_of;
 use crate::flood::Flooded;
+use costs::{ByRole, Costs};
 pub use latency::Latencies;
 pub use parts::{Archived, Hosted, Paid, Part, Sample, Samples, Second, Tally, Watched};
-
-/// The roles that every report names, measured or not.
-const ROLES: [&str; 3] = ["validator", "gateway", "archive"];
+pub use reader::Reader;
 
 /// What a run measured.
 #[derive(Clone, Debug, Serialize)]
@@ -38,18 +39,18 @@ pub struct Report {
     pub worst_second_p99_ms: Option<f64>,
     /// Honest payments that took over a second, or for ever.
     pub over_1s: u64,
-    /// The same for stand-alone wallets alone.
+    /// From due time to the verified receipt, for stand-alone wallets alone.
     pub standalone_latency: Quantiles,
     /// From due time to the slowest reader's confirmation. It is `null` too if there was no reader.
     pub payee_p99_ms: Option<f64>,
     /// The largest stand-alone receipt.
     pub receipt_bytes: Option<usize>,
     /// For each role, one process's mean CPU time during the load, divided by the payments confirmed.
-    pub cpu_us_per_payment: BTreeMap<String, Option<f64>>,
+    pub cpu_us_per_payment: ByRole,
     /// For each role, the mean of its processes' peak resident memory.
-    pub rss_mib: BTreeMap<String, Option<f64>>,
+    pub rss_mib: ByRole,
     /// For each role, the cores that its busiest process used.
-    pub busiest_cores: BTreeMap<String, Option<f64>>,
+    pub busiest_cores: ByRole,
     /// How long after its due time the fleet sent a payment. It is part of every latency above.
     pub fleet_lateness: Quantiles,
     /// Each full reader.
@@ -92,22 +93,6 @@ pub struct Moment {
     pub payer: Quantiles,
 }
 
-/// One full reader during the load.
-#[derive(Clone, Debug, Serialize)]
-pub struct Reader {
-    /// The fleet's honest payments that it confirmed.
-    pub confirmed: u64,
-    pub payee: Quantiles,
-    pub past_perfect_lag: Quantiles,
-    pub cores: f64,
-    pub received_mb_s: f64,
-    /// The double spends that it confirmed only when shown their receipts.
-    pub receipts_shown: u64,
-    pub evidence: BTreeSet<u16>,
-    /// The validators that declared a gap during the load.
-    pub gaps: BTreeSet<u16>,
-}
-
 /// The time in which the load ran.
 #[derive(Clone, Copy, Debug)]
 pub struct Window {
@@ -137,15 +122,7 @@ impl Report {
         let readers: Vec<_> =
             watchers.iter().map(|watched| Reader::of(watched, window, tally.honest)).collect();
 
-        let nodes = hosts.iter().flat_map(|host| &host.nodes).filter(|(_, samples)| !samples.0.is_empty());
-        let processes: Vec<_> = (nodes
-            .map(|(name, samples)| (name.split('-').next().unwrap_or(name), samples)))
-        .chain(fleets.iter().map(|fleet| ("fleet", &fleet.process)))
-        .chain(watchers.iter().map(|watched| ("reader", &watched.process)))
-        .collect();
-        let confirmed = tally.honest_confirmed.max(1) as f64;
-        let mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
-        let most = |values: &[f64]| values.iter().copied().fold(0.0, f64::max);
+        let costs = Costs::of(&hosts, &fleets, &watchers, window);
         Self {
             tally,
             violations: match &check {
@@ -158,13 +135,9 @@ impl Report {
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             payee_p99_ms: worst(readers.iter().map(|reader| reader.payee.p99_ms)),
             receipt_bytes: fleets.iter().filter_map(|fleet| fleet.receipt_bytes).max(),
-            cpu_us_per_payment: by_role(&processes, |it| it.cpu_us(start, window.end) / confirmed, mean),
-            rss_mib: by_role(
-                &processes,
-                |it| it.peak_rss(start, window.end) as f64 / f64::from(1 << 20),
-                mean,
-            ),
-            busiest_cores: by_role(&processes, |samples| window.cores(samples), most),
+            cpu_us_per_payment: costs.cpu_us_per(tally.honest_confirmed),
+            rss_mib: costs.rss_mib(),
+            busiest_cores: costs.busiest_cores(),
             fleet_lateness: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.lateness), 0),
             readers,
             archives,
@@ -202,27 +175,6 @@ impl Quantiles {
     }
 }
 
-impl Reader {
-    /// What a reader saw of a load with `honest` payments. Those that it missed are infinitely slow.
-    pub fn of(watched: &Watched, window: Window, honest: u64) -> Self {
-        let seconds = second_of(window.start)..=second_of(window.end);
-        let payee = Latencies::sum(watched.payee.range(seconds.clone()).map(|(_, waits)| waits));
-        let lags = watched.past_perfect_lag.range(seconds.clone()).map(|(_, lags)| lags);
-        let bytes_before = |second| watched.received_bytes.range(..second).next_back().map_or(0, |it| *it.1);
-        let bytes = bytes_before(seconds.end() + 1) - bytes_before(*seconds.start());
-        Self {
-            confirmed: payee.count(),
-            payee: Quantiles::of(&payee, honest),
-            past_perfect_lag: Quantiles::of_all(lags, 0),
-            cores: round(window.cores(&watched.process)),
-            received_mb_s: round(bytes as f64 / 1e6 / window.seconds()),
-            receipts_shown: watched.receipts_shown,
-            evidence: watched.evidence.clone(),
-            gaps: watched.gaps.iter().filter(|gap| *gap.1 > window.start).map(|gap| *gap.0).collect(),
-        }
-    }
-}
-
 impl Window {
     fn seconds(self) -> f64 {
         self.end.since(self.start).as_secs_f64().max(1e-3)
@@ -247,17 +199,6 @@ fn moments(fleets: &[&Paid], start: Timestamp) -> Vec<Moment> {
         payer: Quantiles::of(&waits, due),
     };
     seconds.into_iter().map(moment).collect()
-}
-
-fn by_role(
-    processes: &[(&str, &Samples)],
-    measure: impl Fn(&Samples) -> f64,
-    combine: impl Fn(&[f64]) -> f64,
-) -> BTreeMap<String, Option<f64>> {
-    let mut values: BTreeMap<_, Vec<_>> = ROLES.into_iter().map(|role| (role, Vec::new())).collect();
-    processes.iter().for_each(|(role, samples)| values.entry(role).or_default().push(measure(samples)));
-    let combined = |values: Vec<f64>| (!values.is_empty()).then(|| round(combine(&values)));
-    values.into_iter().map(|(role, values)| (role.to_owned(), combined(values))).collect()
 }
 
 fn worst(latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {

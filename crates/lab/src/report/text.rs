@@ -1,9 +1,8 @@
 //! The report for people.
 
-use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Archived, Quantiles, Reader, Report};
+use super::{Archived, ByRole, Quantiles, Reader, Report};
 use crate::check::Verdict;
 
 impl Display for Report {
@@ -77,7 +76,7 @@ fn ms(latency: Option<f64>) -> String {
     latency.map_or("∞".to_owned(), |ms| format!("{ms:.1} ms"))
 }
 
-fn roles(values: &BTreeMap<String, Option<f64>>) -> String {
+fn roles(values: &ByRole) -> String {
     let measured = values.iter().filter_map(|(role, value)| Some(format!("{role} {}", (*value)?)));
     measured.collect::<Vec<_>>().join(", ")
 }

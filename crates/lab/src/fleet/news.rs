@@ -1,0 +1,62 @@
+//! Outcomes on their way to the ledger. Each is timed where it is verified, so a wait for the ledger is no latency.
+
+use crate::clock;
+use crate::workload::Kind;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Receipt, Timestamp};
+use tallyline_wallet::{Deliveries, Outcome};
+
+/// Bounds the receipts of double spends that are kept.
+const MAX_KEPT_VOTES: usize = 500_000;
+
+/// The outcome of one submission, stamped with the time as soon as it was verified.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct News {
+    pub id: PaymentId,
+    pub at: Timestamp,
+    pub confirmation: Option<Confirmation>,
+    /// The size of its stand-alone receipt, if that was measured.
+    pub receipt_bytes: Option<usize>,
+    /// Whether it is what the archives said.
+    pub from_archives: bool,
+}
+
+impl News {
+    /// What a gateway said.
+    pub fn new(id: PaymentId, at: Timestamp, confirmation: Option<Confirmation>) -> Self {
+        Self { id, at, confirmation, receipt_bytes: None, from_archives: false }
+    }
+}
+
+/// The receipts of double spends. A liar's vote may be in one of these and in no log.
+pub(super) type Rivals = Arc<Mutex<Vec<Receipt>>>;
+
+pub(super) async fn stamp_deliveries(
+    network: Arc<Network>,
+    mut deliveries: Deliveries,
+    sender: Sender<Vec<News>>,
+    rivals: Rivals,
+) {
+    let mut measured = false;
+    while let Some(batch) = deliveries.next().await {
+        let at = clock::now();
+        let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
+            let Outcome::Confirmed(confirmed) = delivery.outcome else {
+                return News::new(delivery.id, at, None);
+            };
+            if Kind::of(&confirmed.payment().terms.reference) == Some(Kind::DoubleSpend) {
+                let mut rivals = rivals.lock();
+                let has_room = rivals.len() * network.quorum().size() < MAX_KEPT_VOTES;
+                rivals.extend(has_room.then(|| confirmed.receipt(&network)));
+            }
+            let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
+            let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
+            News { receipt_bytes, ..News::new(delivery.id, at, Some(confirmed.confirmation())) }
+        });
+        if sender.send(news.collect()).is_err() {
+            return;
+        }
+    }
+}
