@@ -8,13 +8,12 @@ use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
 use tallyline_fuzz::folder::{Damage, Snapshot};
 use tallyline_fuzz::nodes::{RUNTIME, get, lay_out};
 use tallyline_service::api::bank::Standing;
-use tallyline_service::{Shutdown, config};
+use tallyline_service::{NodeConfig, Shutdown};
 
 static BANK: LazyLock<(Devnet, Config, [Snapshot; 2])> = LazyLock::new(|| {
     let devnet = lay_out(0);
     let file = &devnet.node(Role::Bank.node(0)).unwrap().config;
-    let mut config: Config = config::load(file).unwrap();
-    config.resolve_paths(file);
+    let mut config = Config::load(file).unwrap();
     assert!(check(&devnet, &config));
     // From here the deposit is known only from the bank's files.
     config.opening_deposits.clear();

@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use tallyline_service::{NodeKeys, config::load, write_private};
+use tallyline_service::{NodeConfig, NodeKeys, write_private};
 use tallyline_wallet::Identity;
 
 static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -15,11 +15,11 @@ static FILE: LazyLock<PathBuf> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let file = &*FILE;
     std::fs::write(file, bytes).unwrap();
-    let _ = load::<tallyline_validator::Config>(file).map(|mut config| config.resolve_paths(file));
-    let _ = load::<tallyline_witness::Config>(file).map(|mut config| config.resolve_paths(file));
-    let _ = load::<tallyline_gateway::Config>(file).map(|mut config| config.resolve_paths(file));
-    let _ = load::<tallyline_archive::Config>(file).map(|mut config| config.resolve_paths(file));
-    let _ = load::<tallyline_bank::Config>(file).map(|mut config| config.resolve_paths(file));
+    let _ = tallyline_validator::Config::load(file);
+    let _ = tallyline_witness::Config::load(file);
+    let _ = tallyline_gateway::Config::load(file);
+    let _ = tallyline_archive::Config::load(file);
+    let _ = tallyline_bank::Config::load(file);
     let _ = serde_json::from_slice::<tallyline_devnet::Plan>(bytes);
     let _ = serde_json::from_slice::<tallyline_devnet::Manifest>(bytes);
     for refusal in [NodeKeys::load(file).err(), Identity::load(file.parent().unwrap()).err()].iter().flatten()

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyline_devnet::{Devnet, Node, Plan, Role};
 use tallyline_protocol::{Amount, Reference};
-use tallyline_service::{Problem, Shutdown, config};
+use tallyline_service::{NodeConfig, Problem, Shutdown};
 use tallyline_wallet::{Wallet, WalletOptions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -54,8 +54,7 @@ pub fn node(role: Role) -> &'static Node {
 fn start(node: &Node) {
     macro_rules! run {
         ($role:ident $(, $create:ident)?) => {{
-            let mut config: $role::Config = config::load(&node.config).unwrap();
-            config.resolve_paths(&node.config);
+            let config = $role::Config::load(&node.config).unwrap();
             $($role::$create(&config).unwrap();)?
             let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
             std::thread::spawn(move || {

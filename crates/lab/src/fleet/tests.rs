@@ -3,7 +3,7 @@ use tallyline_protocol::sample::Sample;
 
 use super::*;
 use crate::report::{Part, Report};
-use crate::workload::Signed;
+use crate::workload::{Kind, Signed};
 
 fn at(ms: u64) -> Timestamp {
     Sample::EPOCH + Duration::from_millis(ms)
