@@ -62,11 +62,6 @@ impl Outbox {
         self.max_bytes as usize - self.room.available_permits()
     }
 
-    /// Whether the drain has ended.
-    pub fn is_closed(&self) -> bool {
-        self.frames.is_closed()
-    }
-
     /// Waits until the drain has ended.
     pub async fn closed(&self) {
         self.frames.closed().await;

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofError, Receipt};
+use tallyline_protocol::{Confirmation, Network, ProofError, Receipt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::links::Arrivals;
 use super::{ArchiveSeals, Links};
-use crate::{Core, Event, Options, Status};
+use crate::{Core, Event, Options};
 
 /// Batches of events that may wait for the user: a second or two.
 const QUEUED_BATCHES: usize = 512;
@@ -49,21 +49,12 @@ impl Reader {
         self.arrivals.bytes.load(Ordering::Relaxed)
     }
 
-    /// Looks at or acts on the reader's state, which may be ahead of the events taken so far.
+    /// Looks at or acts on the reader's state, which may be ahead of the events taken so far. A payment's receipt,
+    /// for one, is `reader.ask(move |core| core.view.receipt(&id))`.
     pub async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&mut Core) -> T + Send + 'static) -> T {
         let (answer, answered) = oneshot::channel();
         _ = self.questions.send(Box::new(|core| _ = answer.send(question(core)))).await;
         answered.await.expect("the task lives as long as the reader")
-    }
-
-    /// See [`crate::View::status`].
-    pub async fn status(&self, id: PaymentId) -> Option<Status> {
-        self.ask(move |core| core.view.status(&id)).await
-    }
-
-    /// See [`crate::View::receipt`].
-    pub async fn receipt(&self, id: PaymentId) -> Option<Receipt> {
-        self.ask(move |core| core.view.receipt(&id)).await
     }
 
     /// See [`crate::View::handle_receipt`].

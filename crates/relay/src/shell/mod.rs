@@ -74,12 +74,7 @@ impl Relay {
         }
     }
 
-    /// How many validators have a link now.
-    pub fn connected(&self) -> usize {
-        *self.connected.borrow()
-    }
-
-    /// [`Self::connected`], as it changes.
+    /// How many validators have a link, as that changes.
     pub fn watch_connected(&self) -> watch::Receiver<usize> {
         self.connected.clone()
     }
