@@ -24,8 +24,8 @@ impl RealDisk {
     /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        create_folder_durably(&path)?;
-        let folder = fs::File::open(&path)?;
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        let folder = create_folder_durably(&path).and_then(|()| fs::File::open(&path)).map_err(named)?;
         match folder.try_lock() {
             Ok(()) => Ok(Self { path, folder }),
             Err(TryLockError::Error(error)) => Err(error),

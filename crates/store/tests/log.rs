@@ -108,3 +108,10 @@ fn a_real_folder_is_exclusive_and_is_read_and_pruned_while_written() {
     assert_eq!((log.first(), log.next()), (27, 90));
     assert!((27..90).all(|number| log.reader().read(number).is_ok()));
 }
+
+#[test]
+fn a_folder_that_cannot_be_used_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = RealDisk::open(file.path()).unwrap_err();
+    assert!(error.to_string().contains(file.path().to_str().unwrap()), "{error}");
+}
