@@ -49,6 +49,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Jumps and gaps](jumps-and-gaps.md): what a reader says about a stretch of a log that it skips.
 - [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
+- [Jumps and gaps](jumps-and-gaps.md): a reader that skips part of a log still shows the gaps that it has seen.
 - [The pipeline](reader-pipeline.md): keeping up on real machines.
 
 ## Archives
@@ -72,6 +73,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Fuzzing](fuzzing.md): the targets, their runs and their findings.
 - [Load](lab-load.md): a generator that cannot flatter.
 - [Faults](lab-faults.md): liars, cuts and power loss, with no hooks in the product.
+- [Checking a run at the peak](lab-checking-at-the-peak.md): a sample of the accounts, and a census of the rest.
 - [Power cuts](power-cuts.md): the same for wallets, tills and banks.
 - [Schemathesis](schemathesis.md): the HTTP APIs against their own documents.
 - [A devnet's processes](devnet-processes.md): ports, and ending with the parent.

@@ -1,4 +1,4 @@
-//! The append-only log that validators and witnesses keep.
+//! The append-only log that validators, witnesses, banks and wallets keep.
 //!
 //! A [`Log`] is a run of consecutively numbered records. Each has a small head and a large payload,
 //! checksummed apart so that heads can be read without their payloads. The store knows nothing of
