@@ -105,6 +105,7 @@ impl Setting {
                 recent_payments: if retention.is_some() && !mild { dice.pick(&[64, 4096]) } else { 4096 },
                 checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
                 shard_bits: dice.pick(&[0, 2]),
+                replay_threads: 0,
             },
             segment_bytes: dice.pick(&[300, 2000, 1 << 20]),
             retention: retention.filter(|_| !mild),

@@ -52,7 +52,7 @@ pub struct WitnessAddress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// The most threads that check signatures at once.
+    /// The most threads that check signatures at once, or that read the log at a start.
     pub verify_threads: usize,
     /// The least time between two batches of signatures, unless a full one is waiting. It doubles with each
     /// batch that is still being checked, up to eight times this.
@@ -105,6 +105,7 @@ impl Tuning {
             seals_in_flight: self.seals_in_flight,
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
+            replay_threads: self.verify_threads,
             ..Pace::default()
         }
     }

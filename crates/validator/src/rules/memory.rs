@@ -12,6 +12,7 @@ use tallyline_protocol::{
     ValidBundle,
 };
 
+use super::ahead::in_order;
 use super::checkpoint::{Checkpoint, Slices};
 use super::ranges::{AccountKey, Ranges, Salt};
 use super::recent::{Logged, Recent, STAMP_WEIGHT};
@@ -58,11 +59,14 @@ impl Memory {
             recent: Recent::new(pace.recent_payments),
         };
         let recent_from = recent_from(history, pace.recent_payments)?;
-        for sequence in (newest.replay_from.min(recent_from).0..history.next().0).map(Sequence) {
+        let salt = memory.salt;
+        let read = |sequence| {
+            let sequence = Sequence(sequence);
             let entry = history.entry(sequence)?;
-            let digested = digest(identity, pace, memory.salt, &entry, sequence >= recent_from);
-            memory.restore(digested.ok_or(Error::Foreign(sequence))?);
-        }
+            digest(identity, pace, salt, &entry, sequence >= recent_from).ok_or(Error::Foreign(sequence))
+        };
+        let sequences = newest.replay_from.min(recent_from).0..history.next().0;
+        in_order(sequences, pace.replay_threads, read, |digested| memory.restore(digested))?;
         memory.checkpoint.finish_replay(newest.replay_from);
         Ok(memory)
     }

@@ -8,6 +8,7 @@
 //!
 //! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
 
+mod ahead;
 mod checkpoint;
 mod intake;
 mod memory;
@@ -72,6 +73,8 @@ pub struct Pace {
     pub checkpoint_cycle_bytes: u64,
     /// The range table has `1 << shard_bits` shards. It must never fall for an existing log.
     pub shard_bits: u8,
+    /// How many threads read and hash the log ahead of a replay. The result is the same for any number.
+    pub replay_threads: usize,
 }
 
 impl Default for Pace {
@@ -83,6 +86,7 @@ impl Default for Pace {
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,
+            replay_threads: 0,
         }
     }
 }

@@ -20,6 +20,8 @@ pub const PACE: Pace = Pace {
     recent_payments: 400,
     checkpoint_cycle_bytes: 32 << 10,
     shard_bits: 2,
+    replay_threads: 3,
+    replay_threads: 3,
 };
 
 /// What outlives a validator's process.
