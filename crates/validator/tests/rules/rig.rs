@@ -21,7 +21,6 @@ pub const PACE: Pace = Pace {
     checkpoint_cycle_bytes: 32 << 10,
     shard_bits: 2,
     replay_threads: 3,
-    replay_threads: 3,
 };
 
 /// What outlives a validator's process.
