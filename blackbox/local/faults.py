@@ -139,16 +139,12 @@ def lie_to_bank(rig: Rig, bank: Node, archive: Node) -> None:
 def ration(rig: Rig, capacity: int, memory_s: int) -> None:
     """Gives validators the same small capacity on any machine: they take the gateways for strangers, who have a quota.
 
-    Each then sheds different bundles, as validators that are short of CPU do. Bundles are made seldom, because
-    the quota charges for each, and would otherwise go on bundles of one payment.
+    Each then sheds different bundles, as validators that are short of CPU do.
     """
     gateways = tomllib.loads(rig.network.read_text())["gateways"]
     unknown = {gateway["link_key"]: SecretKey().public.hex() for gateway in gateways}
     tuning = {"stranger_payments_per_s": capacity, "recent_payments": capacity * memory_s}
     rig.reconfigure("validator", "tuning", tuning, network_edits=unknown)
-    rig.reconfigure(
-        "gateway", "relay", dict.fromkeys(("shortest_interval_ms", "longest_interval_ms", "max_wait_ms"), 100)
-    )
     rig.journal.write("short memory")
 
 
@@ -159,8 +155,7 @@ def overload(rig: Rig, capacity: int, seconds: int) -> None:
     """
     rig.load("background-half", "--network", rig.network, "--rate", capacity // 2, "--seconds", 4, "--seed", 3).wait()
     start = int(time.time()) + 2
-    # Patient enough for all to be served at half of the capacity, the least that the check accepts.
-    options = ["--rate", 2 * capacity, "--seconds", seconds, "--start-at", start, "--patience-s", 3 * seconds]
+    options = ["--rate", 2 * capacity, "--seconds", seconds, "--start-at", start, "--patience-s", 2 * seconds]
     rig.load("background-crowd", "--network", rig.network, *options, "--seed", 2).wait()
     start *= SECOND
     rig.journal.write("overload", capacity=capacity, start=start, end=start + seconds * SECOND)
