@@ -30,6 +30,8 @@ const BRIEF_RATION: Duration = ms(400);
 /// If it is needed again within [`RELAPSE`] of its end, it was rationing that had stopped the `Busy`s.
 const LONG_RATION: Duration = ms(60_000);
 const RELAPSE: Duration = ms(5000);
+/// How long small bundles gather for longer, after one was half late.
+const FULLER_FOR: Duration = ms(3000);
 /// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
 const STEPS: usize = 16;
 /// A shorter silence is only the time between two bundles.
@@ -48,6 +50,7 @@ pub(crate) struct Window {
     /// How much of the present delay is due to stalls that have ended.
     excused: Duration,
     limited_until: Timestamp,
+    fuller_until: Timestamp,
     rationed_until: Option<Timestamp>,
     rationed_for: Duration,
 }
@@ -62,6 +65,7 @@ impl Window {
             finished_at: Timestamp::ZERO,
             excused: Duration::ZERO,
             limited_until: Timestamp::ZERO,
+            fuller_until: Timestamp::ZERO,
             rationed_until: None,
             rationed_for: BRIEF_RATION,
         }
@@ -86,8 +90,17 @@ impl Window {
         self.rationed_until = Some(now + self.rationed_for);
     }
 
-    pub fn is_rationed(&self, now: Timestamp) -> bool {
+    fn is_rationed(&self, now: Timestamp) -> bool {
         self.rationed_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether small bundles should gather for longer. Validators say `Busy` only after a long wait, and a payment
+    /// that they then drop misses its second. So this begins as soon as a bundle is half late.
+    pub fn wants_fuller(&mut self, now: Timestamp, oldest: Option<Timestamp>) -> bool {
+        if oldest.is_some_and(|oldest| now.since(oldest) > self.target / 2) {
+            self.fuller_until = now + FULLER_FOR;
+        }
+        self.is_rationed(now) || now < self.fuller_until
     }
 
     pub fn is_limited(&self, now: Timestamp) -> bool {

@@ -77,7 +77,7 @@ impl Dispatcher {
 
     fn next_pack(&mut self, now: Timestamp, standing: Standing) -> Option<Work> {
         self.intake.due(standing).filter(|&due| due <= now)?;
-        if self.window.is_rationed(now) && !self.intake.is_worth_a_ration(now, standing) {
+        if !self.intake.is_worth_a_ration(now, standing) && self.window.wants_fuller(now, self.oldest()) {
             return None;
         }
         let room = Some(self.room(now)).filter(|&room| room > 0)?;

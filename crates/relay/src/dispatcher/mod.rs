@@ -163,9 +163,14 @@ impl Dispatcher {
                 _ => return 0,
             }
         }
-        let oldest = self.flights.values().find(|flight| flight.load() > 0).map(|flight| flight.sent_at);
+        let oldest = self.oldest();
         let load = || self.jobs.packing + self.flights.values().map(Flight::load).sum::<usize>();
         self.window.room(now, oldest, load)
+    }
+
+    /// When the oldest bundle left that waits only on the validators' speed.
+    fn oldest(&self) -> Option<Timestamp> {
+        self.flights.values().find(|flight| flight.load() > 0).map(|flight| flight.sent_at)
     }
 
     /// Forgets a flight, and gives up on any payments that are still open in it.

@@ -130,6 +130,21 @@ fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
     assert!(figures.latency_ms(100, 20_000..) < 300);
 }
 
+fn slowest_ms_while_finding_the_quota(gateways: usize) -> u64 {
+    run(Plan { payments_per_s: 400, load_ms: 10_000, ..rationed(gateways, 800) }).latency_ms(100, ..)
+}
+
+#[test]
+fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
+    assert!(slowest_ms_while_finding_the_quota(2) < 1000);
+}
+
+#[test]
+#[ignore = "known to fail: the slowest takes 1.6 s"]
+fn so_do_four() {
+    assert!(slowest_ms_while_finding_the_quota(4) < 1000);
+}
+
 #[test]
 fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
     for slow_percent in [&[75, 75, 75][..], &[40, 90, 95, 95]] {
