@@ -7,13 +7,15 @@ The network needs a small capacity, the same on any machine.
 |---|---|
 | A gateway's `max_in_flight` of 2, with a seal every 100 ms | No overload: it carried all of 2,500 a second. |
 | Gateways unknown to the validators, and a strangers' quota of 800 a second | 500 to 600 a second while the crowd lasted, then about 60 a second for a minute, with most answers `no_quorum`. |
-| The same, with a bundle every 100 ms | About 630 a second, then 450 to 500 until the backlog was gone. Chosen. |
+| The same, with a bundle every 100 ms | About 630 a second, then 450 to 500 until the backlog was gone. Chosen at first. |
 
 The second row was the same with a short memory of votes and a long one, so forgetting was the wrong guess. It was already slow at 100 payments a
 second, before the crowd came: the quota seems to charge for each bundle, and retries come in small ones. That is an effect of so small a quota,
 but it shows that a relay which is charged by the bundle can stay collapsed after the load has gone. [Rationing](rationing.md) mended that.
 
-The crowd first had 40 s of patience, and 4,606 of 32,000 were still waiting when it gave up, with the backlog draining steadily. It now has
-as long as the whole crowd needs at the lowest rate that the check accepts.
+With the third row and 40 s of patience, 4,606 of 32,000 were still waiting when the crowd gave up, so it was given 60 s. Both changes fitted the
+test to a fault of the system, and both have been undone: the scenario is the second row, with 40 s. [Rationing](rationing.md) is the cure.
+With that alone, all 32,000 were confirmed, but four payments took up to 1.3 s before the crowd came. With bundles that gather for longer once one is half late,
+all 57 checks passed, and the slowest timed payment took 759 ms. Each is one run.
 
 **Limits.** This sheds at validators, each of which drops different bundles, but by quota and not for want of CPU. The machine was heavily shared.
