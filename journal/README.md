@@ -56,6 +56,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [Storage](archive-storage.md): one journal, and an index that is a function of it.
 - [Latency](archive-latency.md): why statuses and tills waited, and what is still missed.
+- [Backlog](archive-backlog.md): why heavy hedging left an archive 37 payments short.
 - [Packed receipts](packed-receipts.md): half the bytes, from the same seals.
 - [Outcomes](archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback.
 - [The explorer](explorer.md): one committed page, and showing 150 validators at once.

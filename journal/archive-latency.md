@@ -56,6 +56,6 @@ is what keeps it cheap. The stream itself is woken, and never polls.
 
 The needless wait was for a payment whose votes a hedge had split over two bundles: the docket's 200 ms. The writer now remembers
 which recent ids came twice, and examines as soon as two copies have a quorum between them. With `SPLIT=1` the median went from
-477, 216 and 212 ms to 17, 16 and 15. A split over three bundles still waits.
+477, 216 and 212 ms to 17, 16 and 15. A split over three bundles still waited, [until later](archive-backlog.md).
 
 The tail is the writer stalling. On a busy disk the slow payments came once a second, when the journal is synced, and at checkpoints. That is not mended.

@@ -14,10 +14,10 @@ a confirmed payment that is never announced is lost money.
 A bundle whose own stamps give a payment α votes announces it with no lookup. Any bundle that is still open 200 ms after
 a stamp is examined from the index: its payments' other copies, and their rivals. A status query does the same, so it
 is right at any age, whatever has been announced. The price was up to 200 ms more for a payment whose votes were split;
-a split in two is now [examined at once](archive-latency.md#from-final-to-the-till).
+a recent split is now [examined at once](archive-backlog.md).
 
 The quick way cannot announce twice, because a payment with α votes elsewhere leaves a new bundle at most n − α + β.
-Two cases needed care. A bundle that is already held can reach α late, so an outcome marks every copy in one entry. An
+Two cases needed care. A bundle that is already held can reach α late, so an outcome marks the copies in the same entry. An
 imported receipt can come before its own bundle, so the import waits for that bundle.
 
 Rivals are found by scanning the payer's ranges that end above the payment's start. The first idea, to scan down and

@@ -11,7 +11,7 @@ pub(crate) type Bitmap = Exclusions;
 pub(crate) struct Address(pub u64);
 
 /// An entry and a position in the bundle that it concerns, packed so that they sort in that order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Spot(pub u64);
 
 impl Address {

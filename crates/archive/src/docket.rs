@@ -57,6 +57,11 @@ impl Docket {
         self.len() > self.room.saturating_mul(2)
     }
 
+    /// How long the first bundle in line has been due.
+    pub fn lag(&self, now: Duration) -> Duration {
+        self.queue.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due))
+    }
+
     pub fn bundles(&self) -> Vec<Address> {
         self.cases.keys().copied().collect()
     }
@@ -68,13 +73,6 @@ impl Docket {
             self.close(bundle);
             self.schedule(bundle, now + PATIENCE, case.map_or(0, |case| case.examinations));
         }
-    }
-
-    /// A bundle has a payment whose fate can be told now.
-    pub fn hurry(&mut self, bundle: Address) {
-        let examinations = self.cases.get(&bundle).map_or(0, |case| case.examinations);
-        self.close(bundle);
-        self.schedule(bundle, Duration::ZERO, examinations);
     }
 
     /// A bundle has no open payments left.

@@ -1,57 +1,136 @@
-//! Payments that have lately come in two bundles, as a hedge or a retry does.
+//! Payments that have lately come in several bundles, as a hedge or a retry does.
 //!
-//! Neither bundle may ever get a quorum, and the docket would look only after its patience had run out. This lets the
-//! writer look as soon as the two have enough votes between them. It is only a hint: whatever it forgets or
-//! mistakes, the docket still examines, and only an examination announces.
+//! When validators are slow, nearly every bundle has one, and looking each up in the index would put the docket far
+//! behind. So their votes are added up here as they come. That tells the writer which payment to examine at once, and
+//! which need no lookup. Whatever is forgotten here, the docket still examines, and only an examination announces.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use tallyline_protocol::PaymentId;
+use tallyline_protocol::{PaymentId, Quorum};
 
-use crate::address::{Address, Spot};
+use crate::address::{Address, Bitmap, Spot};
+use crate::tally::Ballot;
 
 /// Two of these are one to two seconds at peak, which outlasts a hedge's delay.
 const GENERATION_PAYMENTS: usize = 110_000;
-/// Each is recounted whenever its bundle gets a stamp.
-const MAX_PAIRS: usize = 2048;
+/// Five seconds, with a tenth of the peak hedged.
+const MAX_COPIES: usize = 1 << 17;
+/// Later copies of one payment are counted, but not listed.
+const MAX_LISTED: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Splits {
-    /// Where each id was last seen, by its tag. The newer generation is first.
-    seen: [HashMap<u64, Spot>; 2],
-    /// Copies of one payment, each pair both ways round.
-    pairs: BTreeSet<(Spot, Spot)>,
+    /// Where each id was last seen. The newer generation is first.
+    seen: [HashMap<PaymentId, Spot>; 2],
+    copies: BTreeMap<Spot, Share>,
+    /// By their oldest copy, with which they are forgotten.
+    splits: HashMap<Spot, Split>,
+    /// The copies whose votes completed a quorum, and that wait to be examined.
+    ripe: BTreeSet<Spot>,
+}
+
+/// One copy's part in a split.
+struct Share {
+    split: Spot,
+    /// How many of its bundle's ballots have been counted.
+    counted: usize,
+}
+
+/// A payment's votes, over its known copies.
+#[derive(Default)]
+pub(crate) struct Split {
+    pub copies: Vec<Spot>,
+    voters: Bitmap,
+    votes: usize,
+    has_double_vote: bool,
 }
 
 impl Splits {
-    pub fn handle_bundle(&mut self, bundle: Address, ids: &[PaymentId]) {
+    /// Returns the earlier bundles that share a payment with this one. Their ballots are now to be counted.
+    pub fn handle_bundle(&mut self, bundle: Address, ids: &[PaymentId]) -> Vec<Address> {
         if self.seen[0].len() >= GENERATION_PAYMENTS {
             self.seen.swap(0, 1);
             self.seen[0].clear();
         }
+        let mut sharing = Vec::new();
         for (index, id) in ids.iter().enumerate() {
-            let (tag, spot) = (u64::from_be_bytes(id.0.as_chunks().0[0]), bundle.spot(index));
-            if let Some(earlier) = self.seen[0].insert(tag, spot).or_else(|| self.seen[1].get(&tag).copied())
-            {
-                self.pairs.extend([(spot, earlier), (earlier, spot)]);
+            let spot = bundle.spot(index);
+            if let Some(earlier) = self.seen[0].insert(*id, spot).or_else(|| self.seen[1].get(id).copied()) {
+                self.join(earlier, spot);
+                sharing.push(earlier.address());
             }
         }
-        while self.pairs.len() > 2 * MAX_PAIRS
-            && let Some(&oldest) = self.pairs.first()
+        while self.copies.len() > MAX_COPIES
+            && let Some((oldest, _)) = self.copies.pop_first()
         {
-            self.forget(oldest);
+            self.splits.remove(&oldest);
+            self.ripe.remove(&oldest);
+        }
+        sharing
+    }
+
+    /// Counts what is new among all the `ballots` of a bundle.
+    pub fn handle_ballots(&mut self, bundle: Address, ballots: &[Ballot], quorum: Quorum) {
+        let from = self.copies.range_mut(bundle.spot(0)..);
+        for (&spot, share) in from.take_while(|(spot, _)| spot.address() == bundle) {
+            let Some(split) = self.splits.get_mut(&share.split) else { continue };
+            let (before, new) = (split.votes, ballots.iter().skip(share.counted));
+            new.filter(|ballot| ballot.covers(spot.index())).for_each(|ballot| split.count(ballot));
+            share.counted = ballots.len();
+            if before < quorum.size() && split.votes >= quorum.size() {
+                self.ripe.insert(spot);
+            }
         }
     }
 
-    /// Each of a bundle's payments that has a copy, and that copy.
-    pub fn of(&self, bundle: Address) -> Vec<(Spot, Spot)> {
-        let from = self.pairs.range((bundle.spot(0), Spot(0))..);
-        from.copied().take_while(|(spot, _)| spot.address() == bundle).collect()
+    /// The oldest bundle with payments whose copies have a quorum between them, and their positions.
+    pub fn poll_ripe(&mut self) -> Option<(Address, Bitmap)> {
+        let (bundle, mut positions) = (self.ripe.first()?.address(), Bitmap::default());
+        while let Some(spot) = self.ripe.first().copied().filter(|spot| spot.address() == bundle) {
+            self.ripe.pop_first();
+            positions.insert(spot.index());
+        }
+        Some((bundle, positions))
     }
 
-    pub fn forget(&mut self, (first, second): (Spot, Spot)) {
-        self.pairs.remove(&(first, second));
-        self.pairs.remove(&(second, first));
+    /// What is known of the payment at `spot`, unless it has a double vote, for which evidence must be gathered.
+    pub fn blameless(&self, spot: Spot) -> Option<&Split> {
+        self.splits.get(&self.copies.get(&spot)?.split).filter(|split| !split.has_double_vote)
+    }
+
+    fn join(&mut self, earlier: Spot, spot: Spot) {
+        let known = self.copies.get(&earlier).map(|share| share.split);
+        let split = known.filter(|split| self.splits.contains_key(split)).unwrap_or_else(|| {
+            self.add(earlier, earlier);
+            earlier
+        });
+        self.add(split, spot);
+    }
+
+    fn add(&mut self, split: Spot, spot: Spot) {
+        self.copies.insert(spot, Share { split, counted: 0 });
+        let listed = &mut self.splits.entry(split).or_default().copies;
+        listed.extend((listed.len() < MAX_LISTED).then_some(spot));
+    }
+}
+
+impl Split {
+    /// Whether two bundles, and no more, have a quorum between them. If neither is marked, it has not been announced.
+    ///
+    /// A quorum in other bundles would leave these at most n − α + β voters. A receipt that was imported before
+    /// both may have had β more in each, and n − α + 3β is still below α. For three bundles that does not hold.
+    pub fn is_quorum_of_two(&self, quorum: Quorum) -> bool {
+        self.votes >= quorum.size()
+            && matches!(self.copies[..], [one, other] if one.address() != other.address())
+    }
+
+    fn count(&mut self, ballot: &Ballot) {
+        if self.voters.contains(ballot.validator.as_usize()) {
+            self.has_double_vote = true;
+        } else {
+            self.voters.insert(ballot.validator.as_usize());
+            self.votes += 1;
+        }
     }
 }

@@ -75,8 +75,8 @@ pub fn feed(writer: &mut Writer, script: &Script, most: usize) -> Result<()> {
 
 pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     for _ in 0..most {
-        let Some(bundle) = writer.poll_due(now)? else { break };
-        writer.examine(bundle)?;
+        let Some(due) = writer.poll_due(now)? else { break };
+        writer.examine(due)?;
     }
     Ok(())
 }

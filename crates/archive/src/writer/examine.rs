@@ -2,7 +2,8 @@
 //!
 //! Each of its open payments is looked up by id, so its votes are counted over every bundle ever journalled, and
 //! by payer, so its rivals are. All that a validator can do wrong with a vote ends here too, since an invalid
-//! payment, a second copy or the weaker of two rivals never gets a quorum.
+//! payment, a second copy or the weaker of two rivals never gets a quorum. The lookups are spared only where
+//! [`Splits`] already knows the answer, and has seen no double vote.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -13,11 +14,12 @@ use tallyline_protocol::{Bundle, Evidence, Part, Payment, PaymentVote, Receipt, 
 use tallyline_service::api::archive::State;
 
 use super::Writer;
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, Spot};
 use crate::disk::{Direction, Entry, Outcome};
 use crate::dossier::{Cast, Dossier, Opposition};
 use crate::error::Result;
 use crate::query::Inquiry;
+use crate::splits::Splits;
 
 /// A validator is sent a payment only if its log shows this much time without a vote for it.
 const MISSED_AFTER: Duration = Duration::from_secs(1);
@@ -28,8 +30,23 @@ pub(crate) struct Resend {
     pub validators: BTreeSet<ValidatorIndex>,
 }
 
+/// What to examine next.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Due {
+    bundle: Address,
+    /// The payments that matter, if not all. The others may simply be gathering their votes.
+    only: Option<Bitmap>,
+}
+
+impl Due {
+    fn whole(bundle: Address) -> Self {
+        Self { bundle, only: None }
+    }
+}
+
 struct Examination<'a> {
     inquiry: Inquiry<'a>,
+    splits: &'a Splits,
     outcome: Outcome,
     evidence: Vec<Evidence>,
     stuck: Vec<Payment>,
@@ -37,8 +54,18 @@ struct Examination<'a> {
 }
 
 impl Writer {
+    /// Split quorums come first, so that no backlog of bundles that only need closing can hold up a payment.
+    pub fn poll_due(&mut self, now: Duration) -> Result<Option<Due>> {
+        while let Some((bundle, ripe)) = self.indexer.splits.poll_ripe() {
+            if self.holdings.index.tally(bundle, |tally| ripe.iter().any(|index| tally.is_open(index)))? {
+                return Ok(Some(Due { bundle, only: Some(ripe) }));
+            }
+        }
+        Ok(self.poll_docket(now)?.map(Due::whole))
+    }
+
     /// The next bundle that is due, if any: from the docket, or else in its turn among the parked.
-    pub fn poll_due(&mut self, now: Duration) -> Result<Option<Address>> {
+    fn poll_docket(&mut self, now: Duration) -> Result<Option<Address>> {
         let (docket, index) = (&mut self.indexer.docket, &self.holdings.index);
         if let Some(bundle) = docket.poll_due(now) {
             if !docket.holds(bundle) {
@@ -60,21 +87,23 @@ impl Writer {
     }
 
     /// Announces whatever fates can now be told among a bundle's open payments.
-    pub fn examine(&mut self, bundle: Address) -> Result<Option<Resend>> {
+    pub fn examine(&mut self, Due { bundle, only }: Due) -> Result<Option<Resend>> {
         let holdings = self.holdings.clone();
         let mut examination = Examination {
             inquiry: Inquiry::new(&holdings),
+            splits: &self.indexer.splits,
             outcome: Outcome::of(bundle),
             evidence: Vec::new(),
             stuck: Vec::new(),
             silent: BTreeSet::new(),
         };
-        examination.run()?;
+        examination.run(only.as_ref())?;
         let resend = examination.resend()?;
+        let Examination { outcome, evidence, .. } = examination;
         // Evidence goes first, because once the outcome is in, nothing would look for it again.
-        examination.evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
-        if !examination.outcome.is_empty() {
-            self.commit(&[Entry::Outcome(Cow::Owned(examination.outcome))])?;
+        evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
+        if !outcome.is_empty() {
+            self.commit(&[Entry::Outcome(Cow::Owned(outcome))])?;
         }
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
             if holdings.index.tally(bundle, |tally| tally.open().next().is_none())? {
@@ -106,23 +135,28 @@ impl Writer {
         }
         let address = self.appender.end();
         self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-        self.examine(address).map(|_| true)
+        self.examine(Due::whole(address)).map(|_| true)
     }
 }
 
 impl Examination<'_> {
-    fn run(&mut self) -> Result<()> {
+    fn run(&mut self, only: Option<&Bitmap>) -> Result<()> {
         let bundle = self.outcome.bundle;
         let (parcel, tally) = (self.inquiry.parcel(bundle)?, self.inquiry.tally(bundle)?);
+        let open: Bitmap =
+            tally.open().filter(|&index| only.is_none_or(|only| only.contains(index))).collect();
         if !tally.is_vouched_for(self.inquiry.quorum) {
-            self.outcome.invalid = self.find_invalid(&tally.open().collect(), parcel.payments());
+            self.outcome.invalid = self.find_invalid(&open, parcel.payments());
         }
         let mut seen = BTreeSet::new();
-        for index in tally.open() {
+        for index in open.iter() {
             if self.outcome.invalid.contains(index) {
                 for ballot in tally.votes(index) {
                     self.accuse_invalid(Cast { spot: bundle.spot(index), ballot })?;
                 }
+                continue;
+            }
+            if self.decide_split(bundle.spot(index))? {
                 continue;
             }
             let dossier = self.inquiry.dossier_of(parcel.payments()[index])?;
@@ -132,6 +166,24 @@ impl Examination<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Says whether the payment's recent copies were enough to decide it.
+    fn decide_split(&mut self, spot: Spot) -> Result<bool> {
+        let Some(split) = self.splits.blameless(spot) else { return Ok(false) };
+        let index = &self.inquiry.holdings.index;
+        for copy in &split.copies {
+            if index.tally(copy.address(), |tally| tally.announced.contains(copy.index()))? {
+                self.outcome.copies.push(spot);
+                return Ok(true);
+            }
+        }
+        let is_confirmed = split.is_quorum_of_two(self.inquiry.quorum);
+        if is_confirmed {
+            self.outcome.confirmed.insert(spot.index());
+            self.outcome.copies.extend(&split.copies);
+        }
+        Ok(is_confirmed)
     }
 
     fn find_invalid(&self, open: &Bitmap, payments: &[Payment]) -> Bitmap {

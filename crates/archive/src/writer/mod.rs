@@ -2,10 +2,12 @@
 //!
 //! Almost every payment gets its quorum inside one bundle, and is announced from that bundle's tally with no lookup.
 //! That cannot announce it twice. Once a payment has α votes anywhere, α − β of them honest, no bundle without
-//! those votes can reach α; and a payment that is announced any other way is marked in every bundle that is
-//! held, by the same journal entry. The rest are left to [`Writer::examine`].
+//! those votes can reach α; and a payment that is announced any other way is marked, by the same journal entry, in
+//! every held bundle that has some of those α votes. The rest are left to [`Writer::examine`].
 
 mod examine;
+#[cfg(test)]
+mod hedging;
 mod recover;
 #[cfg(test)]
 mod tests;
@@ -23,7 +25,7 @@ use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome};
 use crate::docket::Docket;
@@ -46,7 +48,7 @@ struct Indexer {
     holdings: Arc<Holdings>,
     docket: Docket,
     splits: Splits,
-    /// Bundles whose tally has changed since the docket was last told.
+    /// Bundles whose tally has changed, or that have gained a copy, since the docket was last told.
     touched: BTreeSet<Address>,
     folder: PathBuf,
     checkpoint_bytes: u64,
@@ -169,7 +171,7 @@ impl Indexer {
             (&self.holdings.index, Tally::new(bundle.ids().len(), self.holdings.network.quorum()));
         index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
-        self.splits.handle_bundle(address, bundle.ids());
+        self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.holdings.recent.write().push(address, bundle);
     }
 
@@ -197,31 +199,14 @@ impl Indexer {
 
     fn update_docket(&mut self, now: Duration) -> Result<()> {
         for bundle in std::mem::take(&mut self.touched) {
-            if self.holdings.index.tally(bundle, |tally| tally.open().next().is_some())? {
-                self.docket.handle_stamp(bundle, now);
-                self.hurry_splits(bundle)?;
-            } else {
-                self.docket.close(bundle);
-            }
-        }
-        Ok(())
-    }
-
-    /// Has a bundle examined at once if it shares a quorum for a payment with another.
-    fn hurry_splits(&mut self, bundle: Address) -> Result<()> {
-        let votes_if_open = |spot: Spot| {
-            let count =
-                |tally: &Tally| tally.is_open(spot.index()).then(|| tally.votes(spot.index()).count());
-            self.holdings.index.tally(spot.address(), count)
-        };
-        for (here, there) in self.splits.of(bundle) {
-            if let Some((some, others)) = votes_if_open(here)?.zip(votes_if_open(there)?) {
-                if some + others < self.holdings.network.quorum().size() {
-                    continue;
+            self.holdings.index.tally(bundle, |tally| {
+                self.splits.handle_ballots(bundle, tally.ballots(), self.holdings.network.quorum());
+                if tally.open().next().is_some() {
+                    self.docket.handle_stamp(bundle, now);
+                } else {
+                    self.docket.close(bundle);
                 }
-                self.docket.hurry(bundle);
-            }
-            self.splits.forget((here, there));
+            })?;
         }
         Ok(())
     }

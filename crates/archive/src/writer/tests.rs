@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, Bundle, PaymentId, ProofFile, Record, Stamp};
+use tallyline_protocol::{BankIndex, Bundle, PaymentId, ProofFile, Record, Stamp, ValidatorIndex};
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
@@ -175,6 +175,19 @@ fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination
     examine(&mut writer, Duration::ZERO, 1).unwrap();
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
     assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
+}
+
+#[test]
+fn a_second_vote_in_the_copy_of_a_confirmed_payment_is_still_evidence() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
+    let [first, hedge] =
+        [vec![payment], vec![payment, other]].map(|all| Arc::new(Bundle::new(&sample.network, all)));
+    (0..5).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&first]));
+    stamp_first(&mut writer, &sample, 5, &[&first, &hedge]);
+    examine(&mut writer, Duration::from_secs(1), usize::MAX).unwrap();
+    assert!(writer.holdings.summary.read().has_evidence(ValidatorIndex(5), "double_vote"));
 }
 
 #[test]

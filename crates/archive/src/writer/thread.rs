@@ -44,15 +44,16 @@ impl Writer {
             let began = Instant::now();
             if began >= rest_until || self.indexer.docket.is_full() {
                 while (began.elapsed() < SLICE || self.indexer.docket.is_full())
-                    && let Some(bundle) = self.poll_due(started.elapsed())?
+                    && let Some(due) = self.poll_due(started.elapsed())?
                 {
                     vitals.examinations.inc();
                     // If the queue is full, the next examination tries again.
-                    _ = self.examine(bundle)?.map(|resend| resends.try_send(resend));
+                    _ = self.examine(due)?.map(|resend| resends.try_send(resend));
                 }
                 rest_until = Instant::now() + began.elapsed();
             }
             vitals.open_bundles.set(self.indexer.docket.len() as i64);
+            vitals.docket_lag_ms.set(self.indexer.docket.lag(started.elapsed()).as_millis() as i64);
             self.checkpoint_if_due()?;
         }
         self.close()

@@ -1,0 +1,235 @@
+//! The writer against a plain count of votes, when hedges and retries spread each payment over up to four bundles.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Bundle, Payment, Record, Stamp};
+use tallyline_reader::Followed;
+use tallyline_store::MemoryDisk;
+
+use super::Writer;
+use crate::address::{Bitmap, Spot};
+use crate::config::Tuning;
+use crate::drill::script::examine;
+
+const TICK: Duration = Duration::from_millis(10);
+
+/// Times are in ticks.
+#[derive(Clone, Copy)]
+struct Conditions {
+    /// How many validators get bundles at all, and how often one of them misses one.
+    awake: u16,
+    loss: f64,
+    /// The longest that a bundle takes to a validator, and that a validator's log takes to the archive.
+    slowest_bundle: u32,
+    slowest_log: u32,
+    /// How often a payment is sent once more, and the longest wait before that.
+    hedged: f64,
+    longest_hedge: u32,
+}
+
+/// A bundle, and the number of each of its payments.
+type Numbered = Arc<(Arc<Bundle>, Vec<usize>)>;
+
+/// Gateways and honest validators.
+struct World<'a> {
+    sample: &'a Sample,
+    conditions: Conditions,
+    rng: StdRng,
+    tick: u32,
+    /// Each payment, and who has voted for it.
+    payments: Vec<(Payment, Bitmap)>,
+    hedges: BTreeMap<u32, BTreeSet<usize>>,
+    to_validators: BTreeMap<(u32, u16), Vec<Numbered>>,
+    /// Each validator's last record, and how late its log is.
+    logs: Vec<(Option<Record>, u32)>,
+    to_archive: BTreeMap<u32, Vec<(Record, Vec<Numbered>)>>,
+    /// The votes for each payment that the archive has been given.
+    shown: Vec<usize>,
+    quorums_shown: u64,
+}
+
+impl<'a> World<'a> {
+    fn new(sample: &'a Sample, conditions: Conditions, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let logs =
+            (0..conditions.awake).map(|_| (None, rng.random_range(0..=conditions.slowest_log))).collect();
+        let (payments, hedges, to_validators, to_archive, shown) = Default::default();
+        Self {
+            sample,
+            conditions,
+            rng,
+            tick: 0,
+            payments,
+            hedges,
+            to_validators,
+            logs,
+            to_archive,
+            shown,
+            quorums_shown: 0,
+        }
+    }
+
+    fn now(&self) -> Duration {
+        TICK * self.tick
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.hedges.is_empty() && self.to_validators.is_empty() && self.to_archive.is_empty()
+    }
+
+    /// One tick, in which `fresh` payments are made and `gateways` each send a bundle. Returns what the archive gets.
+    fn step(&mut self, fresh: Vec<Payment>, gateways: usize) -> Vec<Followed> {
+        self.tick += 1;
+        let mut due = Vec::from_iter(self.hedges.remove(&self.tick).unwrap_or_default());
+        due.extend(fresh.into_iter().map(|payment| self.pay(payment)));
+        for gateway in 0..gateways.min(due.len()) {
+            self.broadcast(due[gateway..].iter().copied().step_by(gateways).collect());
+        }
+        (0..self.conditions.awake).for_each(|validator| self.seal(validator));
+        self.deliver()
+    }
+
+    fn pay(&mut self, payment: Payment) -> usize {
+        let (number, mut at) = (self.payments.len(), self.tick);
+        self.payments.push((payment, Bitmap::default()));
+        self.shown.push(0);
+        for _ in 0..3 {
+            if !self.rng.random_bool(self.conditions.hedged) {
+                break;
+            }
+            at += self.rng.random_range(1..=self.conditions.longest_hedge);
+            self.hedges.entry(at).or_default().insert(number);
+        }
+        number
+    }
+
+    fn broadcast(&mut self, numbers: Vec<usize>) {
+        let payments = numbers.iter().map(|&number| self.payments[number].0).collect();
+        let bundle = Arc::new((Arc::new(Bundle::new(&self.sample.network, payments)), numbers));
+        for validator in 0..self.conditions.awake {
+            let at = self.tick + self.rng.random_range(0..=self.conditions.slowest_bundle);
+            if !self.rng.random_bool(self.conditions.loss) {
+                self.to_validators.entry((at, validator)).or_default().push(bundle.clone());
+            }
+        }
+    }
+
+    fn seal(&mut self, validator: u16) {
+        let Some(bundles) = self.to_validators.remove(&(self.tick, validator)) else { return };
+        let (time, mut stamps) = (Sample::EPOCH + self.now(), Vec::new());
+        for (bundle, numbers) in bundles.iter().map(|it| &**it) {
+            let mut exclusions = Bitmap::default();
+            for (index, &number) in numbers.iter().enumerate() {
+                let voters = &mut self.payments[number].1;
+                if voters.contains(validator.into()) {
+                    exclusions.insert(index);
+                }
+                voters.insert(validator.into());
+            }
+            stamps.push(Stamp { bundle: bundle.root(), exclusions });
+        }
+        let (last, lateness) = &mut self.logs[usize::from(validator)];
+        let record = self.sample.record(validator, last.as_ref(), time, stamps);
+        self.to_archive
+            .entry(self.tick + *lateness)
+            .or_default()
+            .push((last.insert(record).clone(), bundles));
+    }
+
+    fn deliver(&mut self) -> Vec<Followed> {
+        let (network, mut batch) = (&self.sample.network, Vec::new());
+        for (record, bundles) in self.to_archive.remove(&self.tick).unwrap_or_default() {
+            for (stamp, (bundle, numbers)) in record.stamps.iter().zip(bundles.iter().map(|it| &**it)) {
+                batch.push(Followed::Bundle(bundle.clone()));
+                for (_, &number) in numbers.iter().enumerate().filter(|it| !stamp.exclusions.contains(it.0)) {
+                    self.shown[number] += 1;
+                    self.quorums_shown += u64::from(self.shown[number] == network.quorum().size());
+                }
+            }
+            batch.push(Followed::Record(Arc::new(record.verify(network).unwrap())));
+        }
+        batch
+    }
+}
+
+/// Plays `ticks` of `rate` payments each until all is quiet, and calls `between` after each tick.
+fn play(
+    world: &mut World,
+    ticks: u32,
+    rate: u64,
+    mut between: impl FnMut(&mut Writer, &World),
+) -> (Writer, tempfile::TempDir) {
+    let (sample, folder) = (world.sample, tempfile::tempdir().unwrap());
+    let tuning = Tuning { checkpoint_kib: 256, cache_mib: 1, ..Tuning::default() };
+    let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
+    let mut writer = Writer::open(network, disk, folder.path(), tuning).unwrap();
+    while world.tick < ticks || !world.is_quiet() {
+        let payers = 0..if world.tick < ticks { rate } else { 0 };
+        let batch =
+            world.step(payers.map(|payer| sample.payment(payer, 999, world.tick.into(), 1)).collect(), 3);
+        writer.take(&batch, world.now()).unwrap();
+        between(&mut writer, world);
+        writer.checkpoint_if_due().unwrap();
+    }
+    (writer, folder)
+}
+
+fn confirmed(writer: &Writer) -> u64 {
+    writer.holdings.summary.read().confirmed
+}
+
+#[test]
+fn every_quorum_is_announced_once_and_every_decided_bundle_is_closed_however_late_the_parts_come() {
+    let sample = Sample::new(1, 11);
+    for seed in 0..12 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut delay = || [1, 30, 6000][rng.random_range(0..3)];
+        let (slowest_bundle, slowest_log, longest_hedge) = (delay(), delay(), delay());
+        let (awake, loss) = [(9, 0.0), (10, 0.1), (11, 0.3)][seed as usize % 3];
+        let conditions = Conditions { awake, loss, slowest_bundle, slowest_log, hedged: 0.7, longest_hedge };
+        let mut world = World::new(&sample, conditions, seed);
+        let (mut writer, _folder) = play(&mut world, 30, 12, |writer, world| {
+            examine(writer, world.now(), rng.random_range(0..3)).unwrap();
+            assert!(confirmed(writer) <= world.quorums_shown, "seed {seed}");
+        });
+        examine(&mut writer, world.now() + Duration::from_secs(1), usize::MAX).unwrap();
+        assert_eq!(confirmed(&writer), world.quorums_shown, "seed {seed}");
+        assert!(world.quorums_shown > 100, "seed {seed} tests too little");
+
+        examine(&mut writer, world.now() + Duration::from_secs(60), usize::MAX).unwrap();
+        let is_undecided = |(payment, voters): &(Payment, Bitmap)| {
+            (voters.iter().count() < sample.network.quorum().size()).then(|| payment.id(&sample.network))
+        };
+        let undecided = world.payments.iter().filter_map(is_undecided);
+        let copies = undecided.flat_map(|id| writer.holdings.index.spots(&id).unwrap());
+        let open = BTreeSet::from_iter(copies.map(Spot::address));
+        assert_eq!(writer.indexer.docket.bundles(), Vec::from_iter(open), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_split_quorum_waits_for_a_docket_that_is_behind() {
+    let sample = Sample::new(1, 11);
+    for (seed, rate) in [(0, 3), (1, 30), (2, 200)] {
+        let conditions = Conditions {
+            awake: 9,
+            loss: 0.0,
+            slowest_bundle: 60,
+            slowest_log: 10,
+            hedged: 0.7,
+            longest_hedge: 25,
+        };
+        let mut world = World::new(&sample, conditions, seed);
+        let (writer, _folder) = play(&mut world, 30, rate, |writer, world| {
+            // For the docket no time passes, so nothing that waits its turn is ever examined.
+            examine(writer, Duration::ZERO, usize::MAX).unwrap();
+            assert_eq!(confirmed(writer), world.quorums_shown, "seed {seed}, tick {}", world.tick);
+        });
+        assert_eq!(confirmed(&writer), 30 * rate);
+    }
+}

@@ -1,0 +1,48 @@
+# The archive that stopped 37 payments short
+
+150 validators on separate machines took 120,000 payments a second, with 29 frozen for 30 s. All 7,200,000 payments got
+receipts, and both plain readers confirmed them. The archive announced 7,199,963, and no more in the next 15 s. It was
+current with the logs, and had 2,698 open bundles.
+
+## The cause
+
+**The docket was far behind.** Wallets hedged 307,336 times, so while the validators were frozen nearly every bundle held a
+copy of some payment. Each copy was looked up in the index, if only to close its bundle. Examining gets at most half the
+writer's time, and that was not enough. The open bundles were the rest of that queue, and a split payment that the hint
+had missed waited in it.
+
+The hint made it worse. It missed a split over three bundles, and kept only 2,048 pairs. Each hit had the whole bundle looked
+up, though its other payments were simply gathering votes, and doubled the bundle's backoff, up to 50 s.
+
+The journal of that run was not kept, so **the 37 themselves were not traced**. The evidence is this:
+
+- After the load the archive used 0.55 to 0.65 of a core, against 0.22 when idle before it, right up to the end.
+- Every validator had pruned over half its log, which it does only once the archive has acknowledged that part.
+- A replay of a like load, below, falls behind in the same way, and announces everything once it is given the time.
+
+The first guess was a miscount. A randomized test against a plain count (up to four copies, exclusions, exact quorums,
+delays of a minute) passed on the old code. The second was a stale tally from the index's files, but our lookup reads them in the
+same order as the engine's own. The test that failed is `no_split_quorum_waits_for_a_docket_that_is_behind`.
+
+## Options
+
+The replay gave a writer 10 s of 120,000 payments a second from 121 of 150 validators, with 8% hedged, and allowed 35% of
+the time for examining. The machine was shared, and its speed varied by half. The journal was in memory.
+
+| Option | Most payments with a quorum, not yet announced | Most open bundles, at a whole second |
+|---|---|---|
+| As it was, five runs | 6,699 to 19,673, and growing | 4,647 to 9,737 |
+| Recount all copies at each stamp; look up only the payment that is ripe, two runs | 78, 80 | 2,100, 1,989 |
+| Add up the votes as they come; still look it up, two runs | 295, 6,642 | over 3,000, 11,728 |
+| The same, with no lookup for a split in two. Chosen, three runs | 39 to 75 | 547 |
+| More time for examining | Not measured: it takes the time from the payments that need no examining. | |
+
+Now a split over any number of recent bundles is examined ahead of the docket, alone. A copy of an announced payment is
+closed from memory, unless a validator voted twice. A split in two is announced from memory: `Split::is_quorum_of_two`
+argues why that cannot announce twice. The gauge `archive_docket_lag_ms` would have shown the backlog at once.
+
+## What remains
+
+- Copies more than one to two seconds apart, or either side of a restart, still wait their turn in the docket.
+- A payment counts as missed by a validator whose head is 1 s past its first vote. With clocks 2 s apart that is true at
+  once, which may explain the 1,192 bundles that the archive re-sent in that run. They are capped at 4,096 payments a second.
