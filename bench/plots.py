@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/plots/*.svg from the reports in docs/runs, as `tallyline-lab merge --json` prints them.
+"""Draws docs/plots/*.svg from the reports in docs/runs, as judge.py writes them.
 
 Needs matplotlib. Run it from the repository's root.
 """
@@ -87,6 +87,6 @@ if __name__ == "__main__":
     latency_against_load()
     second_by_second("reference", "The reference run: 150 validators, 120,000 a second", [])
     marks = [(15, "29 frozen"), (30, "a gateway killed"), (45, "thawed")]
-    second_by_second("faults", "Faults at 120,000 a second; the line breaks where some had no receipt", marks)
-    second_by_second("faults-90000", "The same faults at 90,000 a second", marks)
+    second_by_second("frozen-4", "Faults at 120,000 a second: the best of five runs", marks)
+    second_by_second("frozen-5", "The worst of the five", marks)
     cost_against_validators()

@@ -48,7 +48,8 @@ keeps each log's last 1,024 seals to compare with, so an archive that is further
 On separate machines a payee's median was 45 to 60 ms above the payer's, and bodies were suspected. But a late body holds up its
 record, and so the past-perfect point, whose lag was only 58 ms with the far validators 40 ms away. And the difference was the
 same in a trickle. On one machine, with delays of 20, 40 and 80 ms and one clock, the payee was 4 ms behind with 11 validators, and
-ahead with 150. A payee's wait is measured across two machines' clocks, so the likely cause is their offset. That is not proved.
+ahead with 150. A payee's wait is measured across two machines' clocks, so the likely cause is their offset. Measured later on such machines, two gateways' clocks were 36 and 45 ms behind the reader's. With clocks set, the reference run's payees had
+a p99 of 140 and 157 ms, and its payers 143.
 
 A reader with no near validator does wait a round trip more, for the body: with all at 80 ms, payee and lag both grew by 90 ms.
 

@@ -32,12 +32,20 @@ So the wait is now predicted, by Little's law, for any validator that has been l
 When sparing is not enough, it still adds capacity. Three validators at 55% confirmed about 93,000 a second, where the second slowest can do 66,000.
 All ten at 70% confirmed about 88,000, where each can do 84,000.
 
+## On real machines
+
+It was not enough. Five runs gave a p99 of 651 ms, 7.9 s, 502 ms, 449 ms and 32 s, on hosts much shorter of CPU than those that had given 12 and 18 s, and mostly with more cores, so the
+gain is not isolated. Nobody was left without a receipt. The guess that the model had it all was wrong in two ways. A starved machine slows its network too, and so the
+validators whose witnesses it holds. And it stalls rather than slows, taking out two validators at once where one can be spared. [The runs](../docs/performance.md#faults-at-the-peak).
+
 ## What it costs
 
 - A spared validator never stamps that bundle, so it has holes, as one that was down has. That was already so for stragglers.
 - A bundle sent to exactly a quorum has no slack. It goes to the spared as soon as someone it counted on stops, is busy, refuses or is caught
   lying, or a bundle sent 200 ms later has finished. That costs those payments a second round trip.
-- In good times nobody is late, so nobody is spared. A distant validator is judged against its own quickest answer.
+- While nobody is late, nobody is spared. But on those hosts somebody always was: in the reference run, with no fault, 59 validators each missed over 1% of the payments, and the worst 23%.
+  Sparing only when fewer than a quorum are prompt would leave more slack and fewer holes, at the price of longer queues when a fault strikes. It was not tried.
+  A distant validator is judged against its own quickest answer.
 
 No check is weakened: a receipt is still a quorum of validators who each checked every signature.
 
