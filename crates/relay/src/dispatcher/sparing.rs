@@ -5,8 +5,9 @@
 //! bundle passes over whoever would take longest, then k slow validators each do only (k − 1) / k of the
 //! work. Relays need not agree on it, since each sees the same queues.
 //!
-//! Only a validator that is already late is spared, so in good times all of them vote. A bundle that was sent to
-//! no more than a quorum has no slack, so at the first sign that it needs more it goes to the rest.
+//! Sparing costs holes in the validator's ranges, and slack. So it waits until the prompt validators are little
+//! more than a quorum, and then spares only those who are late. At the first sign that a bundle needs them after
+//! all, they are sent it.
 
 use std::cmp::Reverse;
 
@@ -17,6 +18,9 @@ use crate::flight::{Delivery, Flight};
 use crate::measure::Measure;
 use crate::options::ms;
 use crate::speed::Strain;
+
+/// Nobody is spared while the prompt exceed a quorum by one in this many of the votes that it can do without.
+const COMFORT: usize = 3;
 
 impl Dispatcher {
     /// Chooses who is not sent a new bundle. Those who have stopped are sent it as usual, but not counted on.
@@ -31,8 +35,12 @@ impl Dispatcher {
                 behind.push((Reverse(wait), validator));
             }
         }
+        let quorum = self.network.quorum().size();
+        if willing - behind.len() >= quorum + (self.peers.len() - quorum).div_ceil(COMFORT) {
+            return;
+        }
         behind.sort_unstable();
-        behind.truncate(willing.saturating_sub(self.network.quorum().size()));
+        behind.truncate(willing.saturating_sub(quorum));
         behind.iter().for_each(|&(_, validator)| flight.delivery[validator] = Delivery::Spared);
         if !behind.is_empty() {
             self.measure(Measure::Spared(behind.len()));

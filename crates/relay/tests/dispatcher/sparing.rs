@@ -28,6 +28,16 @@ fn nobody_is_spared_while_all_keep_up_however_far_away() {
 }
 
 #[test]
+fn a_few_who_are_late_miss_nothing_while_plenty_are_prompt() {
+    let mut world = World::new(150);
+    world.stream(1, 200);
+    world.validators[..10].iter_mut().for_each(|model| model.round_trip_ms = 200);
+    world.stream(1, 600);
+    world.expect_confirmed(800, 110);
+    assert!(world.validators.iter().all(|model| model.payments_received == 800));
+}
+
+#[test]
 fn three_slow_validators_take_turns_to_be_left_out() {
     let mut world = uneven();
     world.stream(4, 4000);
