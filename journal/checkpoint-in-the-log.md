@@ -51,5 +51,5 @@ With 14,039,808 accounts and an empty page cache, a validator voted 6.3 s after 
 on disk with a retention of 10 s.
 
 On a slower machine the same start took 10.7 s, over the 10 s allowed. The disk was the suspect, but reading the whole log cold took 2 s, and the process had used exactly one
-core throughout. Decoding and hashing need no state, so four threads now do them ahead of the one that fills the tables: 13.5 → 8.7 s on that log, one run each. What is left is
+core throughout. Decoding and hashing need no state, so four threads now do them ahead of the one that fills the tables: 13.5 → 8.7 s on that log, one run each, and 6.3–6.9 → 3.2–3.8 s in three runs each on an idle machine. What is left is
 probably that one thread, and first touches of 1.1 GiB. Filling shards side by side is the next step, and was not built.

@@ -43,9 +43,10 @@ validators whose witnesses it holds. And it stalls rather than slows, taking out
 - A spared validator never stamps that bundle, so it has holes, as one that was down has. That was already so for stragglers.
 - A bundle sent to exactly a quorum has no slack. It goes to the spared as soon as someone it counted on stops, is busy, refuses or is caught
   lying, or a bundle sent 200 ms later has finished. That costs those payments a second round trip.
-- While nobody is late, nobody is spared. But on those hosts somebody always was: in the reference run, with no fault, 59 validators each missed over 1% of the payments, and the worst 23%.
-  Sparing only when fewer than a quorum are prompt would leave more slack and fewer holes, at the price of longer queues when a fault strikes. It was not tried.
-  A distant validator is judged against its own quickest answer.
+- At first anyone who was late was spared, on the guess that in good times nobody is. On those hosts somebody always was: in the reference run, with no fault, 59 validators each
+  missed over 1% of the payments, and the worst 23%. That bought nothing, and within the hour would have cost holes and memory. Now nobody is spared while 130 of 150 are prompt. With 29
+  out the rule is the one that was measured. **With none out it has not been run at 150 validators on separate machines.**
+- A distant validator is judged against its own quickest answer.
 
 No check is weakened: a receipt is still a quorum of validators who each checked every signature.
 
