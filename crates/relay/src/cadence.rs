@@ -40,6 +40,10 @@ impl Cadence {
         }
     }
 
+    pub fn last_cut(&self) -> Timestamp {
+        self.last_cut.unwrap_or_default()
+    }
+
     /// When to cut `waiting` payments, too few to fill a bundle, of which the first came at `oldest`.
     pub fn due(&self, waiting: usize, oldest: Timestamp) -> Timestamp {
         let after = |interval| self.last_cut.map_or(oldest, |cut| cut + interval);

@@ -27,6 +27,7 @@ mod peer;
 mod shelf;
 mod shell;
 mod speed;
+mod spell;
 mod window;
 
 pub use dispatcher::{Client, Dispatcher, Output};

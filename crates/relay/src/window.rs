@@ -20,17 +20,19 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 
 use crate::options::ms;
+use crate::spell::Spell;
 
 /// Always allowed, so that a stalled relay finds out when the stall is over.
 const LEAST_PAYMENTS: usize = 512;
 /// The same while rationed, and the size of a bundle that then does not wait: twice what validators charge for any.
 pub(crate) const RATION_PAYMENTS: usize = 32;
-/// How long rationing outlasts the last `Busy`. It is brief at first, since the trouble may be over.
+/// How long rationing outlasts the last `Busy`, at first.
 const BRIEF_RATION: Duration = ms(400);
-/// If it is needed again within [`RELAPSE`] of its end, it was rationing that had stopped the `Busy`s.
-const LONG_RATION: Duration = ms(60_000);
-const RELAPSE: Duration = ms(5000);
-/// How long small bundles gather for longer, after one was half late.
+/// A bundle that takes this much longer than the quickest is queueing somewhere.
+const QUEUEING: Duration = ms(60);
+/// The quickest time moves this slowly towards longer ones, so that it follows the route and not the queues.
+const DRIFT: u32 = 512;
+/// How long small bundles gather for longer at first, after one was seen to queue.
 const FULLER_FOR: Duration = ms(3000);
 /// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
 const STEPS: usize = 16;
@@ -50,9 +52,10 @@ pub(crate) struct Window {
     /// How much of the present delay is due to stalls that have ended.
     excused: Duration,
     limited_until: Timestamp,
-    fuller_until: Timestamp,
-    rationed_until: Option<Timestamp>,
-    rationed_for: Duration,
+    /// About the least time that a quorum takes to answer.
+    quickest: Duration,
+    fuller: Spell,
+    rationed: Spell,
 }
 
 impl Window {
@@ -65,9 +68,9 @@ impl Window {
             finished_at: Timestamp::ZERO,
             excused: Duration::ZERO,
             limited_until: Timestamp::ZERO,
-            fuller_until: Timestamp::ZERO,
-            rationed_until: None,
-            rationed_for: BRIEF_RATION,
+            quickest: target,
+            fuller: Spell::new(FULLER_FOR),
+            rationed: Spell::new(BRIEF_RATION),
         }
     }
 
@@ -80,27 +83,27 @@ impl Window {
         self.total += payments;
     }
 
-    /// The validators that have not lately said `Busy` are fewer than a quorum.
-    pub fn ration(&mut self, now: Timestamp) {
-        self.rationed_for = match self.rationed_until {
-            Some(until) if now < until => self.rationed_for,
-            Some(until) if now < until + RELAPSE => LONG_RATION,
-            _ => BRIEF_RATION,
-        };
-        self.rationed_until = Some(now + self.rationed_for);
+    /// A quorum took this long to answer a bundle.
+    pub fn note_answers(&mut self, took: Duration) {
+        self.quickest = took.min(self.quickest + took.saturating_sub(self.quickest) / DRIFT);
     }
 
-    fn is_rationed(&self, now: Timestamp) -> bool {
-        self.rationed_until.is_some_and(|until| now < until)
+    /// The validators that have not lately said `Busy` are fewer than a quorum.
+    pub fn ration(&mut self, now: Timestamp) {
+        self.rationed.renew(now);
+    }
+
+    pub fn is_rationed(&self, now: Timestamp) -> bool {
+        self.rationed.is_on(now)
     }
 
     /// Whether small bundles should gather for longer. Validators say `Busy` only after a long wait, and a payment
-    /// that they then drop misses its second. So this begins as soon as a bundle is half late.
+    /// that they then drop misses its second. So this begins as soon as a bundle is queueing, or is half late.
     pub fn wants_fuller(&mut self, now: Timestamp, oldest: Option<Timestamp>) -> bool {
-        if oldest.is_some_and(|oldest| now.since(oldest) > self.target / 2) {
-            self.fuller_until = now + FULLER_FOR;
+        if oldest.is_some_and(|oldest| now.since(oldest) > (self.quickest + QUEUEING).min(self.target / 2)) {
+            self.fuller.renew(now);
         }
-        self.is_rationed(now) || now < self.fuller_until
+        self.fuller.is_on(now)
     }
 
     pub fn is_limited(&self, now: Timestamp) -> bool {
@@ -121,7 +124,7 @@ impl Window {
         }
         if self.is_rationed(now) && delay > BRIEF_RATION {
             // One of many relays seldom hears `Busy`, and must not rush in while its bundles still queue.
-            self.rationed_until = self.rationed_until.max(Some(now + BRIEF_RATION));
+            self.rationed.prolong(now);
         }
         let limit = match (self.is_rationed(now), now < self.limited_until) {
             (true, _) => RATION_PAYMENTS + self.total,

@@ -65,6 +65,7 @@ impl Dispatcher {
 
         if let Some(sent_at) = sent_at {
             self.pace = self.pace.max(sent_at);
+            self.window.note_answers(now.since(sent_at));
             self.measure(Measure::Took(Stage::Answers, now.since(sent_at)));
         }
 

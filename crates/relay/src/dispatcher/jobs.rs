@@ -77,7 +77,13 @@ impl Dispatcher {
 
     fn next_pack(&mut self, now: Timestamp, standing: Standing) -> Option<Work> {
         self.intake.due(standing).filter(|&due| due <= now)?;
-        if !self.intake.is_worth_a_ration(now, standing) && self.window.wants_fuller(now, self.oldest()) {
+        let is_worth_cutting = match self.window.is_rationed(now) {
+            true => self.intake.is_worth_a_ration(now, standing),
+            false => {
+                self.intake.is_worth_queueing(now, standing) || !self.window.wants_fuller(now, self.oldest())
+            }
+        };
+        if !is_worth_cutting {
             return None;
         }
         let room = Some(self.room(now)).filter(|&room| room > 0)?;

@@ -140,7 +140,6 @@ fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
 }
 
 #[test]
-#[ignore = "known to fail: the slowest takes 1.6 s"]
 fn so_do_four() {
     assert!(slowest_ms_while_finding_the_quota(4) < 1000);
 }
