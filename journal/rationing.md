@@ -29,7 +29,13 @@ With real processes on a shared machine, default bundle timing, one run each. Th
 **Before the first `Busy`.** By then a bundle has waited 400 ms and been dropped, and its payments miss their second. So once any bundle is 250 ms old,
 small ones gather as if rationed for the next 3 s. That costs a quiet gateway's payments up to 100 ms each, after any such delay, and one with 32 payments
 waiting nothing. At half of the quota, in virtual time, the slowest payment through two gateways fell from 1,523 to 434 ms. With no 3 s it was 1,321 ms.
-A threshold of 150 ms would serve four gateways too (582 ms), but is too near an ordinary round trip.
+That was still marginal: the independent check then caught two payments at 1.3 s, and four gateways took 1.6 s in virtual time. By the time a bundle is 250 ms old, the
+queue behind it is already at 400. So the test is now relative: 60 ms over the quickest that a quorum has lately answered, with three bundles or more in flight. Bundles are then 100 ms
+apart, for 3 s, or for 60 s after a relapse. In virtual time the slowest payment takes 313 ms with two gateways and 579 with four. The price is up to 100 ms for a quiet gateway's
+payments after a smaller delay than before.
+
+Three wrong turns on the way. With no long spell, the queue came back every 5 s. With no count of bundles, one hiccup gave a trickle a p99 of 108 ms. And waiting for 32 payments starved a relay whose
+bundles are *full* at one or three, which the simulator found in four seeds of 20,000.
 
 **What failed.**
 
@@ -40,8 +46,6 @@ A threshold of 150 ms would serve four gateways too (582 ms), but is too near an
 
 **Limits.**
 
-- A relay learns of a quota only by exceeding it. Sixteen gateways confirm almost nothing for the first 4 s. At half of the quota in small
-  bundles, four gateways still have payments take 1.6 s at first, in virtual time (`so_do_four`, which is ignored because it fails). The same must be
-  expected each time a 60 s ration ends.
+- A relay learns of a quota only by exceeding it. Sixteen gateways confirm almost nothing for the first 4 s.
 - After the load, a backlog can drain at only 65 to 80% of the quota. The likely cause is that couriers hold retries back while receipts are slow.
 - Not measured: rationing with 150 gateways, or at peak load.

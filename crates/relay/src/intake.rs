@@ -100,14 +100,15 @@ impl Intake {
     /// Whether a line has gathered all that a rationed relay can wait for, without having to shed it.
     pub fn is_worth_a_ration(&self, now: Timestamp, standing: Standing) -> bool {
         let (line, patience) = (&self.lines[standing as usize], ms(self.options.max_wait_ms) * 2 / 3);
-        line.waiting >= RATION_PAYMENTS || line.next_since().is_some_and(|since| now.since(since) >= patience)
+        line.waiting >= RATION_PAYMENTS.min(self.full(standing))
+            || line.next_since().is_some_and(|since| now.since(since) >= patience)
     }
 
     /// Whether a line has waited enough for a relay whose bundles are queueing. That limits how often it is cut, so a
     /// lone payment still leaves at once.
     pub fn is_worth_queueing(&self, now: Timestamp, standing: Standing) -> bool {
         let (line, interval) = (&self.lines[standing as usize], ms(self.options.max_wait_ms) * 2 / 3);
-        line.waiting >= RATION_PAYMENTS || now.since(line.cadence.last_cut()) >= interval
+        self.is_worth_a_ration(now, standing) || now.since(line.cadence.last_cut()) >= interval
     }
 
     /// Takes the payments of the next bundle from a line that has some, with one turn for each lane.

@@ -30,6 +30,8 @@ pub(crate) const RATION_PAYMENTS: usize = 32;
 const BRIEF_RATION: Duration = ms(400);
 /// A bundle that takes this much longer than the quickest is queueing somewhere.
 const QUEUEING: Duration = ms(60);
+/// Fewer bundles in flight than this are not what makes the queue.
+const MANY_FLIGHTS: usize = 3;
 /// The quickest time moves this slowly towards longer ones, so that it follows the route and not the queues.
 const DRIFT: u32 = 512;
 /// How long small bundles gather for longer at first, after one was seen to queue.
@@ -99,8 +101,10 @@ impl Window {
 
     /// Whether small bundles should gather for longer. Validators say `Busy` only after a long wait, and a payment
     /// that they then drop misses its second. So this begins as soon as a bundle is queueing, or is half late.
-    pub fn wants_fuller(&mut self, now: Timestamp, oldest: Option<Timestamp>) -> bool {
-        if oldest.is_some_and(|oldest| now.since(oldest) > (self.quickest + QUEUEING).min(self.target / 2)) {
+    pub fn wants_fuller(&mut self, now: Timestamp, oldest: Option<Timestamp>, flights: usize) -> bool {
+        let may_be_the_cause = flights >= MANY_FLIGHTS || self.fuller.is_on(now);
+        let queueing = if may_be_the_cause { self.quickest + QUEUEING } else { Duration::MAX };
+        if oldest.is_some_and(|oldest| now.since(oldest) > queueing.min(self.target / 2)) {
             self.fuller.renew(now);
         }
         self.fuller.is_on(now)

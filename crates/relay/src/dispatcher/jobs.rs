@@ -80,7 +80,8 @@ impl Dispatcher {
         let is_worth_cutting = match self.window.is_rationed(now) {
             true => self.intake.is_worth_a_ration(now, standing),
             false => {
-                self.intake.is_worth_queueing(now, standing) || !self.window.wants_fuller(now, self.oldest())
+                self.intake.is_worth_queueing(now, standing)
+                    || !self.window.wants_fuller(now, self.oldest(), self.flights.len())
             }
         };
         if !is_worth_cutting {
