@@ -18,7 +18,9 @@ a recent split is now [examined at once](archive-backlog.md).
 
 The quick way cannot announce twice, because a payment with α votes elsewhere leaves a new bundle at most n − α + β.
 Two cases needed care. A bundle that is already held can reach α late, so an outcome marks the copies in the same entry. An
-imported receipt can come before its own bundle, so the import waits for that bundle.
+imported receipt can come before its own bundle, so the import waits for that bundle. It first counted the receipt's
+votes part by part. A second reading found that a receipt with one vote in each part passed at once, and its payment was announced
+and counted twice. Banks and tills count by id, so no money was affected. The votes are now added up by bundle.
 
 Rivals are found by scanning the payer's ranges that end above the payment's start. The first idea, to scan down and
 stop at a confirmed payment, misses a cancel that spans many.

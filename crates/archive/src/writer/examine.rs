@@ -6,11 +6,11 @@
 //! [`Splits`] already knows the answer, and has seen no double vote.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Evidence, Part, Payment, PaymentVote, Receipt, ValidatorIndex, Vote};
+use tallyline_protocol::{Bundle, BundleRoot, Evidence, Payment, PaymentVote, Receipt, ValidatorIndex};
 use tallyline_service::api::archive::State;
 
 use super::Writer;
@@ -125,11 +125,15 @@ impl Writer {
         if dossier.is_confirmed(quorum) {
             return Ok(true);
         }
-        let is_to_come = |vote: &&Vote| !holdings.summary.read().has_skipped(vote);
-        let is_awaited = |part: &&Part| part.votes.iter().filter(is_to_come).count() > quorum.byzantine();
-        for part in receipt.0.parts.iter().filter(is_awaited) {
+        // Whoever holds a receipt can divide one bundle's votes among any number of parts.
+        let mut to_come: BTreeMap<BundleRoot, usize> = BTreeMap::new();
+        for part in &receipt.0.parts {
             let root = part.place.bundle(&dossier.id).expect("the receipt was verified");
-            if holdings.index.bundle(&root)?.is_none() {
+            let votes = part.votes.iter().filter(|vote| !holdings.summary.read().has_skipped(vote));
+            *to_come.entry(root).or_default() += votes.count();
+        }
+        for (root, votes) in to_come {
+            if votes > quorum.byzantine() && holdings.index.bundle(&root)?.is_none() {
                 return Ok(false);
             }
         }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, Bundle, PaymentId, ProofFile, Record, Stamp, ValidatorIndex};
+use tallyline_protocol::{
+    BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote,
+};
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
@@ -203,4 +205,21 @@ fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
     let proof = ProofFile::decode(&sample.network, &inquiry.receipt(&dossier).unwrap().0);
     let Ok(ProofFile::Receipt(receipt)) = proof else { panic!("not a receipt") };
     assert!(receipt.0.votes().map(|vote| vote.validator.0).eq(1..6));
+}
+
+#[test]
+fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 1)]));
+    let mut receipt = sample.receipt(&bundle, 0);
+    let apart = |vote: &Vote| Part { place: bundle.place(0), votes: vec![vote.clone()] };
+    receipt.0.parts = receipt.0.votes().map(apart).collect();
+    receipt.verify(&sample.network).unwrap();
+
+    let was_taken = writer.import(&receipt).unwrap();
+    (0..6).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&bundle]));
+    let mut bank = Bank::default();
+    bank.read(&writer);
+    assert_eq!((bank.confirmed.len(), writer.holdings.summary.read().confirmed, was_taken), (1, 1, false));
 }
