@@ -6,7 +6,6 @@
 
 mod api;
 mod bank;
-mod catch_up;
 mod config;
 mod database;
 mod error;

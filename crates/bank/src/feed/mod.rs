@@ -1,12 +1,19 @@
 //! Following this bank's feed at one archive.
 //!
 //! The bank follows every archive, each from its own cursor, and verifies every page. So a liar can add
-//! nothing, and what it leaves out comes from another.
+//! nothing, and what it leaves out comes from another. [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
+
+mod bookmark;
+mod catch_up;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bookmark::{Bookmark, Progress};
+use catch_up::CatchUp;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -20,10 +27,7 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::bank::Bank;
-use crate::catch_up::CatchUp;
 
-/// How long the archive may hold a request while it has nothing new.
-const WAIT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -57,38 +61,43 @@ impl Follower {
 
     /// Follows `archive` until the bank's own disk fails.
     pub async fn run(self, archive: ServiceInfo) -> Result<Infallible, Error> {
-        let mut cursor = self.bank.cursor(&archive.link_key)?;
+        let mut bookmark = Bookmark::new(self.bank.cursor(&archive.link_key)?);
         let mut backoff = Backoff::new();
-        let mut wait = Duration::ZERO;
         loop {
-            let page = match self.fetch(&archive, cursor.clone(), wait).await {
-                Ok(page) => self.take(&archive, page).await?,
-                Err(error) => {
-                    tracing::debug!(archive = archive.name, %error, "cannot follow an archive");
-                    // One that refuses is catching up or busy, and may yet have more than the others.
-                    if !matches!(error, CallError::Refused(_)) {
-                        self.note(|catch_up| catch_up.handle_failure(&archive.link_key));
-                    }
-                    cursor.take_if(|_| error.is_bad_request());
-                    None
+            let progress = self.turn(&archive, &mut bookmark).await?;
+            match progress {
+                Progress::Ended => {
+                    self.note(|catch_up| catch_up.handle_end(&archive.link_key, Instant::now()))
                 }
-            };
-            let Some(page) = page else {
-                backoff.wait().await;
-                continue;
-            };
-            backoff.reset();
-            let moved = cursor.replace(page.cursor.clone()) != Some(page.cursor);
-            if !page.more {
-                let seconds = (page.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
-                self.caught_up_to.set(self.caught_up_to.get().max(seconds));
-                self.note(|catch_up| catch_up.handle_end(&archive.link_key, Instant::now()));
-                wait = WAIT;
+                Progress::Failed => self.note(|catch_up| catch_up.handle_failure(&archive.link_key)),
+                Progress::More | Progress::Stalled | Progress::Refused => {}
             }
-            if !page.more || !moved {
-                sleep(PAUSE).await;
+            match progress {
+                Progress::More => backoff.reset(),
+                Progress::Stalled | Progress::Ended => {
+                    backoff.reset();
+                    sleep(PAUSE).await;
+                }
+                Progress::Refused | Progress::Failed => backoff.wait().await,
             }
         }
+    }
+
+    /// Asks for one page, and takes it.
+    async fn turn(&self, archive: &ServiceInfo, bookmark: &mut Bookmark) -> Result<Progress, Error> {
+        let page = match self.fetch(archive, bookmark.query()).await {
+            Ok(page) => page,
+            Err(error) => {
+                tracing::debug!(archive = archive.name, %error, "cannot follow an archive");
+                return Ok(bookmark.handle_error(&error));
+            }
+        };
+        let Some(page) = self.take(archive, page).await? else { return Ok(Progress::Failed) };
+        if !page.more {
+            let seconds = (page.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
+            self.caught_up_to.set(self.caught_up_to.get().max(seconds));
+        }
+        Ok(bookmark.handle_page(&page))
     }
 
     fn note(&self, news: impl FnOnce(&mut CatchUp)) {
@@ -99,14 +108,8 @@ impl Follower {
         }
     }
 
-    async fn fetch(
-        &self,
-        archive: &ServiceInfo,
-        cursor: Option<String>,
-        wait: Duration,
-    ) -> Result<FeedPage, CallError> {
+    async fn fetch(&self, archive: &ServiceInfo, query: FeedQuery) -> Result<FeedPage, CallError> {
         let request = self.http.get(format!("{}/v1/banks/{}/feed", archive.http, self.bank.index));
-        let query = FeedQuery { cursor, wait_ms: Some(wait.as_millis() as u32) };
         let page: FeedPage = call(request.query(&query), PATIENCE).await?;
         let too_long = || CallError::Malformed("its cursor is too long".to_owned());
         (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)
@@ -123,7 +126,6 @@ impl Follower {
             Err(error) => {
                 tracing::warn!(archive = archive.name, %error, "an archive's feed does not verify");
                 this.bad_pages.inc();
-                this.note(|catch_up| catch_up.handle_failure(&archive.link_key));
                 Ok(None)
             }
         };

@@ -1,0 +1,55 @@
+//! Where the bank is in one archive's feed: what it asks for next, and what it makes of each answer.
+
+use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::client::CallError;
+
+/// How long the archive may hold a request while it has nothing new.
+const WAIT_MS: u32 = 2000;
+
+/// How a feed stands after an answer.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// The next page is ready.
+    More,
+    /// The archive says that there is more, and has not moved the cursor.
+    Stalled,
+    /// All that the archive has is taken.
+    Ended,
+    /// The archive is catching up or busy, and may yet have more than the others.
+    Refused,
+    /// The archive is down, or has sent what proves nothing.
+    Failed,
+}
+
+pub struct Bookmark {
+    cursor: Option<String>,
+    /// Until the feed has ended once, a held request would only delay the news that the bank has caught up.
+    has_ended: bool,
+}
+
+impl Bookmark {
+    pub fn new(cursor: Option<String>) -> Self {
+        Self { cursor, has_ended: false }
+    }
+
+    pub fn query(&self) -> FeedQuery {
+        FeedQuery { cursor: self.cursor.clone(), wait_ms: Some(if self.has_ended { WAIT_MS } else { 0 }) }
+    }
+
+    /// A page has been verified and saved.
+    pub fn handle_page(&mut self, page: &FeedPage) -> Progress {
+        let before = self.cursor.replace(page.cursor.clone());
+        self.has_ended |= !page.more;
+        match page.more {
+            true if before == self.cursor => Progress::Stalled,
+            true => Progress::More,
+            false => Progress::Ended,
+        }
+    }
+
+    /// No page came.
+    pub fn handle_error(&mut self, error: &CallError) -> Progress {
+        self.cursor.take_if(|_| error.is_bad_request());
+        if matches!(error, CallError::Refused(_)) { Progress::Refused } else { Progress::Failed }
+    }
+}
