@@ -1,23 +1,24 @@
 //! Starting up: everything that must be true before the first signature.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_chain::Chain;
+use tallyline_chain::{Chain, History};
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, SecretKey, ServiceInfo, Utterance};
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Disk, Options, RealDisk};
+use tallyline_store::{Disk, Options, Pruner, RealDisk};
 use tokio::sync::mpsc;
 
 use super::disk::Writer;
 use super::door::Door;
 use super::feed::{Feed, Standing};
 use super::metrics::Metrics;
-use super::node::{Event, Node};
+use super::node::{Event, Node, Parts};
 use super::pruning::Pruning;
-use super::witness::WitnessDialer;
+use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Environment, Error, blocking, mending};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper};
@@ -64,29 +65,26 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
     outcome
 }
 
-async fn validate(
-    config: &Config,
-    environment: Environment,
-    monitor: &Monitor,
-) -> Result<std::convert::Infallible, Error> {
+/// The log, once it is equal to the witness's.
+struct Reconciled {
+    history: History,
+    pruner: Pruner,
+    writer: Writer,
+    dialer: WitnessDialer,
+    witness: WitnessLink,
+}
+
+async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
     let (identity, link_key) = identify(config)?;
     warn_of_unknown_archives(config, &identity.network);
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
-    let (events, inbox) = mpsc::channel(Node::INBOX);
-
-    monitor.set_not_ready("opening the log");
-    let (opener, disk, layout) = (identity.clone(), environment.disk.clone(), config.tuning.layout());
-    let chain = blocking(move || open(disk, layout, &opener)).await?;
-    let (history, pruner) = (chain.history().clone(), chain.pruner());
-    let writer = Writer::start(chain)?;
-
-    let dialer =
-        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
-    let mut witness = dialer.reconcile(Phase::Starting).await?;
+    let Reconciled { history, pruner, writer, dialer, mut witness } =
+        reconcile(config, &identity, &link_key, environment.disk.clone(), monitor).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
+    let (events, inbox) = mpsc::channel(Node::INBOX);
     let feed = Arc::new(Feed::new(identity.clone(), history.clone()));
     let pruning =
         Arc::new(Pruning::new(config, history.clone(), feed.damage.clone(), pruner, environment.disk));
@@ -103,7 +101,7 @@ async fn validate(
     let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
-    let parts = super::node::Parts {
+    let parts = Parts {
         network: identity.network,
         intake: Intake::new(config.tuning.quotas()),
         verify_threads: config.tuning.verify_threads.max(1),
@@ -117,6 +115,24 @@ async fn validate(
         door,
     };
     Node::new(parts, witness, inbox).run().await
+}
+
+async fn reconcile(
+    config: &Config,
+    identity: &Identity,
+    link_key: &SecretKey,
+    disk: Arc<dyn Disk>,
+    monitor: &Monitor,
+) -> Result<Reconciled, Error> {
+    monitor.set_not_ready("opening the log");
+    let (opener, layout) = (identity.clone(), config.tuning.layout());
+    let chain = blocking(move || open(disk, layout, &opener)).await?;
+    let (history, pruner) = (chain.history().clone(), chain.pruner());
+    let writer = Writer::start(chain)?;
+    let dialer =
+        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
+    let witness = dialer.reconcile(Phase::Starting).await?;
+    Ok(Reconciled { history, pruner, writer, dialer, witness })
 }
 
 /// A mistyped key would hold up pruning until the disk was full.
