@@ -116,7 +116,27 @@ async fn handshake() -> [Vec<u8>; 2] {
     [hello, answer]
 }
 
+/// A certificate and its key of each kind, as text and as what the text encodes.
+fn write_pem_files() {
+    let kinds = [
+        &rcgen::PKCS_ECDSA_P256_SHA256,
+        &rcgen::PKCS_ECDSA_P384_SHA384,
+        &rcgen::PKCS_ED25519,
+        &rcgen::PKCS_RSA_SHA256,
+    ];
+    let seeds = kinds.into_iter().flat_map(|kind| {
+        let key = rcgen::KeyPair::generate_for(kind).unwrap();
+        let certificate = rcgen::CertificateParams::default().self_signed(&key).unwrap();
+        [
+            [&[0], certificate.pem().as_bytes(), &[0xee; 4], key.serialize_pem().as_bytes()].concat(),
+            [&[1], &certificate.der()[..], &[0xee; 4], key.serialized_der()].concat(),
+        ]
+    });
+    write("pem_files", seeds);
+}
+
 fn main() {
+    write_pem_files();
     let (archive, payer) = (node(Role::Archive), payment(0).terms.payer);
     std::thread::sleep(std::time::Duration::from_secs(2));
     let fetch = |path: String| RUNTIME.block_on(get(archive, &path)).unwrap();

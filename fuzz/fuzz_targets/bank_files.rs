@@ -5,10 +5,10 @@ use std::sync::LazyLock;
 
 use tallyline_bank::Config;
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
-use tallyline_fuzz::folder::{Damage, Snapshot};
 use tallyline_fuzz::nodes::{RUNTIME, get, lay_out};
 use tallyline_service::api::bank::Standing;
 use tallyline_service::{NodeConfig, Shutdown};
+use tallyline_store::drill::{Damage, Snapshot};
 
 static BANK: LazyLock<(Devnet, Config, [Snapshot; 2])> = LazyLock::new(|| {
     let devnet = lay_out(0);

@@ -4,9 +4,9 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use tallyline_fuzz::folder::{Damage, Snapshot};
 use tallyline_fuzz::nodes::{DEVNET, PAID, RUNTIME};
 use tallyline_protocol::Amount;
+use tallyline_store::drill::{Damage, Snapshot};
 use tallyline_wallet::{Error, Till, Wallet, WalletOptions};
 use tokio::time::timeout;
 

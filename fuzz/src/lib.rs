@@ -5,7 +5,6 @@
 //! out in every format, as the corpus to start from.
 
 pub mod export;
-pub mod folder;
 pub mod nodes;
 
 use std::path::PathBuf;

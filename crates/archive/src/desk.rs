@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use tallyline_service::Problem;
+use tallyline_service::{Problem, Shutdown};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::holdings::Holdings;
 use crate::vitals::Vitals;
 use crate::writer::Input;
@@ -39,13 +39,15 @@ pub(crate) struct Desk {
     pub holdings: Arc<Holdings>,
     pub vitals: Arc<Vitals>,
     pub writer: SyncSender<Input>,
+    /// Triggered when a read finds a block of the index that fails its checksum.
+    pub rot: Shutdown,
     lanes: Arc<[Semaphore; 4]>,
 }
 
 impl Desk {
     pub fn new(holdings: Arc<Holdings>, vitals: Arc<Vitals>, writer: SyncSender<Input>) -> Self {
         let lanes = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_LANE)));
-        Self { holdings, vitals, writer, lanes }
+        Self { holdings, vitals, writer, rot: Shutdown::new(), lanes }
     }
 
     pub async fn read<T>(
@@ -57,6 +59,10 @@ impl Desk {
         let _turn = turn.map_err(|_| Self::busy())?;
         tokio::task::block_in_place(|| read(&self.holdings)).map_err(|error| {
             tracing::error!(%error, "cannot read the archive's own disk");
+            // Only what the engine reports counts: no cursor that a client makes up may cost a rebuild.
+            if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
+                self.rot.trigger();
+            }
             Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
         })
     }

@@ -4,6 +4,7 @@ use std::io;
 
 use tallyline_protocol::NetworkId;
 use tallyline_service::ConfigError;
+use tallyline_store::is_damage;
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
@@ -17,12 +18,19 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error("cannot listen for links: {0}")]
     Link(#[from] tallyline_link::Error),
-    #[error("the index failed: {0}; remove the `index` folder, and the archive rebuilds it")]
+    #[error("the index failed: {0}; check the disk, and start again")]
     Index(#[from] fjall::Error),
-    #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
+    #[error("the index is damaged; check the disk, and start again")]
     DamagedIndex,
     #[error("the journal is damaged at byte {0}; empty the data folder, and the archive refills it")]
     DamagedJournal(u64),
     #[error("the data folder belongs to another network, {0}")]
     WrongNetwork(NetworkId),
+}
+
+impl Error {
+    /// Whether building the index again from the journal should cure it.
+    pub(crate) fn is_damage_to_index(&self) -> bool {
+        matches!(self, Self::DamagedIndex) || matches!(self, Self::Index(error) if is_damage(error))
+    }
 }

@@ -28,7 +28,7 @@ enum Hangup {
     Stalled(#[from] tokio::time::error::Elapsed),
 }
 
-pub(crate) async fn serve(listener: Listener, desk: Desk) {
+pub(crate) async fn serve(listener: &Listener, desk: Desk) {
     let mut clients = JoinSet::new();
     loop {
         let (link, desk) = (listener.accept().await, desk.clone());

@@ -1,15 +1,20 @@
 //! The process: one thread follows, one writes, and the runtime serves. If any part fails, all stop.
+//!
+//! If it was the index that failed, they start again with a new one. Nothing is answered until that is built.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tallyline_link::{Guests, Listener};
+use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tallyline_store::RealDisk;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::desk::Desk;
-use crate::error::Result;
+use crate::disk::Checkpoint;
+use crate::error::{Error, Result};
 use crate::follow::Following;
 use crate::vitals::Vitals;
 use crate::writer::Writer;
@@ -21,50 +26,90 @@ pub const THREADS: usize = 2;
 /// A batch is a few milliseconds of the logs, or tens of megabytes while catching up.
 const QUEUED_BATCHES: usize = 4;
 const QUEUED_RESENDS: usize = 128;
+const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
     let identity = NodeKeys::load(&config.keys)?.link;
-    let server = Server::bind(config.http).await?;
+    let server = Server::bind(config.http.clone()).await?;
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);
     let listed = validators.chain(network.file().archives.iter().map(|it| it.link_key)).collect();
     let guests = Guests { listed, strangers: links::MAX_STRANGERS };
     let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
-    let (stop, vitals) = (shutdown.child(), Arc::new(Vitals::new(&network)));
 
-    let disk = Arc::new(RealDisk::open(config.data.join("journal"))?);
-    let open = move || Writer::open(network, disk, &config.data.join("index"), config.tuning);
-    let writer = on_thread("replay", open).await?;
-    let ((inputs, inbox), (resends, resent)) =
-        (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
-    let desk = Desk::new(writer.holdings.clone(), vitals.clone(), inputs.clone());
-
-    let following = on_thread("follow", {
-        let (holdings, vitals, stop) = (writer.holdings.clone(), vitals.clone(), stop.clone());
-        let follow = async move {
-            Following::start(holdings, vitals, &identity, config.skip_lost_history, (inputs, resent))
-                .run()
-                .await
-        };
-        move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(stop.until(follow)).unwrap_or(Ok(()))
+    let node = Node { config, network, identity, listener, shutdown };
+    match node.live(server).await {
+        // Only once, since a disk that spoils a second index wants replacing.
+        Err(error) if error.is_damage_to_index() && !node.shutdown.is_triggered() => {
+            tracing::warn!(%error, "starting again with a new index");
+            node.live(Server::bind(node.config.http.clone()).await?).await
         }
-    });
-    let writing = on_thread("write", {
-        let stop = stop.clone();
-        move || writer.run(&inbox, &resends, &vitals, &stop)
-    });
-    let serving = async { Ok(server.serve(http::routes(desk.clone()), stop.clone()).await?) };
-    let (followed, written, served, _) = tokio::join!(
-        then_stop(following, &stop),
-        then_stop(writing, &stop),
-        then_stop(serving, &stop),
-        stop.until(links::serve(listener, desk.clone())),
-    );
-    written.and(followed).and(served)
+        ended => ended,
+    }
+}
+
+struct Node {
+    config: Config,
+    network: Arc<Network>,
+    identity: SecretKey,
+    listener: Listener,
+    shutdown: Shutdown,
+}
+
+impl Node {
+    /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
+    async fn live(&self, server: Server) -> Result<()> {
+        let (Config { data, tuning, .. }, network) = (self.config.clone(), self.network.clone());
+        let (disk, index) = (Arc::new(RealDisk::open(data.join("journal"))?), data.join("index"));
+        let writer =
+            on_thread("replay", move || Writer::open(network, disk, &data.join("index"), tuning)).await?;
+        let holdings = writer.holdings.clone();
+        let ended = self.work(writer, server).await;
+        if ended.as_ref().is_err_and(Error::is_damage_to_index) {
+            Checkpoint::discard(&index)?;
+            // A read outlives the task that began it, and keeps the old index open.
+            while Arc::strong_count(&holdings) > 1 {
+                tokio::time::sleep(LAST_READ_POLL).await;
+            }
+        }
+        ended
+    }
+
+    async fn work(&self, writer: Writer, server: Server) -> Result<()> {
+        let (stop, vitals) = (self.shutdown.child(), Arc::new(Vitals::new(&self.network)));
+        let ((inputs, inbox), (resends, resent)) =
+            (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
+        let desk = Desk::new(writer.holdings.clone(), vitals.clone(), inputs.clone());
+
+        let following = on_thread("follow", {
+            let (holdings, vitals, stop) = (writer.holdings.clone(), vitals.clone(), stop.clone());
+            let (identity, skip_lost_history) = (self.identity.clone(), self.config.skip_lost_history);
+            let follow = async move {
+                Following::start(holdings, vitals, &identity, skip_lost_history, (inputs, resent)).run().await
+            };
+            move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                runtime.block_on(stop.until(follow)).unwrap_or(Ok(()))
+            }
+        });
+        let writing = on_thread("write", {
+            let stop = stop.clone();
+            move || writer.run(&inbox, &resends, &vitals, &stop)
+        });
+        let serving = async { Ok(server.serve(http::routes(desk.clone()), stop.clone()).await?) };
+        let watching =
+            async { stop.until(desk.rot.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex)) };
+        let (followed, written, served, watched, _) = tokio::join!(
+            then_stop(following, &stop),
+            then_stop(writing, &stop),
+            then_stop(serving, &stop),
+            then_stop(watching, &stop),
+            stop.until(links::serve(&self.listener, desk.clone())),
+        );
+        written.and(followed).and(served).and(watched)
+    }
 }
 
 async fn on_thread<T: Send + 'static>(

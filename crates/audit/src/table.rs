@@ -12,7 +12,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
-use tallyline_store::{Manifests, create_folder_durably, sync_folders};
+use tallyline_store::{create_folder_durably, find_damage, sync_folders};
 use tempfile::TempDir;
 
 use crate::error::Error;
@@ -46,7 +46,7 @@ impl Table {
     /// The caller must hold a lock that covers `home`. A table that is damaged is started afresh.
     pub fn kept(home: &Path) -> Result<Self, Error> {
         let mut table = Self { home: Some(home.to_owned()), ..Self::temporary() };
-        if matches!(Manifests::check(home), Ok(Manifests::Whole)) {
+        if matches!(find_damage(home), Ok(None)) {
             table.store = open(home).ok();
         }
         if table.store.is_none() {

@@ -68,8 +68,10 @@ impl Bank {
             let mut ledger = self.ledger();
             ledger.handle_feed(feed)?;
             let changes = ledger.into_changes();
-            // A crash here leaves the cursor where it was, with none of the page counted.
-            self.database.write(&changes, Position::Feed(archive, cursor))?;
+            if changes != Changes::default() || self.cursor(archive)?.as_deref() != Some(cursor) {
+                // A crash here leaves the cursor where it was, with none of the page counted.
+                self.database.write(&changes, Position::Feed(archive, cursor))?;
+            }
             Ok(changes.credits.len())
         })
     }
@@ -98,16 +100,7 @@ impl Bank {
         while done < orders.count() {
             let (mut ledger, end) = (self.ledger(), orders.count().min(done + REPLAY_BATCH));
             for earlier in done..end {
-                let order = orders.read(earlier)?;
-                // A deposit's name is written with its sum and its count, so damage has hidden those two.
-                if let Order::Deposit(account, name, _) = &order
-                    && self.database.deposit(account, name)?.is_some()
-                {
-                    return Err(Error::Inconsistent(
-                        "the books have half of a deposit; remove `books` to rebuild them",
-                    ));
-                }
-                let outcome = ledger.handle_order(&order)?;
+                let outcome = ledger.handle_order(&orders.read(earlier)?)?;
                 outcome
                     .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted"))?;
             }

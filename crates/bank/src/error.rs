@@ -2,6 +2,7 @@
 
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
+use tallyline_store::TablesError;
 
 /// Why a bank stops. Each needs its operator; starting it again unchanged is unlikely to help.
 #[derive(Debug, thiserror::Error)]
@@ -12,7 +13,11 @@ pub enum Error {
     #[error("the opening deposit for {0} cannot be made: {1}")]
     OpeningDeposit(tallyline_protocol::Account, String),
     #[error("the books cannot be read or written: {0}")]
-    Books(#[from] fjall::Error),
+    Books(TablesError),
+    #[error(
+        "the books are damaged: {0}; remove the `books` folder and start again, and the bank rebuilds them from its orders and the archives"
+    )]
+    DamagedBooks(String),
     #[error("the log of orders cannot be read or written: {0}")]
     Orders(#[from] tallyline_store::Error),
     #[error("the bank's disk cannot be trusted: {0}")]
@@ -21,4 +26,13 @@ pub enum Error {
     Client(#[from] CallError),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl From<TablesError> for Error {
+    fn from(error: TablesError) -> Self {
+        match error {
+            TablesError::Damaged(how) => Self::DamagedBooks(how),
+            error => Self::Books(error),
+        }
+    }
 }

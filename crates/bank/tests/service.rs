@@ -220,7 +220,7 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
             let started =
                 tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new()));
             let outcome = started.await;
-            assert!(matches!(outcome, Ok(Err(Error::Inconsistent(_)))), "keyspace {keyspace}: {outcome:?}");
+            assert!(matches!(outcome, Ok(Err(Error::DamagedBooks(_)))), "keyspace {keyspace}: {outcome:?}");
         }
         rig.restart_without(&[&books]).await;
         assert_eq!(rig.standing(0).await.unwrap(), before);
@@ -228,18 +228,33 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
 }
 
 #[tokio::test]
-async fn a_bank_refuses_books_that_name_a_deposit_and_do_not_count_it() {
+async fn a_bank_refuses_books_with_a_damaged_write_or_footer_and_says_how_to_rebuild_them() {
     let mut rig = Rig::start().await;
-    rig.stop().await;
-    // No checksum covers a batch's place in the store's journal. This makes the second batch older than the first.
-    let path = rig.config.data.join("books/0.jnl");
-    let mut journal = std::fs::read(&path).unwrap();
-    let second = journal.windows(4).position(|trailer| trailer == b"FJL\x03").unwrap() + 4;
-    journal[second + 5..second + 13].fill(0);
-    std::fs::write(&path, journal).unwrap();
-    let outcome =
-        tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
-    assert!(matches!(outcome, Ok(Err(Error::Inconsistent(why))) if why.contains("half")), "{outcome:?}");
+    (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
+    let before = rig.until(0, |standing| standing.received == 30).await;
+    let books = rig.config.data.join("books");
+    // The first write's header, and the length of a table of contents, which fjall would allocate.
+    let harm: [(_, fn(&mut [u8])); 2] = [
+        ("log", |log| log.iter_mut().take(8).for_each(|byte| *byte ^= 1)),
+        ("keyspaces/0/tables", |file| {
+            let contents = file.windows(4).rposition(|magic| magic == b"TOC!").unwrap();
+            file[contents + 4..contents + 8].fill(0xff);
+        }),
+    ];
+    for (folder, harm) in harm {
+        rig.stop().await;
+        for path in std::fs::read_dir(books.join(folder)).unwrap().map(|entry| entry.unwrap().path()) {
+            let mut bytes = std::fs::read(&path).unwrap();
+            harm(&mut bytes);
+            std::fs::write(path, bytes).unwrap();
+        }
+        let outcome =
+            tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
+        let Ok(Err(refusal @ Error::DamagedBooks(_))) = outcome else { panic!("{folder}: {outcome:?}") };
+        assert!(refusal.to_string().contains("remove the `books` folder"));
+        rig.restart_without(&[&books]).await;
+        assert_eq!(rig.standing(0).await.unwrap(), before);
+    }
 }
 
 #[tokio::test]

@@ -8,6 +8,8 @@
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
 //! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
 //!
+//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings.
+//!
 //! ```
 //! use std::sync::Arc;
 //! use tallyline_store::{Log, MemoryDisk, Options};
@@ -25,9 +27,11 @@
 
 mod catalog;
 mod disk;
+#[cfg(feature = "drill")]
+pub mod drill;
+mod engine;
 mod error;
 mod log;
-mod manifests;
 mod mark;
 mod memory_disk;
 mod name;
@@ -37,13 +41,15 @@ mod real_disk;
 mod record;
 mod recovery;
 mod segment;
+mod tables;
 
 pub use disk::{Disk, File};
+pub use engine::{find_damage, is_damage};
 pub use error::{Error, Result};
 pub use log::{Log, Options};
-pub use manifests::Manifests;
 pub use memory_disk::{MemoryDisk, Snapshot};
 pub use pruner::Pruner;
 pub use reader::LogReader;
 pub use real_disk::{RealDisk, create_folder_durably, sync_folders};
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};
+pub use tables::{Batch, Layout, Tables, TablesError};

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use tallyline_protocol::{DeathProof, Retry};
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
+use tallyline_store::TablesError;
 
 use crate::Declined;
 
@@ -35,7 +36,20 @@ pub enum Error {
     #[error("the purse's disk failed; open the wallet again to learn what was saved")]
     Stopped,
     #[error("the till cannot be read or written: {0}")]
-    Till(#[from] fjall::Error),
+    Till(TablesError),
+    #[error(
+        "the till is damaged: {0}; a new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
+    )]
+    DamagedTill(String),
+}
+
+impl From<TablesError> for Error {
+    fn from(error: TablesError) -> Self {
+        match error {
+            TablesError::Damaged(how) => Self::DamagedTill(how),
+            error => Self::Till(error),
+        }
+    }
 }
 
 impl Error {

@@ -175,7 +175,7 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     let drawer = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
     std::fs::remove_file(drawer.join("keyspaces/2/current")).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
-    assert!(refusal.to_string().contains("ids are gone"), "{refusal}");
+    assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("2/current is missing")), "{refusal}");
 }
 
 #[tokio::test]

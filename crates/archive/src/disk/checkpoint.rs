@@ -36,6 +36,11 @@ impl Checkpoint {
         Ok(whole.and_then(|(_, rest)| wire::decode(rest).ok()))
     }
 
+    /// Makes the next start build the index afresh.
+    pub fn discard(folder: &Path) -> Result<()> {
+        Ok(write_atomic(folder.join(NAME), [])?)
+    }
+
     pub fn save(&self, folder: &Path) -> Result<()> {
         let bytes = wire::encode(self);
         Ok(write_atomic(folder.join(NAME), [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat())?)

@@ -4,7 +4,7 @@
 //! files, so on a busy disk every lookup stops for tens of milliseconds. Our rows arrive only by ingestion, so a list
 //! of files taken after the last one stays complete, and holding it keeps merged files from being deleted.
 //!
-//! This and `Manifests` use what fjall's engine exports without documenting, so that has a narrow version range.
+//! This and `find_damage` use what fjall's engine exports without documenting, so that has a narrow version range.
 
 use std::ops::RangeInclusive;
 

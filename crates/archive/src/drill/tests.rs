@@ -1,6 +1,6 @@
 //! Damage of each kind, and what fuzzing found.
 
-use tallyline_store::Manifests;
+use tallyline_store::find_damage;
 
 use super::Drill;
 use crate::error::Error;
@@ -14,7 +14,7 @@ fn drill() -> (Drill, tempfile::TempDir) {
 fn undamaged_files_give_every_answer() {
     let (drill, folder) = drill();
     drill.rot(folder.path(), &[]).unwrap();
-    assert_eq!(Manifests::check(&folder.path().join("tables")).unwrap(), Manifests::Whole);
+    assert_eq!(find_damage(&folder.path().join("tables")).unwrap(), None);
     assert!(folder.path().join("checkpoint").exists(), "the index was rebuilt for nothing");
 }
 
@@ -22,7 +22,7 @@ fn undamaged_files_give_every_answer() {
 fn no_file_of_the_index_can_go_missing_unnoticed() {
     let (drill, folder) = drill();
     for file in 0..drill.files.index.len() {
-        _ = drill.rot(folder.path(), &[(1, file as u16, 0, Vec::new())]);
+        drill.rot(folder.path(), &[(1, file as u16, 0, Vec::new())]).unwrap();
     }
 }
 
@@ -39,12 +39,31 @@ fn a_damaged_list_of_files_costs_a_rebuild_and_no_answer() {
 }
 
 #[test]
-fn a_tally_with_an_impossible_validator_or_size_is_an_error() {
+fn a_damaged_footer_costs_a_rebuild_and_no_answer() {
+    let (drill, folder) = drill();
+    let contents = |bytes: &[u8]| bytes.windows(4).rposition(|magic| magic == b"TOC!");
+    let tables =
+        (0..).zip(&drill.files.index).filter(|(_, (path, _))| path.parent().unwrap().ends_with("tables"));
+    let footers: Vec<_> = tables
+        .filter_map(|(file, (_, bytes))| Some((file, contents(bytes)? as u32, bytes.len() as u32)))
+        .collect();
+    assert!(footers.len() > 8);
+    for (turn, (file, start, end)) in footers.into_iter().enumerate() {
+        // The number of sections, which fjall would allocate, then in turn their place and the footer's mark.
+        for position in [start + 4, [end - 16, end - 38][turn % 2]] {
+            drill.rot(folder.path(), &[(9, file, position, vec![0xff; 4])]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_tally_with_an_impossible_validator_or_size_costs_a_rebuild_and_no_answer() {
     let (drill, folder) = drill();
     // In the first row of `tallies`, after the key: the size, the number of ballots, and the first one's validator.
     for (position, bytes) in [(8, vec![5]), (10, vec![7]), (8, vec![0xd7, 0x2e]), (10, vec![0xd7, 0x2e])] {
-        let answered = drill.forge(folder.path(), &[(23, 0, position, bytes)]);
-        assert!(matches!(answered, Err(Error::DamagedIndex)), "{position}: {answered:?}");
+        let disk = drill.files.lay_out_forged(folder.path(), &[(23, 0, position, bytes)]);
+        drill.recover(&disk, folder.path(), true).unwrap();
+        assert!(!folder.path().join("checkpoint").exists(), "{position}: the index was kept");
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::Network;
-use tallyline_store::{Disk, Manifests};
+use tallyline_store::{Disk, find_damage};
 
 use super::{Indexer, Writer};
 use crate::address::Address;
@@ -25,6 +25,16 @@ impl Writer {
     /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
     pub fn open(network: Arc<Network>, disk: Arc<dyn Disk>, folder: &Path, tuning: Tuning) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
+        match Self::replay(network.clone(), journal.clone(), folder, tuning) {
+            Err(error) if error.is_damage_to_index() => {
+                tracing::warn!(%error, "the index does not read back");
+                Checkpoint::discard(folder).and_then(|()| Self::replay(network, journal, folder, tuning))
+            }
+            opened => opened,
+        }
+    }
+
+    fn replay(network: Arc<Network>, journal: Arc<Journal>, folder: &Path, tuning: Tuning) -> Result<Self> {
         let (index, summary, open) = open_index(&network, &journal, folder, tuning.cache_mib << 20)?;
         let mut end = summary.end;
         let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
@@ -70,11 +80,12 @@ fn open_index(
         Some(checkpoint) if checkpoint.network != network.id() => {
             return Err(Error::WrongNetwork(checkpoint.network));
         }
-        Some(Checkpoint { summary, open, last_keys, .. })
-            if summary.fits(network, journal.length()?) && Manifests::check(&tables)? == Manifests::Whole =>
-        {
-            let index = Index::open(&tables, cache_bytes)?;
-            if index.has_keys(&last_keys)? {
+        Some(Checkpoint { summary, open, last_keys, .. }) if summary.fits(network, journal.length()?) => {
+            if let Some(file) = find_damage(&tables)? {
+                tracing::warn!(file = %file.display(), "a file of the index is missing or damaged");
+            } else if let index = Index::open(&tables, cache_bytes)?
+                && index.has_keys(&last_keys)?
+            {
                 return Ok((index, summary, open));
             }
         }

@@ -1,6 +1,8 @@
 //! Kills, and disks that come back old, damaged or empty.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -98,6 +100,31 @@ async fn a_lost_index_is_rebuilt_from_the_journal_alone() {
     drop(archive);
     std::fs::remove_dir_all(rig.data(0).join("index")).unwrap();
     let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn an_index_that_rots_where_no_start_looks_is_rebuilt_by_the_running_archive() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    let payments: Vec<_> = (0..10).flat_map(|round| pay(&rig, round)).collect();
+    acknowledged_and_pruned(&rig).await;
+    rig.committee.forget_bodies();
+    archive.stop();
+    let _archive = rig.start(0).await;
+    // The first block of every file of `ids`, which only questions read.
+    for file in std::fs::read_dir(rig.data(0).join("index/tables/keyspaces/4/tables")).unwrap() {
+        _ = File::options().write(true).open(file.unwrap().path()).map(|file| file.write_all_at(&[0; 64], 0));
+    }
+    for payment in &payments {
+        let status: PaymentStatus = eventually("it answers", async || {
+            let answer = rig.request(&format!("/v1/payments/{}", rig.id(payment))).send().await.ok()?;
+            assert!(matches!(answer.status().as_u16(), 200 | 503), "{answer:?}");
+            answer.error_for_status().ok()?.json().await.ok()
+        })
+        .await;
+        assert_eq!(status.state, State::Confirmed);
+    }
     assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
 }
 

@@ -7,6 +7,8 @@
 mod drawer;
 mod events;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ pub use events::Events;
 use stream::{Arrival, Stream};
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
+use tallyline_store::TablesError;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
@@ -38,7 +41,7 @@ pub struct Till {
     drawer: Drawer,
     next: u64,
     arrivals: mpsc::Receiver<Arrival>,
-    saving: Option<JoinHandle<fjall::Result<()>>>,
+    saving: Option<JoinHandle<Result<(), TablesError>>>,
     _streams: JoinSet<()>,
 }
 
@@ -57,8 +60,8 @@ impl Till {
         let name = format!("{:.8}-{}-{}", network.id(), account.bank, account.key);
         let drawer =
             Drawer::open(&folder.as_ref().join(name), network.clone()).map_err(|error| match error {
-                fjall::Error::Locked => Error::InUse(folder.as_ref().to_owned()),
-                error => Error::Till(error),
+                TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
+                error => error.into(),
             })?;
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);

@@ -1,4 +1,4 @@
-//! A folder's files, kept so that they can be written back with damage.
+//! A folder's files, kept so that tests and fuzz targets can write them back with damage.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 pub type Damage = (u8, u8, u16, u16);
 
 /// What a folder held.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Snapshot {
     root: PathBuf,
     files: Vec<File>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 struct File {
     path: PathBuf,
     /// Without the zeros at the end, of which a store may have set aside megabytes.
@@ -38,6 +38,23 @@ impl Snapshot {
         }
         files.sort_by(|a, b| a.path.cmp(&b.path));
         Self { root: root.to_owned(), files }
+    }
+
+    /// One flipped bit for each byte of the files whose paths within the folder are `chosen`.
+    pub fn flips(&self, chosen: impl Fn(&Path) -> bool) -> Vec<Damage> {
+        let files = (0..=u8::MAX).zip(&self.files);
+        let files = files.filter(|(_, file)| chosen(file.path.strip_prefix(&self.root).unwrap()));
+        let flips = |(index, file): (u8, &File)| {
+            (0..=u16::MAX).take(file.bytes.len() + 1).map(move |at| (index, 0, at, 1 << (at % 7)))
+        };
+        files.flat_map(flips).collect()
+    }
+
+    /// The loss of each file, and of its second half.
+    pub fn losses(&self) -> Vec<Damage> {
+        let losses =
+            |(index, file): (u8, &File)| [(index, 3, 0, 0), (index, 2, (file.bytes.len() / 2) as u16, 0)];
+        (0..=u8::MAX).zip(&self.files).flat_map(losses).collect()
     }
 
     /// Puts the folder back as it was, but for the first few of these.
@@ -67,4 +84,9 @@ impl Snapshot {
                 .unwrap();
         }
     }
+}
+
+/// A temporary folder, in memory where the system has a place for that: a drill syncs thousands of times.
+pub fn scratch() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }

@@ -1,0 +1,49 @@
+//! The books after damage to their latest writes.
+
+use tallyline_protocol::{PaymentId, PublicKey, Timestamp};
+use tallyline_store::drill::{Snapshot, scratch};
+
+use super::{Database, Position};
+use crate::Error;
+use crate::ledger::{Books, Changes, Credit, Totals};
+
+const ACCOUNT: PublicKey = PublicKey([1; 32]);
+const ARCHIVE: PublicKey = PublicKey([2; 32]);
+const CREDITS: u8 = 4;
+
+fn credit(number: u8) -> Credit {
+    (Timestamp(number.into()), PaymentId([number; 32]))
+}
+
+/// The sum, how many credits are named, and the cursor.
+fn read(books: &Database) -> Result<(u128, usize, Option<String>), Error> {
+    let named: Vec<_> = (1..=CREDITS).map(|it| books.is_credited(&credit(it))).collect::<Result<_, _>>()?;
+    let named = named.into_iter().filter(|&named| named).count();
+    Ok((books.totals(&ACCOUNT)?.received, named, books.cursor(&ARCHIVE)?))
+}
+
+#[test]
+fn damaged_books_are_refused_or_show_every_credit_once() {
+    let scratch = scratch();
+    let folder = scratch.path().join("books");
+    let books = Database::open(&folder).unwrap();
+    for number in 1..=CREDITS {
+        let mut changes = Changes::default();
+        changes.credits.insert(credit(number));
+        changes.totals.insert(ACCOUNT, Totals { received: number.into(), ..Totals::default() });
+        books.write(&changes, Position::Feed(&ARCHIVE, &number.to_string())).unwrap();
+    }
+    let truth = read(&books).unwrap();
+    drop(books);
+
+    let files = Snapshot::take(&folder);
+    let damage = [files.flips(|path| !path.starts_with("keyspaces")), files.losses()].concat();
+    let shown = damage.iter().filter_map(|&damage| {
+        files.restore(&[damage]);
+        Some((damage, Database::open(&folder).and_then(|books| read(&books)).ok()?))
+    });
+    let wrong: Vec<_> = shown.filter(|(_, shown)| *shown != truth).collect();
+    assert!(wrong.is_empty(), "{} of {}: {wrong:?}", wrong.len(), damage.len());
+    files.restore(&[]);
+    assert_eq!(read(&Database::open(&folder).unwrap()).unwrap(), truth);
+}

@@ -1,0 +1,179 @@
+//! Ordered tables that are written together, and that show all that was written or say that they are damaged.
+//!
+//! fjall's own journal cannot promise that (see [`find_damage`]), so a write goes to a [`Log`] instead, whose checksums
+//! cover each record's place, and stays in memory. A checkpoint ingests those rows into fjall and empties the log.
+//!
+//! A log alone cannot tell a damaged end from a write that a crash cut short. So before a write returns, the log's length
+//! is also noted beside it. A log that is shorter than its note has lost a write that someone may have acted on.
+//!
+//! The folder is made under another name, so if it is there, every part of it must be.
+
+mod batch;
+mod error;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use parking_lot::{Mutex, RwLock};
+
+pub use self::batch::Batch;
+pub use self::error::TablesError;
+use crate::segment::MAX_RECORDS;
+use crate::{Log, Options, RealDisk, find_damage, sync_folders};
+
+type Result<T> = std::result::Result<T, TablesError>;
+/// The rows of one table that have changed since the last checkpoint. `None` hides an older value.
+type Recent = BTreeMap<Slice, Option<Slice>>;
+
+/// What a folder of tables holds, and how much memory it may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// A table is known by its place in this list.
+    pub names: &'static [&'static str],
+    /// For rows that were read from disk.
+    pub cache_bytes: u64,
+    /// How long the log grows before a checkpoint. Its rows take a few times as much memory.
+    pub log_bytes: u64,
+}
+
+/// Any thread may read while another writes, and sees only what is durable.
+pub struct Tables {
+    layout: Layout,
+    recent: RwLock<Vec<Recent>>,
+    keyspaces: Vec<Keyspace>,
+    database: Database,
+    /// Its lock is the turn to write. It is last because it also locks the folder.
+    log: Mutex<Log>,
+}
+
+impl Tables {
+    /// Opens the tables in `folder`, or makes them if it is absent or empty.
+    pub fn open(folder: &Path, layout: Layout) -> Result<Self> {
+        if is_vacant(folder)? {
+            create(folder, layout)?;
+        }
+        let mut log = open_log(folder)?;
+        if log.owed() == 0 || log.next() < log.owed() {
+            return Err(TablesError::Damaged("the log of its latest writes is cut short or gone".into()));
+        }
+        if let Some(file) = find_damage(folder)? {
+            return Err(TablesError::Damaged(format!("{} is missing or fails its check", file.display())));
+        }
+        // What a killed predecessor wrote may be neither durable nor noted, and is about to be shown.
+        sync_folders(folder)?;
+        log.owe(log.next())?;
+
+        let database = open_database(folder, layout)?;
+        if let Some(name) = layout.names.iter().find(|name| !database.keyspace_exists(name)) {
+            return Err(TablesError::Damaged(format!("its {name} are gone")));
+        }
+        let (keyspaces, mut recent) =
+            (keyspaces(&database, layout)?, vec![Recent::new(); layout.names.len()]);
+        for number in log.first()..log.next() {
+            let batch = log.reader().read(number)?.payload;
+            apply(&mut recent, &batch).ok_or(crate::Error::Corrupt { number })?;
+        }
+        Ok(Self { layout, recent: RwLock::new(recent), keyspaces, database, log: Mutex::new(log) })
+    }
+
+    /// A row's value.
+    pub fn get(&self, table: u8, key: impl AsRef<[u8]>) -> Result<Option<Slice>> {
+        // A row leaves memory only once fjall has it.
+        let recent = self.recent.read()[usize::from(table)].get(key.as_ref()).cloned();
+        recent.map_or_else(|| Ok(self.keyspaces[usize::from(table)].get(key)?), Ok)
+    }
+
+    /// The key and value of the first row in a range, which must not end before it starts.
+    pub fn first(&self, table: u8, keys: RangeInclusive<&[u8]>) -> Result<Option<(Slice, Slice)>> {
+        let (recent, keys) = (self.recent.read(), Slice::from(*keys.start())..=Slice::from(*keys.end()));
+        let (recent, keyspace) = (&recent[usize::from(table)], &self.keyspaces[usize::from(table)]);
+        let newer = recent.range(keys.clone()).find_map(|(key, value)| Some((key.clone(), value.clone()?)));
+        let mut older = keyspace.range(keys).map(|row| row.into_inner());
+        let older = older.find(|row| !row.as_ref().is_ok_and(|(key, _)| recent.contains_key(key)));
+        Ok(older.transpose()?.into_iter().chain(newer).min())
+    }
+
+    /// Makes a batch durable, and then visible. After an error it may have been written or not, so open the tables again.
+    pub fn write(&self, batch: &Batch) -> Result<()> {
+        let mut log = self.log.lock();
+        // The log stays within one file, so that no part of it can go missing but its end.
+        if log.bytes() >= self.layout.log_bytes || log.next() - log.first() == MAX_RECORDS {
+            self.checkpoint(&mut log)?;
+        }
+        let number = log.append(&[], &[&batch.0])?;
+        log.sync()?;
+        // A crash here leaves a write that is whole and was shown to nobody. The next start notes it.
+        log.owe(number + 1)?;
+        apply(&mut self.recent.write(), &batch.0).expect("a batch names tables of this layout");
+        Ok(())
+    }
+
+    fn checkpoint(&self, log: &mut Log) -> Result<()> {
+        // Only this tells of a merge that met damage. Files would pile up unmerged for ever.
+        self.database.persist(PersistMode::Buffer)?;
+        let recent = self.recent.read();
+        for (keyspace, rows) in self.keyspaces.iter().zip(&*recent).filter(|(_, rows)| !rows.is_empty()) {
+            let mut ingestion = keyspace.start_ingestion()?;
+            for (key, value) in rows {
+                match value {
+                    Some(value) => ingestion.write(key.clone(), value.clone())?,
+                    None => ingestion.write_tombstone(key.clone())?,
+                }
+            }
+            ingestion.finish()?;
+        }
+        drop(recent);
+        // A crash up to here leaves some tables ahead of the others, and the whole log to hide that.
+        log.reset(log.next())?;
+        let empty = vec![Recent::new(); self.keyspaces.len()];
+        let _freed_after_unlocking = std::mem::replace(&mut *self.recent.write(), empty);
+        Ok(())
+    }
+}
+
+fn apply(recent: &mut [Recent], mut batch: &[u8]) -> Option<()> {
+    while !batch.is_empty() {
+        let (table, key, value) = batch::take_change(&mut batch)?;
+        recent.get_mut(usize::from(table))?.insert(key.into(), value.map(Slice::from));
+    }
+    Some(())
+}
+
+fn is_vacant(folder: &Path) -> Result<bool> {
+    Ok(!folder.try_exists()? || fs::read_dir(folder)?.next().is_none())
+}
+
+fn create(folder: &Path, layout: Layout) -> Result<()> {
+    let workshop = std::path::absolute(folder)?.with_extension("new");
+    let (_lock, draft) = (RealDisk::open(&workshop)?, workshop.join("draft"));
+    if draft.try_exists()? {
+        fs::remove_dir_all(&draft)?;
+    }
+    if is_vacant(folder)? {
+        // Numbers start at 1, so that a note of 0 is one that was lost.
+        let mut log = open_log(&draft)?;
+        log.reset(1).and_then(|()| log.owe(1))?;
+        keyspaces(&open_database(&draft, layout)?, layout)?;
+        sync_folders(&draft)?;
+        fs::rename(&draft, folder)?;
+    }
+    fs::remove_dir(&workshop)?;
+    Ok(fs::File::open(workshop.parent().expect("it has a name"))?.sync_all()?)
+}
+
+fn open_log(folder: &Path) -> Result<Log> {
+    Ok(Log::open(Arc::new(RealDisk::open(folder.join("log"))?), Options { segment_bytes: u64::MAX })?)
+}
+
+fn open_database(folder: &Path, layout: Layout) -> fjall::Result<Database> {
+    // A second worker would spin whenever a compaction is queued behind another.
+    Database::builder(folder).worker_threads(1).cache_size(layout.cache_bytes).open()
+}
+
+fn keyspaces(database: &Database, layout: Layout) -> fjall::Result<Vec<Keyspace>> {
+    layout.names.iter().map(|name| database.keyspace(name, KeyspaceCreateOptions::default)).collect()
+}

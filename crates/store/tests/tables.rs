@@ -1,0 +1,158 @@
+//! Tables against a model, and after every kind of damage.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use proptest::prelude::*;
+use tallyline_store::drill::{Snapshot, scratch};
+use tallyline_store::{Batch, Layout, Tables, TablesError, find_damage};
+
+/// A checkpoint comes every few writes.
+const LAYOUT: Layout = Layout { names: &["left", "right"], cache_bytes: 1 << 20, log_bytes: 200 };
+const KEYS: u8 = 8;
+
+type Rows = BTreeMap<(u8, u8), u8>;
+
+fn write(tables: &Tables, model: &mut Rows, changes: &[(u8, u8, Option<u8>)]) -> Result<(), TablesError> {
+    let mut batch = Batch::default();
+    for &(table, key, value) in changes {
+        match value {
+            Some(value) => batch.insert(table, [key], [value]),
+            None => batch.remove(table, [key]),
+        }
+    }
+    tables.write(&batch)?;
+    for &(table, key, value) in changes {
+        model.remove(&(table, key));
+        model.extend(value.map(|value| ((table, key), value)));
+    }
+    Ok(())
+}
+
+/// Every row is asked for in both ways.
+fn check(tables: &Tables, model: &Rows) -> Result<(), TablesError> {
+    for (table, key) in (0..2).flat_map(|table| (0..KEYS).map(move |key| (table, key))) {
+        assert_eq!(tables.get(table, [key])?.map(|value| value[0]), model.get(&(table, key)).copied());
+        let first = tables.first(table, &[key][..]..=&[KEYS][..])?.map(|(key, value)| (key[0], value[0]));
+        assert_eq!(
+            first,
+            model.range((table, key)..(table, KEYS)).next().map(|(row, value)| (row.1, *value))
+        );
+    }
+    Ok(())
+}
+
+fn round(tables: &Tables, model: &mut Rows, round: u8) -> Result<(), TablesError> {
+    write(
+        tables,
+        model,
+        &[(0, round % KEYS, Some(round)), (1, round % 3, Some(round)), (0, round / 3 % KEYS, None)],
+    )
+}
+
+/// Two checkpoints, so that newer files hide older ones, and a log that hides both.
+fn history(folder: &Path) -> Rows {
+    let (tables, mut model) = (Tables::open(folder, LAYOUT).unwrap(), Rows::new());
+    (0..9).for_each(|number| round(&tables, &mut model, number).unwrap());
+    model
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn tables_show_what_was_written_across_checkpoints_and_restarts(
+        lives in prop::collection::vec(prop::collection::vec(prop::collection::vec((0..2u8, 0..KEYS, any::<Option<u8>>()), 0..6), 0..20), 1..5)
+    ) {
+        let (scratch, mut model) = (scratch(), Rows::new());
+        for batches in lives {
+            let tables = Tables::open(&scratch.path().join("tables"), LAYOUT).unwrap();
+            check(&tables, &model).unwrap();
+            for changes in batches {
+                write(&tables, &mut model, &changes).and_then(|()| check(&tables, &model)).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_file_is_reported_or_changes_nothing() {
+    let scratch = scratch();
+    let folder = scratch.path().join("tables");
+    let (model, files) = (history(&folder), Snapshot::take(&folder));
+    // Of fjall's own keyspace and the second table, whose files are like the first's, only a sample.
+    let is_sampled = |path: &Path| path.starts_with("keyspaces") && !path.starts_with("keyspaces/1");
+    let sample = files.flips(is_sampled).into_iter().step_by(23);
+    for damage in files.flips(|path| !is_sampled(path)).into_iter().chain(sample).chain(files.losses()) {
+        files.restore(&[damage]);
+        let shown = Tables::open(&folder, LAYOUT).and_then(|tables| {
+            // Rows that were not damaged must not come back wrong from a later merge either.
+            let mut model = model.clone();
+            check(&tables, &model).and((9..20).try_for_each(|number| round(&tables, &mut model, number)))?;
+            check(&tables, &model)
+        });
+        assert!(matches!(shown, Ok(()) | Err(TablesError::Damaged(_))), "{damage:?}: {shown:?}");
+    }
+}
+
+#[test]
+fn a_refusal_is_repeated_at_the_next_start() {
+    let scratch = scratch();
+    let folder = scratch.path().join("tables");
+    let (model, files) = (history(&folder), Snapshot::take(&folder));
+    for damage in files.losses() {
+        files.restore(&[damage]);
+        let start = || Tables::open(&folder, LAYOUT).and_then(|tables| check(&tables, &model)).is_ok();
+        assert_eq!(start(), start(), "{damage:?}");
+    }
+}
+
+#[test]
+fn what_a_crash_leaves_is_not_damage() {
+    let scratch = scratch();
+    let folder = scratch.path().join("tables");
+    std::fs::create_dir_all(scratch.path().join("tables.new/draft/keyspaces/1")).unwrap();
+    let model = history(&folder);
+    std::fs::write(folder.join("keyspaces/1/tables/99"), "half of a merge").unwrap();
+    for file in std::fs::read_dir(folder.join("log")).unwrap().map(|entry| entry.unwrap().path()) {
+        let bytes = std::fs::read(&file).unwrap();
+        std::fs::write(file, [&bytes[..], &bytes[..bytes.len().min(30)]].concat()).unwrap();
+    }
+    assert_eq!(find_damage(&folder).unwrap(), None);
+    let tables = Tables::open(&folder, LAYOUT).unwrap();
+    check(&tables, &model).unwrap();
+    assert!(matches!(Tables::open(&folder, LAYOUT), Err(TablesError::InUse)));
+}
+
+#[test]
+fn a_checkpoint_that_a_crash_cut_short_loses_nothing() {
+    let scratch = scratch();
+    let folder = scratch.path().join("tables");
+    let mut model = history(&folder);
+    let before = ["log", "keyspaces/2"].map(|part| Snapshot::take(&folder.join(part)));
+    Tables::open(&folder, Layout { log_bytes: 0, ..LAYOUT }).unwrap().write(&Batch::default()).unwrap();
+    // The first table has taken the log's rows, and the second has not.
+    before.iter().for_each(|part| part.restore(&[]));
+    let tables = Tables::open(&folder, LAYOUT).unwrap();
+    for number in 9..20 {
+        check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
+    }
+}
+
+/// Why its journal is not used. If this fails, fjall has begun to check it.
+#[test]
+fn fjall_alone_lets_an_old_row_hide_a_new_one() {
+    let scratch = scratch();
+    let open = || {
+        let database = fjall::Database::builder(scratch.path()).worker_threads(1).open().unwrap();
+        (database.keyspace("sums", Default::default).unwrap(), database)
+    };
+    let (sums, database) = open();
+    ["old", "new"].into_iter().for_each(|sum| sums.insert("account", sum).unwrap());
+    drop((sums, database));
+    let journal = std::fs::File::options().write(true).open(scratch.path().join("0.jnl")).unwrap();
+    // After the first batch's tag and its count of rows comes its number.
+    std::os::unix::fs::FileExt::write_all_at(&journal, &[1], 6).unwrap();
+    assert_eq!(find_damage(scratch.path()).unwrap(), Some(scratch.path().join("0.jnl")));
+    assert_eq!(open().0.get("account").unwrap().unwrap(), "old");
+}
