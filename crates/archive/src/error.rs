@@ -20,7 +20,7 @@ pub enum Error {
     Link(#[from] tallyline_link::Error),
     #[error("the index failed: {0}; check the disk, and start again")]
     Index(#[from] fjall::Error),
-    #[error("the index is damaged; check the disk, and start again")]
+    #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
     DamagedIndex,
     #[error("the journal is damaged at byte {0}; empty the data folder, and the archive refills it")]
     DamagedJournal(u64),
