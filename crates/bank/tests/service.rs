@@ -234,7 +234,8 @@ async fn a_bank_refuses_books_with_a_damaged_write_or_footer_and_says_how_to_reb
     let before = rig.until(0, |standing| standing.received == 30).await;
     let books = rig.config.data.join("books");
     // The first write's header, and the length of a table of contents, which fjall would allocate.
-    let harm: [(_, fn(&mut [u8])); 2] = [
+    type Harm = fn(&mut [u8]);
+    let harm: [(_, Harm); 2] = [
         ("log", |log| log.iter_mut().take(8).for_each(|byte| *byte ^= 1)),
         ("keyspaces/0/tables", |file| {
             let contents = file.windows(4).rposition(|magic| magic == b"TOC!").unwrap();

@@ -125,6 +125,18 @@ async fn tls_is_served_when_configured() {
 }
 
 #[tokio::test]
+async fn a_refusal_does_not_quote_a_file_that_holds_both_certificate_and_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let (issued, both) = (rcgen::generate_simple_self_signed([]).unwrap(), folder.path().join("both.pem"));
+    // As when a key has been pasted through a variable, and has lost its line breaks.
+    write_private(&both, issued.cert.pem() + &issued.signing_key.serialize_pem().replace('\n', " ") + "x")
+        .unwrap();
+    let tls = Some(TlsFiles { certificate: both.clone(), key: both });
+    let refusal = Server::bind(HttpConfig { tls, ..config() }).await.err().unwrap().to_string();
+    assert!(refusal.ends_with("both.pem: not a PEM certificate chain"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_request_that_never_ends_does_not_hold_up_a_stop() {
     let shutdown = Shutdown::new();
     let stop = shutdown.clone();

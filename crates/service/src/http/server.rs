@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyline_link::{Seat, Seats, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -128,9 +128,14 @@ impl Connection {
 }
 
 fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ConfigError> {
-    let chain = CertificateDer::pem_file_iter(&files.certificate)
-        .and_then(Iterator::collect)
-        .map_err(|error| ConfigError::new(&files.certificate, error))?;
+    let chain =
+        CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect).map_err(|error| {
+            match error {
+                pem::Error::Io(error) => ConfigError::new(&files.certificate, error),
+                // The parser's own error would quote the offending line, and this file may hold the key too.
+                _ => ConfigError::new(&files.certificate, "not a PEM certificate chain"),
+            }
+        })?;
     let key = PrivateKeyDer::from_pem_slice(read_private(&files.key)?.as_bytes())
         .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
     let config =
