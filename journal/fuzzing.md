@@ -45,14 +45,13 @@ The findings were all in how fjall takes damage, and are tests in `crates/bank/t
 
 - **A keyspace that lacks one file is deleted, and made again empty.** Losing the sums loses deposits, and losing the names of
   credits would count them twice. A bank and a till now refuse to start.
-- **A list of files is read without its checksum.** One made a till ask for 141 GB. `store::Manifests` now checks first.
-- **No checksum covers a batch's place in the journal.** A bank showed a limit of 0, since an older row hid its deposit. That is
-  caught now for a deposit that the count of orders also misses. **It is not caught in general:** such damage to a credit's batch
-  would leave an old row in force until `books` is removed and rebuilt.
+- **A list of files is read without its checksum.** One made a till ask for 141 GB. `store::find_damage` now checks first.
+- **No checksum covers a batch's place in the journal.** A bank showed a limit of 0, since an older row hid its deposit. At first
+  that was caught only for deposits. [Now nothing is written to that journal](damaged-stores.md).
 
 Writing `purse_entries` showed that replay panicked on an entry for a payment that it did not hold. That is now an error.
 
-Not fuzzed: the PEM files for HTTPS, which go straight to rustls; the lab's own files; and what the relay and the reader do with
+Not fuzzed: the lab's own files, and what the relay and the reader do with
 a liar's messages once decoded, which is the simulator's part. `bank_files` has deposits but no credits.
 
 ## Exports and statements
@@ -73,5 +72,5 @@ findings were mended. The second's last ten minutes, 33,000 runs, found nothing.
   parts missing. It now checks the lists, and one key of each table, and rebuilds the index from the journal.
 - **Panics**, now errors: a tally with an unknown validator or the wrong size, a record of no validator or out of order, and an
   address near 2⁶⁴.
-- **Not mended:** fjall sizes an allocation from the end of a table's file before it checks the checksum, so damage there aborts
-  the start with `memory allocation failed`. No answer is wrong, and removing `index` cures it. `archive_files` can still find it.
+- **An abort.** fjall sizes an allocation from the end of a table's file before it checks the checksum. Footers are now
+  [checked first](damaged-stores.md), and the index is rebuilt.

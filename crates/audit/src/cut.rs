@@ -59,6 +59,12 @@ impl Cut {
         heads.all(|head| head.header.sequence < self.end(head.header.validator))
     }
 
+    /// The time that a quorum of its logs reach. A payment made later may well not be confirmed under it.
+    pub fn quorum_time(&self, network: &Network) -> Timestamp {
+        let quorum = network.quorum();
+        *self.timestamps().select_nth_unstable(quorum.validators() - quorum.size()).1
+    }
+
     pub(crate) fn timestamps(&self) -> Vec<Timestamp> {
         self.heads.iter().map(|head| head.map_or(Timestamp::ZERO, |head| head.header.timestamp)).collect()
     }

@@ -9,10 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use tallyline_audit::{Archive, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
-use tallyline_protocol::{Network, ServiceInfo};
+use tallyline_protocol::{Network, ServiceInfo, Timestamp};
+use tallyline_service::{Clock, SystemClock};
 use tempfile::TempDir;
 
 use crate::exit::Usage;
+
+/// A live source that is further behind than this is worth a warning.
+const STALE_AFTER: Duration = Duration::from_secs(30);
 
 /// One value of `--from`.
 #[derive(Clone, Debug)]
@@ -75,6 +79,7 @@ impl Origins {
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
+        let began = SystemClock.now();
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
         let only_copies =
@@ -85,6 +90,9 @@ impl Origins {
                 return Err(flaw.clone()).context("this source cannot be relied on; try another");
             }
             tracing::warn!("the cut stops short at {flaw}");
+        }
+        if cut.is_none() && !self.0.iter().all(|origin| matches!(origin, Origin::Folder(_))) {
+            warn_if_stale(export.cut().quorum_time(network), began);
         }
         Ok(Fetched { export, flaws, _scratch: scratch })
     }
@@ -122,6 +130,17 @@ impl Origin {
             }
             Self::Folder(folder) => vec![Box::new(open(network, folder)?)],
         })
+    }
+}
+
+/// Silence is the one lie that no signature exposes, so a result that leaves out the present must say so.
+fn warn_if_stale(reached: Timestamp, began: Timestamp) {
+    let advice =
+        "the source is behind or is hiding records, so confirmed payments may be left out; try another";
+    if reached == Timestamp::ZERO {
+        tracing::warn!("the cut lacks a quorum of logs: {advice}");
+    } else if began.since(reached) > STALE_AFTER {
+        tracing::warn!("the cut ends {} s ago: {advice}", began.since(reached).as_secs());
     }
 }
 

@@ -124,7 +124,12 @@ impl<'a> Extension<'a> {
             }
             let Some(flaw) = flaw else {
                 strand.flaw.take_if(|flaw| flaw.evidence().is_none() || matches!(self.goal, Goal::Cut(_)));
-                break;
+                if strand.head.is_some() {
+                    break;
+                }
+                // A source with nothing of this log must not hide it from those that have it.
+                failed += 1;
+                continue;
             };
             failed += 1;
             pruned = pruned.or((flaw.fault == Fault::Pruned).then_some(source));

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::json;
 use tallyline_audit::Statement;
 use tallyline_protocol::{Network, ProofFile, Receipt, Refund};
+use tallyline_service::api::archive::Proof;
 use tallyline_service::load_network;
 
 use super::settle::Summary;
@@ -30,7 +31,7 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// The receipt, proof of death, refund proof, evidence or statement
+    /// The receipt, proof of death, refund proof, evidence or statement. An archive's JSON answer will do
     file: PathBuf,
     /// For a statement, also check that it follows this one
     #[arg(long, value_name = "FILE")]
@@ -73,7 +74,9 @@ fn read(path: &Path) -> Result<Vec<u8>, Usage> {
         (&file).take(MAX_PROOF_BYTES).read_to_end(&mut bytes)?;
         file.take(if is_statement(&bytes) { MAX_STATEMENT_BYTES } else { 0 }).read_to_end(&mut bytes)
     });
-    read.map(|_| bytes).map_err(|error| Usage(format!("{}: {error}", path.display())))
+    read.map_err(|error| Usage(format!("{}: {error}", path.display())))?;
+    // An archive wraps a proof in JSON unless it is asked not to.
+    Ok(serde_json::from_slice(&bytes).map_or(bytes, |Proof { proof }| proof.0.to_vec()))
 }
 
 fn is_statement(bytes: &[u8]) -> bool {

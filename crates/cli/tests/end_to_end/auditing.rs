@@ -100,7 +100,7 @@ fn what_validators_have_pruned_comes_from_whichever_archive_still_has_it() {
         eventually("the cut is pruned", || (rig.oldest_record(validator).0 > head).then_some(()));
     }
     assert!(audit(&rig, "--from validators").expect(1).stderr.contains("pruned"));
-    assert_eq!(audit(&rig, "--cut cut.json").json(), cut);
+    assert_eq!(audit(&rig, "--cut cut.json --export exported").json(), cut);
 
     // An archive that answers, but from an empty disk, must not pass for the end of the logs.
     rig.kill(Role::Archive, 0..2);
@@ -110,6 +110,8 @@ fn what_validators_have_pruned_comes_from_whichever_archive_still_has_it() {
         (audit(&rig, "--from archive-0").code == Some(0)).then_some(())
     });
     assert!(audit(&rig, "").expect(1).stderr.contains("quorum"));
+    assert!(audit(&rig, "--from archive-0").stderr.contains("hiding records"));
+    assert_eq!(audit(&rig, "--from archive-0 --from exported").json(), cut);
 
     rig.restart(Role::Archive, 1..2);
     rig.stamp_at(0..6, payments[1]);

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tallyline_devnet::Role;
+use tallyline_service::api::client;
 
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
@@ -24,6 +25,13 @@ fn payer_and_payee_each_verify_a_payment_alone() {
     events.find(|event| {
         event["event"] == "past_perfect" && time(event, "timestamp") > time(&seen, "timestamp")
     });
+
+    let (archive, id) = (&rig.node(Role::Archive.node(0)).http, receipt["id"].as_str().unwrap());
+    let url = format!("{archive}/v1/payments/{id}/receipt?packed=true");
+    let fetch = async || client::new().unwrap().get(&url).send().await?.error_for_status()?.bytes().await;
+    let packed = eventually("an archive has the receipt", || rig.runtime.block_on(fetch()).ok());
+    fs::write(rig.devnet.dir().join("packed"), packed).unwrap();
+    assert_eq!(rig.run("verify --network network.toml packed --json").json()["id"], id);
 
     assert_eq!(rig.runtime.block_on(rig.processes.stop()), [], "every node stops cleanly on SIGTERM");
     rig.run("verify --network network.toml paid").expect(0);
