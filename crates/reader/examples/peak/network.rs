@@ -30,14 +30,17 @@ pub const MARGIN: Duration = Duration::from_secs(2);
 /// When the load starts. A reader that connects at [`Sample::EPOCH`] is in time for the logs.
 pub const START: Timestamp = Timestamp(Sample::EPOCH.0 + 4_000_000);
 const SKEW: Duration = Duration::from_secs(2);
-/// From the start of the load.
-const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
+const FALSE_TIME: Duration = Duration::from_secs(5);
+/// When validators are frozen or lie, from the start of the load.
+const FAULT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
 /// What a frozen validator's sockets hold. It stamps these when it wakes.
 const BUFFERED_BUNDLES: usize = 1000;
 const STALL_EVERY_S: f64 = 30.0;
 /// How many of a bundle's payments come again, and how many bundles later.
 const REPEATED: usize = 32;
 const REPEATED_AFTER: usize = 75;
+/// In bundles. It makes 234 double spends a second, as the lab's `--mischief-percent 1` does.
+const CHEAT_EVERY: u64 = 8;
 
 /// A frame on its way to the reader.
 #[derive(Clone)]
@@ -58,6 +61,8 @@ pub struct Model {
     validators: Vec<Validator>,
     bodies: HashMap<BundleRoot, Body>,
     to_repeat: VecDeque<Vec<Payment>>,
+    /// The payment that is being spent twice, and which validators vote for its rival.
+    cheat: (Payment, Vec<bool>),
     in_flight: BTreeMap<Timestamp, Vec<Frame>>,
     /// Every log frame by time of arrival, and how many have arrived.
     logs: Vec<(Timestamp, Frame)>,
@@ -70,6 +75,13 @@ struct Validator {
     last: Option<Record>,
     /// The next stall of each connection.
     stalls: [Range<Timestamp>; 2],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lie {
+    Backdate,
+    Postdate,
+    Hide,
 }
 
 fn one_way(validator: u16) -> Duration {
@@ -92,6 +104,7 @@ impl Model {
             validators,
             bodies,
             to_repeat,
+            cheat: (template, Vec::new()),
             in_flight,
             logs,
             delivered,
@@ -161,7 +174,7 @@ impl Model {
     fn broadcast(&mut self, now: Timestamp) {
         let number = self.paid / self.scenario.bundle_payments;
         let mut payments: Vec<_> = (0..self.scenario.bundle_payments).map(|_| self.payment(now)).collect();
-        let fresh = payments.len();
+        let (fresh, opposed) = (payments.len(), self.cheat(number, &mut payments[0]));
         let repeats =
             self.scenario.has(Trouble::Duplicates) && now + Duration::from_millis(100) < self.load.end;
         self.to_repeat.push_back(if repeats { payments[..REPEATED].to_vec() } else { Vec::new() });
@@ -173,6 +186,8 @@ impl Model {
             // `REPEATED_AFTER` is a multiple of three, so the same third takes a payment's second copy.
             let exclusions = if self.lies(index, Trouble::Excluding) {
                 (0..fresh).filter(|_| self.random.random()).collect()
+            } else if opposed.get(usize::from(index)) == Some(&true) {
+                [0].into_iter().collect()
             } else if (number + u64::from(index)).is_multiple_of(3) {
                 (0..REPEATED).filter(|_| repeats).collect()
             } else {
@@ -185,6 +200,24 @@ impl Model {
             }
         }
         self.bodies.insert(bundle.root(), bundle.body().clone());
+    }
+
+    /// Makes `payment` one side of a double spend if it is this bundle's turn, and says who votes for the other side.
+    fn cheat(&mut self, bundle: u64, payment: &mut Payment) -> Vec<bool> {
+        match (self.scenario.has(Trouble::Cheats), bundle % CHEAT_EVERY) {
+            (true, 0) => {
+                payment.terms.payer.key = PublicKey(self.random.random());
+                let odds = if bundle.is_multiple_of(10 * CHEAT_EVERY) { 0.3 } else { 0.05 };
+                self.cheat = (*payment, self.validators.iter().map(|_| self.random.random_bool(odds)).collect());
+                self.cheat.1.clone()
+            }
+            (true, 1) => {
+                (payment.terms.payer, payment.terms.offset) = (self.cheat.0.terms.payer, self.cheat.0.terms.offset);
+                payment.terms.amount.0 += 1;
+                self.cheat.1.iter().map(|for_rival| !for_rival).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// One payment in ten is from a single busy payer, and the rest from payers never seen before. The
@@ -222,24 +255,32 @@ impl Model {
         validator < LIARS && self.scenario.has(lie)
     }
 
+    fn lie(&self, validator: u16, now: Timestamp) -> Option<Lie> {
+        let is_lying = self.lies(validator, Trouble::Lying) && FAULT.contains(&now.since(self.load.start));
+        is_lying.then_some([Lie::Backdate, Lie::Postdate, Lie::Hide][usize::from(validator % 3)])
+    }
+
     /// Whether `trouble` strikes this one. Each takes its own fifth of every group, less one: 29 in all.
     fn strikes(&self, validator: u16, trouble: Trouble, fifth: u16) -> bool {
         self.scenario.has(trouble) && validator % 5 == fifth && validator / 5 < LIARS
     }
 
     fn is_frozen(&self, validator: u16, now: Timestamp) -> bool {
-        self.strikes(validator, Trouble::Frozen, 0) && FREEZE.contains(&now.since(self.load.start))
+        self.strikes(validator, Trouble::Frozen, 0) && FAULT.contains(&now.since(self.load.start))
     }
 
     fn answers(&self, validator: u16, now: Timestamp) -> bool {
-        !self.lies(validator, Trouble::Withholding) && !self.is_frozen(validator, now)
+        let withholds = self.lies(validator, Trouble::Withholding) || self.lie(validator, now) == Some(Lie::Hide);
+        !withholds && !self.is_frozen(validator, now)
     }
 
     fn clock(&self, validator: u16, now: Timestamp) -> Timestamp {
-        match self.strikes(validator, Trouble::Skewed, 1) {
-            true if validator.is_multiple_of(2) => now + SKEW,
-            true => now - SKEW,
-            false => now,
+        match (self.lie(validator, now), self.strikes(validator, Trouble::Skewed, 1)) {
+            (Some(Lie::Backdate), _) => now - FALSE_TIME,
+            (Some(Lie::Postdate), _) => now + FALSE_TIME,
+            (_, true) if validator.is_multiple_of(2) => now + SKEW,
+            (_, true) => now - SKEW,
+            (_, false) => now,
         }
     }
 
@@ -253,6 +294,9 @@ impl Model {
                 *stall = start..start + Duration::from_millis(self.random.random_range(200..1500));
             }
             at = if stall.contains(&at) { stall.end } else { at };
+        }
+        if self.lie(validator, at) == Some(Lie::Hide) {
+            at = self.load.start + FAULT.end;
         }
         let frame = Frame { validator: ValidatorIndex(validator), is_log, bytes: wire::encode(message) };
         self.in_flight.entry(at + one_way(validator)).or_default().push(frame);

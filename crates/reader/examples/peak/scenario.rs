@@ -3,17 +3,19 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use self::Trouble::{Duplicates, Excluding, Frozen, Paused, Skewed, Stalls, Withholding};
+use self::Trouble::{Cheats, Duplicates, Excluding, Frozen, Lying, Paused, Skewed, Stalls, Withholding};
 
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
 pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
 
-pub const SCENARIOS: [Scenario; 11] = [
+pub const SCENARIOS: [Scenario; 13] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each. A relay cuts 15 bundles a second of an even stream, and 18 to 24 of bursts.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
+    Scenario::new("cheats", &[Cheats]),
+    Scenario::new("29-lying", &[Cheats, Lying]),
     Scenario::new("29-skewed", &[Skewed]),
     Scenario::new("29-frozen", &[Frozen]),
     Scenario::new("stalls", &[Stalls]),
@@ -36,6 +38,10 @@ pub enum Trouble {
     Excluding,
     /// 29 liars stamp, and never answer a request for a body.
     Withholding,
+    /// For ten seconds 29 liars backdate, postdate, or hold back their logs, which then come all at once.
+    Lying,
+    /// One bundle in eight has a rival of a payment in the bundle before, and some validators vote for each.
+    Cheats,
     /// 29 clocks are two seconds fast or slow.
     Skewed,
     /// 29 other validators stop for ten seconds, and then stamp what their sockets held.
