@@ -186,6 +186,7 @@ fn main() {
         cursor: String::new(),
         more: false,
         caught_up_to: Timestamp::ZERO,
+        horizon: None,
         extract: Base64(encode(&extract(index % 4))),
         proofs: vec![Base64(proof.encode(network()))],
     };

@@ -101,6 +101,7 @@ impl Vitals {
             ready: self.is_ready(),
             now,
             caught_up_to: summary.caught_up_to(quorum),
+            horizon: summary.horizon(),
             past_perfect: quorum.past_perfect(&summary.head_times()),
             confirmed: summary.confirmed,
             dead: summary.dead,

@@ -46,6 +46,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             cursor: "end".to_owned(),
             more: false,
             caught_up_to: Timestamp::ZERO,
+            horizon: None,
             extract,
             proofs,
         })

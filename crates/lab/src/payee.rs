@@ -197,9 +197,13 @@ impl Payee {
         });
         let heads = heads.await;
         // The heads may be ahead of the events taken so far, among which are their gaps.
-        let drained_at = clock::now() + Duration::from_millis(200);
-        while clock::now() < drained_at {
-            self.turn().await;
+        let (give_up_at, mut is_recalling) = (clock::now() + STUCK_AFTER, true);
+        while is_recalling && clock::now() < give_up_at {
+            is_recalling = self.reader.ask(|core| core.view.is_recalling()).await;
+            let drained_at = clock::now() + Duration::from_millis(200);
+            while clock::now() < drained_at {
+                self.turn().await;
+            }
         }
         self.record_voters(clock::now() + POLL_AFTER).await;
         for head in heads {

@@ -30,10 +30,11 @@ pub enum Event {
     PastPerfect(Timestamp),
     /// From now on, a newly seen payment issued at or before this time is historical. It starts at zero.
     Horizon(Timestamp),
-    /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late.
+    /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late. One from
+    /// a skipped stretch comes later still, and out of order.
     Gap(ValidatorIndex, Gap),
     /// The reader has jumped over the part of a log between these times, because it was pruned or its bodies could
-    /// not be had. The validator may have voted there, or declared gaps besides any that were reported.
+    /// not be had. The validator may have voted there, or declared gaps. Those are reported if an archive has the seals.
     Skipped(ValidatorIndex, Range<Timestamp>),
     /// Verified evidence. Each kind is reported once for each validator.
     Evidence(Box<Evidence>),

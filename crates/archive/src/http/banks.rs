@@ -62,5 +62,6 @@ pub(super) async fn positions(State(desk): State<Desk>) -> Answer<Json<Positions
         received: totals.received,
         net: totals.received.cast_signed() - totals.paid.cast_signed(),
     });
-    Ok(Json(Positions { caught_up_to: summary.caught_up_to(network.quorum()), banks: banks.collect() }))
+    let (caught_up_to, horizon) = (summary.caught_up_to(network.quorum()), summary.horizon());
+    Ok(Json(Positions { caught_up_to, horizon, banks: banks.collect() }))
 }

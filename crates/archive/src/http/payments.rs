@@ -174,18 +174,20 @@ async fn find<T>(
     let (id, readiness) = (parse("id", id)?, desk.require_ready());
     let found = desk.read(lane, move |holdings| {
         let mut inquiry = Inquiry::new(holdings);
-        let Some(dossier) = inquiry.dossier(id)? else { return Ok(Err(inquiry.caught_up_to)) };
+        let Some(dossier) = inquiry.dossier(id)? else {
+            return Ok(Err((inquiry.caught_up_to, inquiry.horizon)));
+        };
         let (state, Opposition { rivals, .. }) = inquiry.judge(&dossier)?;
         Ok(Ok((state, answer(&mut inquiry, &dossier, state, &rivals)?)))
     });
     match found.await? {
         Ok((state, answer)) if state.is_final() => Ok(answer),
         Ok((_, answer)) => readiness.map(|()| answer),
-        Err(caught_up_to) => {
+        Err((caught_up_to, horizon)) => {
             readiness?;
             let detail = "this archive has seen no valid payment with that id so far";
             let unknown = Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
-            Err(unknown.with("caught_up_to", caught_up_to))
+            Err(unknown.with("caught_up_to", caught_up_to).with("horizon", horizon))
         }
     }
 }

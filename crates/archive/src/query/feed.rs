@@ -60,6 +60,7 @@ impl Inquiry<'_> {
             cursor: self.holdings.cursor(next).to_string(),
             more: next < end,
             caught_up_to: self.caught_up_to,
+            horizon: self.horizon,
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,
         };

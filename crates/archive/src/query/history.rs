@@ -38,7 +38,7 @@ impl Inquiry<'_> {
             }
         }
         let next = rows.get(limit).map(|&([_, end, spot], _)| HistoryCursor(end, spot).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 
     /// The confirmed payments to an account, newest first.
@@ -54,7 +54,7 @@ impl Inquiry<'_> {
             }
         }
         let next = rows.get(limit).map(|&([_, spot], ())| HistoryCursor(0, spot).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more.

@@ -32,6 +32,7 @@ pub(crate) struct Inquiry<'a> {
     /// For each log that has a hole, the time of the first record after the last.
     whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,
+    pub horizon: Option<Timestamp>,
     parcels: Cache<Parcel>,
     tallies: Cache<Tally>,
     pub(super) bundles: Cache<Bundle>,
@@ -105,6 +106,7 @@ impl<'a> Inquiry<'a> {
             heads: summary.head_times(),
             whole_since: summary.validators.iter().map(|standing| standing.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
+            horizon: summary.horizon(),
             parcels: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
             bundles: Cache(BTreeMap::new()),
@@ -175,6 +177,7 @@ impl<'a> Inquiry<'a> {
             min: sway.min,
             max: sway.max,
             caught_up_to: self.caught_up_to,
+            horizon: self.horizon,
             proof: None,
         }
     }

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Evidence, Gap, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp, ValidatorIndex, Vote,
+    Evidence, Gap, MAX_ISSUED_AHEAD, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp,
+    ValidatorIndex, Vote,
 };
 
 use crate::address::Address;
@@ -87,6 +88,11 @@ impl Summary {
     /// The time up to which a quorum of the logs is held.
     pub fn caught_up_to(&self, quorum: Quorum) -> Timestamp {
         *self.head_times().select_nth_unstable(quorum.validators() - quorum.size()).1
+    }
+
+    /// The latest `issued_at` that a payment with a vote in a skipped part of some log can have.
+    pub fn horizon(&self) -> Option<Timestamp> {
+        Some(self.validators.iter().filter_map(|standing| standing.whole_since).max()? + MAX_ISSUED_AHEAD)
     }
 
     /// Whether the log of a verified vote has gone on past a hole that may hold it.

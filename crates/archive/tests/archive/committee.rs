@@ -12,7 +12,10 @@ use tallyline_archive::{Config, Tuning};
 use tallyline_link::{Link, Listener, Result, Sender};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::wire::{self, FromValidator, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Payment, Record, Sequence, ServiceInfo, Stamp};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Gap, Network, Payment, Record, SealHeader, Sequence, ServiceInfo, Stamp,
+    Timestamp,
+};
 use tallyline_service::{Clock, HttpConfig, NodeKeys, SystemClock};
 use tokio::sync::watch;
 
@@ -108,14 +111,30 @@ impl Committee {
     }
 
     pub fn seal(&self, validator: u16, stamps: Vec<Stamp>) {
+        self.append(validator, stamps, false);
+    }
+
+    /// Seals a heartbeat that declares all the time since the last seal a gap.
+    #[allow(dead_code, reason = "the benchmark shares this file, and has no use for it")]
+    pub fn declare_gap(&self, validator: u16) -> Gap {
+        self.append(validator, Vec::new(), true).expect("it was asked for")
+    }
+
+    fn append(&self, validator: u16, stamps: Vec<Stamp>, was_away: bool) -> Option<Gap> {
         let log = &self.logs[usize::from(validator)];
         let mut state = log.state.lock();
         let not_before = state.last.as_ref().map(|last| last.seal.header.timestamp).unwrap_or_default();
-        let record =
-            self.sample.record(validator, state.last.as_ref(), SystemClock.now().max(not_before), stamps);
+        let now = SystemClock.now().max(Timestamp(not_before.0 + 1));
+        let mut record = self.sample.record(validator, state.last.as_ref(), now, stamps);
+        let gap = was_away.then_some(Gap { from: not_before, to: now });
+        if was_away {
+            let key = &self.sample.validators[usize::from(validator)];
+            record.seal = SealHeader { gap, ..record.seal.header }.sign(&self.sample.network, key);
+        }
         state.frames.push_back(wire::encode(&FromValidator::Record(Box::new(record.clone()))));
         state.last = Some(record);
         log.grown.send_replace(());
+        gap
     }
 
     async fn serve(self: Arc<Self>, validator: usize, link: Link) -> Result<()> {

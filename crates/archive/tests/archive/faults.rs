@@ -7,7 +7,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId, Terms, Timestamp};
+use serde_json::Value;
+use tallyline_protocol::{Payment, PaymentId, Terms, Timestamp, ValidatorIndex};
+use tallyline_reader::{Event, Options, Reader};
 use tallyline_service::api::archive::{History, LogPage, PaymentStatus, State};
 use tallyline_service::{Clock, SystemClock};
 
@@ -197,5 +199,33 @@ async fn told_to_skip_what_nobody_holds_an_archive_goes_on_and_claims_nothing_ab
         assert!(rig.get::<LogPage>("/v1/validators/0/log").await.unwrap().records.is_empty());
         let status: PaymentStatus = rig.get(&format!("/v1/payments/{}", rig.id(&straddling))).await.unwrap();
         assert_eq!((status.state, status.min), (State::Pending, Timestamp::ZERO));
+
+        // No answer that could be read as complete is silent about it.
+        let (payer, unknown) = (rig.account(0), rig.id(&rig.payment(77, 1, 0, 1)));
+        let paths = [
+            format!("accounts/{payer}/payments"),
+            format!("payments/{}", rig.id(&straddling)),
+            format!("payments/{unknown}"),
+        ];
+        for path in paths.iter().map(String::as_str).chain(["status", "positions", "banks/1/feed?wait_ms=0"])
+        {
+            let answer: Value =
+                rig.request(&format!("/v1/{path}")).send().await.unwrap().json().await.unwrap();
+            assert!(answer["horizon"].as_u64() > Some(straddling.terms.issued_at.0), "{path}: {answer}");
+        }
     }
+}
+
+#[tokio::test]
+async fn a_reader_gets_from_an_archive_a_gap_that_was_pruned_before_it_came() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(1).await;
+    let (log, gap) = (&rig.committee.logs[3], rig.committee.declare_gap(3));
+    let declared = log.state.lock().next();
+    eventually("the gap is archived", async || (log.state.lock().archived >= declared).then_some(())).await;
+    log.state.lock().prune();
+
+    let mut reader = Reader::start(rig.network().clone().into(), Options::default());
+    let is_gap = |event: &Event| matches!(event, Event::Gap(ValidatorIndex(3), shown) if *shown == gap);
+    eventually("the gap is shown", async || reader.next().await.iter().any(is_gap).then_some(())).await;
 }

@@ -54,7 +54,7 @@ pub struct Observer {
     pub past_perfect: u64,
     /// Each horizon, ascending, and the past-perfect time that had been reported before it.
     pub horizons: Vec<(u64, u64)>,
-    pub gaps: BTreeMap<u16, Vec<(u64, u64)>>,
+    pub gaps: BTreeMap<u16, BTreeSet<(u64, u64)>>,
     pub heads: BTreeMap<u16, u64>,
     pub accused: BTreeSet<u16>,
     pub voters: Vec<(Id, Vec<u16>)>,
@@ -207,8 +207,9 @@ impl Observer {
         }
     }
 
+    /// A `skipped` line is no gap, and excuses none: a reader recalls those from an archive, perhaps out of order.
     fn handle_gap(&mut self, validator: u16, from: u64, to: u64) {
-        self.gaps.entry(validator).or_default().push((from, to));
+        self.gaps.entry(validator).or_default().insert((from, to));
     }
 }
 

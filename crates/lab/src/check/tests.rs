@@ -145,6 +145,13 @@ fn p5_an_honest_validator_that_stamps_both_sides_of_a_double_spend() {
 fn p6_an_outage_that_is_not_declared() {
     assert_eq!(replacing(r#""from":3000000"#, r#""from":3500000"#), [P6]);
     assert_eq!(replacing(r#""event":"gap""#, r#""event":"other""#), [P6]);
+    assert_eq!(replacing(r#""event":"gap""#, r#""event":"skipped""#), [P6]);
+}
+
+#[test]
+fn p6_a_gap_may_be_recalled_after_a_later_one() {
+    let earlier = r#"{"event":"gap","validator":2,"from":2000000,"to":3000000}"#;
+    assert_eq!(broken("", &format!("{}{earlier}\n", READER.replace(earlier, r#"{"event":"other"}"#))), []);
 }
 
 #[test]

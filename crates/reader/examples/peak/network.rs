@@ -208,11 +208,13 @@ impl Model {
             (true, 0) => {
                 payment.terms.payer.key = PublicKey(self.random.random());
                 let odds = if bundle.is_multiple_of(10 * CHEAT_EVERY) { 0.3 } else { 0.05 };
-                self.cheat = (*payment, self.validators.iter().map(|_| self.random.random_bool(odds)).collect());
+                self.cheat =
+                    (*payment, self.validators.iter().map(|_| self.random.random_bool(odds)).collect());
                 self.cheat.1.clone()
             }
             (true, 1) => {
-                (payment.terms.payer, payment.terms.offset) = (self.cheat.0.terms.payer, self.cheat.0.terms.offset);
+                (payment.terms.payer, payment.terms.offset) =
+                    (self.cheat.0.terms.payer, self.cheat.0.terms.offset);
                 payment.terms.amount.0 += 1;
                 self.cheat.1.iter().map(|for_rival| !for_rival).collect()
             }
@@ -270,7 +272,8 @@ impl Model {
     }
 
     fn answers(&self, validator: u16, now: Timestamp) -> bool {
-        let withholds = self.lies(validator, Trouble::Withholding) || self.lie(validator, now) == Some(Lie::Hide);
+        let withholds =
+            self.lies(validator, Trouble::Withholding) || self.lie(validator, now) == Some(Lie::Hide);
         !withholds && !self.is_frozen(validator, now)
     }
 

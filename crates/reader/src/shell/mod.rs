@@ -5,6 +5,7 @@ mod checking;
 mod dialer;
 mod links;
 mod reader;
+mod recalling;
 
 pub use archives::ArchiveSeals;
 pub use links::Links;

@@ -8,6 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::links::Arrivals;
+use super::recalling::Recalling;
 use super::{ArchiveSeals, Links};
 use crate::{Core, Event, Options};
 
@@ -71,6 +72,7 @@ async fn run(
     mut asked: mpsc::Receiver<Question>,
 ) {
     let mut seals = ArchiveSeals::start(&network, options.identity.as_ref());
+    let mut recalling = Recalling::new(network.file().archives.clone(), options.identity.clone());
     let mut core = Core::new(network, &options, links.now());
     loop {
         // Questions are answered even while the user takes no events, since it may be waiting for the answer.
@@ -90,6 +92,7 @@ async fn run(
         // Requests leave before the view's work. After a long turn they would be overdue as soon as they were sent.
         links.flush(&mut core.follower);
         core.feed_view(now, |_| {});
+        recalling.exchange(&mut core.view, now);
         let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
         if !batch.is_empty() {
             room.send(batch);

@@ -25,6 +25,7 @@ mod packing;
 mod proofs;
 mod query;
 mod ranking;
+mod recall;
 mod report;
 mod resend;
 mod review;
@@ -43,6 +44,7 @@ use self::heads::Heads;
 use self::memory::{Memory, TallyKey};
 use self::packing::Spared;
 pub use self::query::{State, Status};
+use self::recall::Recall;
 use self::report::Report;
 use self::resend::Resending;
 use self::validity::Unchecked;
@@ -64,6 +66,7 @@ pub struct View {
     unchecked: VecDeque<Unchecked>,
     spared: Spared,
     crosscheck: Crosscheck,
+    recall: Recall,
     resending: Resending,
     forgetting: Forgetting,
     report: Report,
@@ -83,6 +86,7 @@ impl View {
             unchecked: VecDeque::new(),
             spared: Spared::default(),
             crosscheck: Crosscheck::new(network.clone()),
+            recall: Recall::new(network.quorum().validators()),
             resending: Resending::new(options.resend_per_s),
             forgetting: Forgetting::default(),
             report: Report::new(network.clone()),
@@ -98,8 +102,11 @@ impl View {
         match followed {
             Followed::Bundle(bundle) => _ = self.take_bundle(bundle),
             Followed::Record(record) => self.take_record(&record, now),
-            // What comes next is unknown, so its gap is joined to no later one.
-            Followed::Passed(seal) => self.report.handle_gap(seal.header.validator, seal.header.gap, true),
+            Followed::Passed(seal) => {
+                self.recall.handle_seal(&seal.header);
+                // What comes next is unknown, so its gap is joined to no later one.
+                self.report.handle_gap(seal.header.validator, seal.header.gap, true);
+            }
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
             Followed::Answer(validator, answer) => self.take_answer(validator, &answer),
             // The hole shows in the sequence numbers.

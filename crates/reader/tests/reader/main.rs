@@ -6,5 +6,6 @@ mod evidence;
 mod following;
 mod forgetting;
 mod model;
+mod recall;
 mod stage;
 mod world;

@@ -43,6 +43,9 @@ pub struct History {
     /// See the archive's status.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
+    /// If not null, the archive has lost history, and this may be incomplete. See its status.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
 }
 
 /// Where to resume a stream of incoming payments. The header `Last-Event-ID` overrides it.

@@ -32,6 +32,9 @@ pub struct FeedPage {
     /// See the archive's status.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
+    /// If not null, the archive has lost history, and this may be incomplete. See its status.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
     /// Most of the confirmed payments, as an extract in its wire encoding.
     pub extract: Base64,
     /// Proof files: proofs of death, and receipts for cancels and for payments known only by their receipt.

@@ -67,6 +67,9 @@ pub struct PaymentStatus {
     /// See the archive's status.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
+    /// If not null, the archive has lost history, and this may be incomplete. See its status.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
     /// Its receipt or proof of death, as a proof file. Only a lookup gives it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,

@@ -12,6 +12,9 @@ pub struct Positions {
     /// See the archive's status.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
+    /// If not null, the archive has lost history, and this may be incomplete. See its status.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
     /// One entry for each bank.
     pub banks: Vec<Position>,
 }

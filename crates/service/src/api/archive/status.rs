@@ -16,7 +16,11 @@ pub struct Status {
     /// It holds a quorum of validators' logs up to this time.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
-    /// No payment that it has not seen can be confirmed with a timestamp below this.
+    /// Null unless part of some log is lost. Otherwise payments issued at or before this time may be missing from any
+    /// answer, or lack votes, whatever `caught_up_to` and `past_perfect` say.
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
+    /// No payment above the horizon that it has not seen can be confirmed with a timestamp below this.
     #[schema(value_type = u64)]
     pub past_perfect: Timestamp,
     /// Payments confirmed, ever.
