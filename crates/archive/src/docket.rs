@@ -34,6 +34,8 @@ pub(crate) struct Docket {
 
 #[derive(Clone, Copy)]
 struct Case {
+    /// When it came onto the docket.
+    since: Duration,
     due: Duration,
     examinations: u32,
 }
@@ -62,6 +64,11 @@ impl Docket {
         self.queue.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due))
     }
 
+    /// How long an open bundle has been open. One that is parked has waited long.
+    pub fn waited(&self, bundle: Address, now: Duration) -> Duration {
+        self.cases.get(&bundle).map_or(Duration::MAX, |case| now.saturating_sub(case.since))
+    }
+
     pub fn bundles(&self) -> Vec<Address> {
         self.cases.keys().copied().collect()
     }
@@ -71,7 +78,8 @@ impl Docket {
         let case = self.cases.get(&bundle).copied();
         if case.is_none_or(|case| case.due > now + PATIENCE) {
             self.close(bundle);
-            self.schedule(bundle, now + PATIENCE, case.map_or(0, |case| case.examinations));
+            let (since, examinations) = case.map_or((now, 0), |case| (case.since, case.examinations));
+            self.schedule(bundle, Case { since, due: now + PATIENCE, examinations });
         }
     }
 
@@ -85,11 +93,14 @@ impl Docket {
     /// The next bundle to examine. It comes up again unless it is closed; if it is no longer held, park it.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
         let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
-        let examinations = self.cases[&bundle].examinations;
+        let Case { since, examinations, .. } = self.cases[&bundle];
         self.close(bundle);
         if self.len() < self.room || examinations < CROWDED_EXAMINATIONS {
             let pause = PATIENCE * (1 << examinations.min(MAX_DOUBLINGS));
-            self.schedule(bundle, now + pause, examinations.saturating_add(1));
+            self.schedule(
+                bundle,
+                Case { since, due: now + pause, examinations: examinations.saturating_add(1) },
+            );
         }
         Some(bundle)
     }
@@ -106,8 +117,8 @@ impl Docket {
         self.round = bundle.map_or((now + ROUND_PAUSE, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
     }
 
-    fn schedule(&mut self, bundle: Address, due: Duration, examinations: u32) {
-        self.cases.insert(bundle, Case { due, examinations });
-        self.queue.insert((due, bundle));
+    fn schedule(&mut self, bundle: Address, case: Case) {
+        self.cases.insert(bundle, case);
+        self.queue.insert((case.due, bundle));
     }
 }

@@ -28,7 +28,7 @@ pub(crate) struct Inquiry<'a> {
     pub holdings: &'a Holdings,
     pub quorum: Quorum,
     /// Read before any tally, so that a vote found missing cannot lie below its validator's head.
-    pub heads: Vec<Timestamp>,
+    heads: Vec<Timestamp>,
     /// For each log that has a hole, the time of the first record after the last.
     whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use tallyline_protocol::{Bundle, BundleRoot, Evidence, Payment, PaymentVote, Receipt, ValidatorIndex};
 use tallyline_service::api::archive::State;
+use tokio::sync::mpsc;
 
-use super::Writer;
+use super::{Resend, Resending, Writer};
 use crate::address::{Address, Bitmap, Spot};
 use crate::disk::{Direction, Entry, Outcome};
 use crate::dossier::{Cast, Dossier, Opposition};
@@ -21,32 +22,27 @@ use crate::error::Result;
 use crate::query::Inquiry;
 use crate::splits::Splits;
 
-/// A validator is sent a payment only if its log shows this much time without a vote for it.
-const MISSED_AFTER: Duration = Duration::from_secs(1);
-
-/// Stuck payments, and the validators that could still vote for some of them.
-pub(crate) struct Resend {
-    pub bundle: Arc<Bundle>,
-    pub validators: BTreeSet<ValidatorIndex>,
-}
-
 /// What to examine next.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Due {
     bundle: Address,
     /// The payments that matter, if not all. The others may simply be gathering their votes.
     only: Option<Bitmap>,
+    /// How long they have been open.
+    waited: Duration,
 }
 
 impl Due {
-    fn whole(bundle: Address) -> Self {
-        Self { bundle, only: None }
+    fn whole(bundle: Address, waited: Duration) -> Self {
+        Self { bundle, only: None, waited }
     }
 }
 
 struct Examination<'a> {
     inquiry: Inquiry<'a>,
     splits: &'a Splits,
+    resending: &'a Resending,
+    waited: Duration,
     outcome: Outcome,
     evidence: Vec<Evidence>,
     stuck: Vec<Payment>,
@@ -58,10 +54,29 @@ impl Writer {
     pub fn poll_due(&mut self, now: Duration) -> Result<Option<Due>> {
         while let Some((bundle, ripe)) = self.indexer.splits.poll_ripe() {
             if self.holdings.index.tally(bundle, |tally| ripe.iter().any(|index| tally.is_open(index)))? {
-                return Ok(Some(Due { bundle, only: Some(ripe) }));
+                return Ok(Some(Due { bundle, only: Some(ripe), waited: Duration::ZERO }));
             }
         }
-        Ok(self.poll_docket(now)?.map(Due::whole))
+        Ok(self.poll_docket(now)?.map(|bundle| Due::whole(bundle, self.indexer.docket.waited(bundle, now))))
+    }
+
+    /// Examines the next bundle that is due, and says whether there was one. What is stuck goes to `outbox` if that has
+    /// room. Otherwise it is owed, and goes as soon as there is: the docket's backoff would leave the outbox idle.
+    pub fn examine_next(&mut self, now: Duration, outbox: &mpsc::Sender<Resend>) -> Result<bool> {
+        let room = outbox.try_reserve().ok();
+        let owed = room.as_ref().and_then(|_| self.resending.poll_owed());
+        let Some(due) =
+            owed.map_or_else(|| self.poll_due(now), |it| Ok(Some(Due::whole(it, Duration::MAX))))?
+        else {
+            return Ok(false);
+        };
+        let bundle = due.bundle;
+        match (self.examine(due)?, room) {
+            (Some(resend), Some(room)) => room.send(resend),
+            (Some(_), None) => self.resending.owe(bundle),
+            (None, _) => {}
+        }
+        Ok(true)
     }
 
     /// The next bundle that is due, if any: from the docket, or else in its turn among the parked.
@@ -87,11 +102,13 @@ impl Writer {
     }
 
     /// Announces whatever fates can now be told among a bundle's open payments.
-    pub fn examine(&mut self, Due { bundle, only }: Due) -> Result<Option<Resend>> {
+    pub fn examine(&mut self, Due { bundle, only, waited }: Due) -> Result<Option<Resend>> {
         let holdings = self.holdings.clone();
         let mut examination = Examination {
             inquiry: Inquiry::new(&holdings),
             splits: &self.indexer.splits,
+            resending: &self.resending,
+            waited,
             outcome: Outcome::of(bundle),
             evidence: Vec::new(),
             stuck: Vec::new(),
@@ -139,7 +156,7 @@ impl Writer {
         }
         let address = self.appender.end();
         self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-        self.examine(Due::whole(address)).map(|_| true)
+        self.examine(Due::whole(address, Duration::ZERO)).map(|_| true)
     }
 }
 
@@ -218,12 +235,10 @@ impl Examination<'_> {
         Ok(())
     }
 
-    /// A payment may be confirmed for its payer by votes that liars hide from us. Honest votes make up for them.
     fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
-        let Some(first_vote) = dossier.casts().map(|cast| cast.ballot.timestamp).min() else { return };
-        let heads = &self.inquiry.heads;
+        let votes = dossier.first_votes(self.inquiry.quorum).iter().flatten().count();
         let mut silent = (dossier.undecided(opposition, self.inquiry.quorum).into_iter())
-            .filter(|validator| heads[validator.as_usize()] > first_vote + MISSED_AFTER)
+            .filter(|&validator| votes > 0 && self.resending.is_missed_by(validator, votes, self.waited))
             .peekable();
         if silent.peek().is_some() {
             self.stuck.push(dossier.payment);

@@ -1,4 +1,5 @@
-//! The writer against a plain count of votes, when hedges and retries spread each payment over up to four bundles.
+//! The writer against a plain count of votes, when hedges and retries spread each payment over up to four bundles,
+//! and when some of the votes are hidden from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,11 +8,13 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Payment, Record, Stamp};
+use tallyline_protocol::{Bundle, Payment, Record, Stamp, Timestamp};
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
-use super::Writer;
+use tokio::sync::mpsc;
+
+use super::{Resend, Writer};
 use crate::address::{Bitmap, Spot};
 use crate::config::Tuning;
 use crate::drill::script::examine;
@@ -19,7 +22,7 @@ use crate::drill::script::examine;
 const TICK: Duration = Duration::from_millis(10);
 
 /// Times are in ticks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Conditions {
     /// How many validators get bundles at all, and how often one of them misses one.
     awake: u16,
@@ -30,6 +33,10 @@ struct Conditions {
     /// How often a payment is sent once more, and the longest wait before that.
     hedged: f64,
     longest_hedge: u32,
+    /// How many of the first validators never show the archive their logs.
+    hiding: u16,
+    /// How far the last two clocks are ahead and behind.
+    skew: Duration,
 }
 
 /// A bundle, and the number of each of its payments.
@@ -121,7 +128,7 @@ impl<'a> World<'a> {
 
     fn seal(&mut self, validator: u16) {
         let Some(bundles) = self.to_validators.remove(&(self.tick, validator)) else { return };
-        let (time, mut stamps) = (Sample::EPOCH + self.now(), Vec::new());
+        let (time, mut stamps) = (self.clock(validator), Vec::new());
         for (bundle, numbers) in bundles.iter().map(|it| &**it) {
             let mut exclusions = Bitmap::default();
             for (index, &number) in numbers.iter().enumerate() {
@@ -135,10 +142,37 @@ impl<'a> World<'a> {
         }
         let (last, lateness) = &mut self.logs[usize::from(validator)];
         let record = self.sample.record(validator, last.as_ref(), time, stamps);
-        self.to_archive
-            .entry(self.tick + *lateness)
-            .or_default()
-            .push((last.insert(record).clone(), bundles));
+        if validator >= self.conditions.hiding {
+            self.to_archive
+                .entry(self.tick + *lateness)
+                .or_default()
+                .push((last.insert(record).clone(), bundles));
+        }
+    }
+
+    fn clock(&self, validator: u16) -> Timestamp {
+        let (time, skew) = (Sample::EPOCH + self.now(), self.conditions.skew);
+        *[time + skew, time - skew].get(usize::from(self.conditions.awake - 1 - validator)).unwrap_or(&time)
+    }
+
+    /// Makes every validator seal at the next tick.
+    fn beat(&mut self) {
+        (0..self.conditions.awake)
+            .for_each(|at| _ = self.to_validators.entry((self.tick + 1, at)).or_default());
+    }
+
+    fn resend(&mut self, Resend { bundle, validators }: Resend) {
+        let number = |payment| self.payments.iter().position(|(own, _)| own == payment).unwrap();
+        let bundle = Arc::new((bundle.clone(), bundle.payments().iter().map(number).collect()));
+        for validator in validators {
+            self.to_validators.entry((self.tick + 1, validator.0)).or_default().push(bundle.clone());
+        }
+    }
+
+    /// How many payments have a quorum, counting hidden votes.
+    fn quorums(&self) -> u64 {
+        let quorum = self.sample.network.quorum().size();
+        self.payments.iter().filter(|(_, voters)| voters.iter().count() >= quorum).count() as u64
     }
 
     fn deliver(&mut self) -> Vec<Followed> {
@@ -191,7 +225,15 @@ fn every_quorum_is_announced_once_and_every_decided_bundle_is_closed_however_lat
         let mut delay = || [1, 30, 6000][rng.random_range(0..3)];
         let (slowest_bundle, slowest_log, longest_hedge) = (delay(), delay(), delay());
         let (awake, loss) = [(9, 0.0), (10, 0.1), (11, 0.3)][seed as usize % 3];
-        let conditions = Conditions { awake, loss, slowest_bundle, slowest_log, hedged: 0.7, longest_hedge };
+        let conditions = Conditions {
+            awake,
+            loss,
+            slowest_bundle,
+            slowest_log,
+            hedged: 0.7,
+            longest_hedge,
+            ..Conditions::default()
+        };
         let mut world = World::new(&sample, conditions, seed);
         let (mut writer, _folder) = play(&mut world, 30, 12, |writer, world| {
             examine(writer, world.now(), rng.random_range(0..3)).unwrap();
@@ -223,6 +265,7 @@ fn no_split_quorum_waits_for_a_docket_that_is_behind() {
             slowest_log: 10,
             hedged: 0.7,
             longest_hedge: 25,
+            ..Conditions::default()
         };
         let mut world = World::new(&sample, conditions, seed);
         let (writer, _folder) = play(&mut world, 30, rate, |writer, world| {
@@ -232,4 +275,53 @@ fn no_split_quorum_waits_for_a_docket_that_is_behind() {
         });
         assert_eq!(confirmed(&writer), 30 * rate);
     }
+}
+
+/// Plays on to the tick `until`, with heartbeats, sending one stuck bundle each tick. Returns how many were sent.
+fn play_on(writer: &mut Writer, world: &mut World, until: u32) -> usize {
+    let ((outbox, mut resends), mut sent) = (mpsc::channel(1), 0);
+    while world.tick < until {
+        if world.tick.is_multiple_of(10) {
+            world.beat();
+        }
+        writer.take(&world.step(Vec::new(), 3), world.now()).unwrap();
+        while writer.examine_next(world.now(), &outbox).unwrap() {}
+        sent += resends.try_recv().map_or(0, |resend| {
+            world.resend(resend);
+            1
+        });
+    }
+    sent
+}
+
+#[test]
+fn every_quorum_that_rests_on_hidden_votes_is_announced_as_fast_as_resends_may_go_whatever_the_clocks() {
+    let sample = Sample::new(1, 11);
+    for (seed, loss, skew_s) in [(0, 0.1, 0), (1, 0.2, 2), (2, 0.5, 2), (3, 0.1, 3600)] {
+        let (skew, steady) = (Duration::from_secs(skew_s), Conditions { awake: 11, ..Conditions::default() });
+        let hedges =
+            Conditions { slowest_bundle: 20, slowest_log: 20, hedged: 0.3, longest_hedge: 50, ..steady };
+        let mut world = World::new(&sample, Conditions { loss, hiding: 2, skew, ..hedges }, seed);
+        let (mut writer, _folder) = play(&mut world, 60, 6, |_, _| {});
+        assert!(world.quorums_shown < world.quorums(), "seed {seed} hides nothing");
+        let until = world.tick + 1000;
+        play_on(&mut writer, &mut world, until);
+        // A payment that reached none but the liars has no quorum, and is unknown to the archive.
+        let seen = world.shown.iter().filter(|&&votes| votes > 0).count() as u64;
+        assert_eq!((confirmed(&writer), world.quorums()), (seen, seen), "seed {seed}");
+    }
+}
+
+#[test]
+fn wrong_clocks_do_not_make_a_payment_that_is_gathering_its_votes_look_stuck() {
+    let (sample, skew) = (Sample::new(1, 11), Duration::from_secs(2));
+    let mut world =
+        World::new(&sample, Conditions { awake: 11, slowest_bundle: 30, skew, ..Conditions::default() }, 0);
+    let (mut writer, _folder) = play(&mut world, 0, 0, |_, _| {});
+    for payer in 0..100 {
+        writer.take(&world.step(vec![sample.payment(payer, 999, 0, 1)], 1), world.now()).unwrap();
+        let until = world.tick + 40;
+        assert_eq!(play_on(&mut writer, &mut world, until), 0);
+    }
+    assert_eq!(confirmed(&writer), 100);
 }

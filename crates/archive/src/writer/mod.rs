@@ -9,6 +9,7 @@ mod examine;
 #[cfg(test)]
 mod hedging;
 mod recover;
+mod resend;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -20,11 +21,12 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-pub(crate) use examine::Resend;
+pub(crate) use resend::Resend;
 use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
+use self::resend::Resending;
 use crate::address::{Address, Bitmap};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome};
@@ -41,6 +43,7 @@ pub(crate) struct Writer {
     pub holdings: Arc<Holdings>,
     appender: Appender,
     indexer: Indexer,
+    resending: Resending,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
@@ -69,6 +72,7 @@ impl Writer {
                     bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
                 }
                 Followed::Record(record) => {
+                    self.resending.handle_record(record.header().validator, now);
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
                 }
                 _ => {}

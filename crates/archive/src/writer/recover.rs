@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyline_protocol::Network;
 use tallyline_store::{Disk, find_damage};
 
-use super::{Indexer, Writer};
+use super::{Indexer, Resending, Writer};
 use crate::address::Address;
 use crate::config::Tuning;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
@@ -59,7 +59,8 @@ impl Writer {
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: holdings.network.id(), run: rand::random() };
-        let mut writer = Self { holdings, appender, indexer };
+        let resending = Resending::new(holdings.network.quorum());
+        let mut writer = Self { holdings, appender, indexer, resending };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

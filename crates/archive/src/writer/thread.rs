@@ -44,11 +44,9 @@ impl Writer {
             let began = Instant::now();
             if began >= rest_until || self.indexer.docket.is_full() {
                 while (began.elapsed() < SLICE || self.indexer.docket.is_full())
-                    && let Some(due) = self.poll_due(started.elapsed())?
+                    && self.examine_next(started.elapsed(), resends)?
                 {
                     vitals.examinations.inc();
-                    // If the queue is full, the next examination tries again.
-                    _ = self.examine(due)?.map(|resend| resends.try_send(resend));
                 }
                 rest_until = Instant::now() + began.elapsed();
             }

@@ -1,0 +1,65 @@
+//! When a stuck payment is sent to the validators that have not voted for it.
+//!
+//! A payer's receipt may rest on votes that liars hide from the archive, and then only new honest votes can get the
+//! payee paid. Waits are measured on the archive's own steady clock. Timestamps will not do: one fast clock would make
+//! every payment look missed at once, and a slow one would never be asked.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Bundle, Quorum, ValidatorIndex};
+
+use crate::address::Address;
+
+const MISSED_AFTER: Duration = Duration::from_secs(1);
+/// The same if liars' votes could complete its quorum, so that its payer may hold a receipt already.
+const MISSED_AFTER_IF_NEAR: Duration = Duration::from_millis(350);
+/// A log that has been silent for this long while others spoke is of a validator that would not answer.
+const SILENCE: Duration = Duration::from_secs(1);
+/// Half a minute of the peak. Any more wait for their next turn on the docket.
+const MAX_OWED: usize = 1 << 16;
+
+/// Stuck payments, and the validators that could still vote for some of them.
+pub(crate) struct Resend {
+    pub bundle: Arc<Bundle>,
+    pub validators: BTreeSet<ValidatorIndex>,
+}
+
+pub(super) struct Resending {
+    quorum: Quorum,
+    /// When each log last brought a record, and when any did.
+    heard: Vec<Option<Duration>>,
+    latest: Duration,
+    /// Bundles that were found stuck while there was no room to send them. They take turns, since some stay stuck.
+    owed: BTreeSet<Address>,
+    turns: VecDeque<Address>,
+}
+
+impl Resending {
+    pub fn new(quorum: Quorum) -> Self {
+        let (latest, owed, turns) = Default::default();
+        Self { quorum, heard: vec![None; quorum.validators()], latest, owed, turns }
+    }
+
+    pub fn handle_record(&mut self, validator: ValidatorIndex, now: Duration) {
+        (self.heard[validator.as_usize()], self.latest) = (Some(now), now);
+    }
+
+    /// Whether a payment with so many `votes`, which has `waited` so long, should be sent to `validator`.
+    pub fn is_missed_by(&self, validator: ValidatorIndex, votes: usize, waited: Duration) -> bool {
+        let is_near = votes + self.quorum.byzantine() >= self.quorum.size();
+        waited >= if is_near { MISSED_AFTER_IF_NEAR } else { MISSED_AFTER }
+            && self.heard[validator.as_usize()].is_some_and(|heard| heard + SILENCE > self.latest)
+    }
+
+    pub fn owe(&mut self, bundle: Address) {
+        if self.owed.len() < MAX_OWED && self.owed.insert(bundle) {
+            self.turns.push_back(bundle);
+        }
+    }
+
+    pub fn poll_owed(&mut self) -> Option<Address> {
+        self.turns.pop_front().inspect(|bundle| _ = self.owed.remove(bundle))
+    }
+}
