@@ -30,9 +30,12 @@ pub const MARGIN: Duration = Duration::from_secs(2);
 /// When the load starts. A reader that connects at [`Sample::EPOCH`] is in time for the logs.
 pub const START: Timestamp = Timestamp(Sample::EPOCH.0 + 4_000_000);
 const SKEW: Duration = Duration::from_secs(2);
+const TRAIL_STEP: Duration = Duration::from_millis(200);
 const FALSE_TIME: Duration = Duration::from_secs(5);
-/// When validators are frozen or lie, from the start of the load.
-const FAULT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
+/// From the start of the load.
+const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
+/// Shorter than the silence after which a reader hangs up, since these logs cannot be rewound.
+const LIES: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 /// What a frozen validator's sockets hold. It stamps these when it wakes.
 const BUFFERED_BUNDLES: usize = 1000;
 const STALL_EVERY_S: f64 = 30.0;
@@ -258,7 +261,7 @@ impl Model {
     }
 
     fn lie(&self, validator: u16, now: Timestamp) -> Option<Lie> {
-        let is_lying = self.lies(validator, Trouble::Lying) && FAULT.contains(&now.since(self.load.start));
+        let is_lying = self.lies(validator, Trouble::Lying) && LIES.contains(&now.since(self.load.start));
         is_lying.then_some([Lie::Backdate, Lie::Postdate, Lie::Hide][usize::from(validator % 3)])
     }
 
@@ -268,7 +271,7 @@ impl Model {
     }
 
     fn is_frozen(&self, validator: u16, now: Timestamp) -> bool {
-        self.strikes(validator, Trouble::Frozen, 0) && FAULT.contains(&now.since(self.load.start))
+        self.strikes(validator, Trouble::Frozen, 0) && FREEZE.contains(&now.since(self.load.start))
     }
 
     fn answers(&self, validator: u16, now: Timestamp) -> bool {
@@ -298,8 +301,8 @@ impl Model {
             }
             at = if stall.contains(&at) { stall.end } else { at };
         }
-        if self.lie(validator, at) == Some(Lie::Hide) {
-            at = self.load.start + FAULT.end;
+        if self.lie(validator, at.min(self.load.start + LIES.end - SEAL_INTERVAL)) == Some(Lie::Hide) {
+            at = (self.load.start + LIES.end).max(at + TRAIL_STEP * u32::from(validator));
         }
         let frame = Frame { validator: ValidatorIndex(validator), is_log, bytes: wire::encode(message) };
         self.in_flight.entry(at + one_way(validator)).or_default().push(frame);

@@ -38,7 +38,8 @@ pub enum Trouble {
     Excluding,
     /// 29 liars stamp, and never answer a request for a body.
     Withholding,
-    /// For ten seconds 29 liars backdate, postdate, or hold back their logs, which then come all at once.
+    /// For seven seconds 29 liars backdate, postdate, or hold back their logs. Those stay behind after that, each
+    /// by a different time, as the logs did whose old bodies a reader had to fetch again.
     Lying,
     /// One bundle in eight has a rival of a payment in the bundle before, and some validators vote for each.
     Cheats,
