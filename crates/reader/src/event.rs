@@ -4,9 +4,9 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tallyline_protocol::{
-    Bundle, DeathProof, Evidence, Gap, Payment, PaymentId, Sway, Timestamp, ValidatorIndex,
-};
+use tallyline_protocol::{Bundle, Evidence, Gap, Payment, PaymentId, Sway, Timestamp, ValidatorIndex};
+
+use crate::Death;
 
 /// One change in a reader's view. The order of events is part of their meaning.
 #[derive(Clone, Debug)]
@@ -17,13 +17,13 @@ pub enum Event {
     /// A payment has a quorum. It comes once, unless the payment is forgotten and then proved again, which
     /// is always historical: whatever credits payments must deduplicate from permanent state.
     Confirmed(Seen, Timing),
-    /// A confirmed payment's range has narrowed.
+    /// A confirmed payment's range has narrowed. A busy reader reports this late or never: the wider range stays true.
     Narrowed(Seen, Timing),
     /// Too many validators have ruled a payment out for it to be confirmed, yet it is not dead. This is no
     /// proof: if some of them lied, it may still be confirmed.
     Contested(Seen),
     /// A payment can never be confirmed.
-    Dead(Seen, Box<DeathProof>),
+    Dead(Seen, Box<Death>),
     /// A payment was forgotten with its votes while still undecided. Ask an archive what became of it.
     Abandoned(Seen),
     /// No payment above the horizon that is not yet reported will ever have a timestamp below this.

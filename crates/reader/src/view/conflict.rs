@@ -52,7 +52,7 @@ impl View {
             (0..quorum.validators()).filter(has_ruled_out).count() > quorum.validators() - quorum.size();
         if !entry.phase.is_decided() && against.iter().flatten().count() >= quorum.fatal() {
             self.memory[key].phase = Phase::Dead;
-            self.report.push(Event::Dead(self.memory.seen(key), Box::new(self.memory.death_proof(key))));
+            self.report.push(Event::Dead(self.memory.seen(key), Box::new(self.memory.death(key))));
         // For a historical payment, a refusal may only mean that it was stamped long ago.
         } else if entry.phase == Phase::Pending && entry.horizon.is_some() && is_out_of_reach {
             self.memory[key].phase = Phase::Contested;

@@ -135,8 +135,15 @@ impl Memory {
             if self[rival].rare().rivals.len() < MAX_RIVALS {
                 self[rival].rare_mut().rivals.push(key);
                 self[key].rare_mut().rivals.push(rival);
+                for home in [self[key].home, self[rival].home] {
+                    self[home].has_rivals = true;
+                }
             }
         }
+    }
+
+    pub(super) fn awaits_votes(&self, key: TallyKey) -> bool {
+        self[key].open.iter().any(|&resident| !self[resident].phase.is_decided())
     }
 
     pub(super) fn remove_entry(&mut self, key: EntryKey) {

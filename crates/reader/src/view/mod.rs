@@ -43,10 +43,12 @@ use self::forget::Forgetting;
 use self::heads::Heads;
 use self::memory::{Memory, TallyKey};
 use self::packing::Spared;
+pub use self::proofs::Death;
 pub use self::query::{State, Status};
 use self::recall::Recall;
 use self::report::Report;
 use self::resend::Resending;
+use self::review::Reviews;
 use self::validity::Unchecked;
 use crate::{Begin, Event, Followed, Options};
 
@@ -61,8 +63,7 @@ pub struct View {
     memory: Memory,
     /// Bundles whose payments have gained votes since the last turn.
     changed: Vec<TallyKey>,
-    /// Bundles due for review, soonest first.
-    reviews: VecDeque<(Timestamp, BundleRoot)>,
+    reviews: Reviews,
     unchecked: VecDeque<Unchecked>,
     spared: Spared,
     crosscheck: Crosscheck,
@@ -82,7 +83,7 @@ impl View {
             heads: Heads::new(network.quorum(), horizon),
             memory: Memory::new(network.clone(), options.memory_bytes),
             changed: Vec::new(),
-            reviews: VecDeque::new(),
+            reviews: Reviews::new(),
             unchecked: VecDeque::new(),
             spared: Spared::default(),
             crosscheck: Crosscheck::new(network.clone()),

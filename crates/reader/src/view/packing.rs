@@ -26,8 +26,7 @@ impl View {
     /// To be called after each review of a bundle.
     pub(super) fn pack_or_spare(&mut self, key: TallyKey, now: Timestamp) {
         let tally = &self.memory[key];
-        let awaits_votes = tally.open.iter().any(|&resident| !self.memory[resident].phase.is_decided());
-        if !(awaits_votes || self.catching_up) {
+        if !(self.memory.awaits_votes(key) || self.catching_up) {
             self.memory[key].pack();
         } else if !tally.was_spared {
             self.spared.bundles.push_back((now, tally.root, tally.residents.len()));

@@ -67,7 +67,7 @@ impl View {
         let key = self.reported(id)?;
         let is_proved =
             self.memory.votes_against(key).iter().flatten().count() >= self.network.quorum().fatal();
-        is_proved.then(|| self.memory.death_proof(key))
+        is_proved.then(|| self.memory.death(key).proof())
     }
 
     /// The last past-perfect time reported.

@@ -50,8 +50,12 @@ pub(super) struct Tally {
     pub(super) bytes: usize,
     pub(super) changed: bool,
     pub(super) in_review: bool,
-    /// How many times its payments have been re-sent, if another try is planned.
-    pub(super) resends: Option<u32>,
+    pub(super) was_reviewed: bool,
+    pub(super) awaits_narrowing: bool,
+    /// Whether any resident has ever had a rival.
+    pub(super) has_rivals: bool,
+    /// Which of the growing waits its payments are in, if they are to be re-sent.
+    pub(super) resends: Option<usize>,
 }
 
 /// One stamp of a record.
@@ -116,6 +120,9 @@ impl Tally {
             bytes: 0,
             changed: false,
             in_review: false,
+            was_reviewed: false,
+            awaits_narrowing: false,
+            has_rivals: false,
             resends: None,
             unpacked: Some(bundle),
         }

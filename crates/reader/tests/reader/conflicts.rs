@@ -1,9 +1,10 @@
 //! Payments that do not simply confirm: stuck, contested, dead and invalid ones.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{PaymentId, Signature, ValidatorIndex};
+use tallyline_protocol::{Bundle, PaymentId, Signature, ValidatorIndex};
 use tallyline_reader::{Event, Followed};
 
 use crate::stage::{Stage, at, stamp};
@@ -35,11 +36,11 @@ fn a_split_vote_is_contested_and_then_dead_with_a_proof() {
     assert_eq!((stage.story(id), stage.view.death_proof(&id)), (vec!["pending", "contested"], None));
     stage.seal([10], at(1), &[stamp(&rivals, &[])]);
     stage.settle();
-    let Some(Event::Dead(_, proof)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
+    let Some(Event::Dead(_, death)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
     else {
         panic!("{:?}", stage.story(id));
     };
-    assert_eq!(proof.verify(&stage.sample.network).unwrap().id(), id);
+    assert_eq!(death.proof().verify(&stage.sample.network).unwrap().id(), id);
     assert_eq!(stage.convictions(), []);
 }
 
@@ -53,8 +54,10 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     stage.seal([8], at(1), &[stamp(&rival, &[])]);
     let stuck = vec![bundle.ids()[1]];
     let mut sent = resends(&mut stage, 24);
+    // The rival is far from a quorum. The other lacks only what two liars could be hiding, and so goes sooner.
+    assert_eq!(sent.iter().find(|(_, ids, _)| ids == rival.ids()).map(|&(second, ..)| second), Some(1));
     sent.retain(|(_, ids, _)| ids != rival.ids());
-    assert_eq!(sent, [1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
+    assert_eq!(sent, [0, 1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
 
     let resent = stage.bundle(&bundle.payments()[1..]);
     stage.seal([9, 10], at(30), &[stamp(&resent, &[])]);
@@ -67,7 +70,7 @@ fn refusals_make_a_payment_contested_only_if_liars_alone_cannot_have_made_them()
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
-    assert_eq!(resends(&mut stage, 2).len(), 1);
+    assert_eq!(resends(&mut stage, 1).len(), 1);
     let mut refuse = |validator, refusal| {
         let answer =
             Answer { bundle: bundle.root(), vote: None, earlier: vec![], refusals: vec![(0, refusal)] };
@@ -98,4 +101,36 @@ fn a_forged_copy_is_never_reported_and_does_not_spoil_the_real_payment() {
     assert_eq!(stage.story(good.ids()[0]), ["pending", "confirmed"]);
     assert!(stage.events.iter().filter_map(Event::seen).all(|seen| *seen.payment() == real));
     stage.view.receipt(&good.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
+}
+
+#[test]
+fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
+    let mut stage = Stage::new();
+    let mut payers = 0..;
+    let mut bundles = |stage: &mut Stage, count| -> Vec<_> {
+        payers
+            .by_ref()
+            .take(count)
+            .map(|payer| stage.bundle(&[stage.sample.payment(payer, 0, 0, 10)]))
+            .collect()
+    };
+    let whole = |bundles: &[Arc<Bundle>]| bundles.iter().map(|bundle| stamp(bundle, &[])).collect::<Vec<_>>();
+    let old = bundles(&mut stage, 600);
+    (0..9).for_each(|validator| stage.seal([validator], at(2 + u64::from(validator)), &whole(&old)));
+    (0..30).for_each(|_| stage.settle());
+    let told = stage.events.len();
+
+    stage.seal([9, 10], at(1), &whole(&old));
+    let stuck = bundles(&mut stage, 1);
+    stage.seal(0..7, at(20), &whole(&stuck));
+    for _ in 0..2 {
+        let new = whole(&bundles(&mut stage, 24));
+        stage.now = stage.now + Duration::from_millis(250);
+        stage.seal(0..9, at(20), &new);
+    }
+    assert_eq!(stage.view.poll_resend().map(|(bundle, _)| bundle.root()), Some(stuck[0].root()));
+    assert!(!stage.events[told..].iter().any(|event| matches!(event, Event::Narrowed(..))));
+
+    (0..30).for_each(|_| stage.settle());
+    assert!(old.iter().all(|bundle| stage.story(bundle.ids()[0]).ends_with(&["confirmed", "narrowed"])));
 }

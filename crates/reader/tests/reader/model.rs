@@ -81,7 +81,7 @@ fn assert_reports_are_proved(stage: &Stage, world: &World) {
     for event in &stage.events {
         assert!(event.seen().is_none_or(|seen| world.payments[&seen.id()] == *seen.payment()));
         match event {
-            Event::Dead(seen, proof) => assert_eq!(proof.verify(network).unwrap().id(), seen.id()),
+            Event::Dead(seen, death) => assert_eq!(death.proof().verify(network).unwrap().id(), seen.id()),
             Event::Confirmed(seen, _) => {
                 assert_eq!(stage.view.receipt(&seen.id()).unwrap().verify(network).unwrap().id(), seen.id());
                 assert_eq!(stage.story(seen.id()).iter().filter(|&&name| name == "confirmed").count(), 1);

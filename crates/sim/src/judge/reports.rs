@@ -75,7 +75,8 @@ impl Judge {
                 self.narrowed(by, seen.id(), timing);
             }
             Event::Narrowed(seen, timing) => self.narrowed(by, seen.id(), timing),
-            Event::Dead(seen, proof) => {
+            Event::Dead(seen, death) => {
+                let proof = death.proof();
                 self.count("deaths");
                 let proved = proof.verify(&self.scenario.network).map(|death| death.id());
                 self.require(proved == Ok(seen.id()), Promise::P8, || {
