@@ -75,6 +75,10 @@ impl Claims {
         }
     }
 
+    pub(super) fn warm(&self, payers: impl Iterator<Item = Account>) {
+        self.by_payer.warm(payers);
+    }
+
     pub(super) fn reserve(&mut self, payers: usize) {
         self.by_payer.reserve(payers);
     }

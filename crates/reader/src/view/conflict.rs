@@ -21,6 +21,14 @@ impl Memory {
         }
     }
 
+    /// Whether some validator has voted both for the payment and for a rival.
+    fn shares_a_voter(&self, key: EntryKey) -> bool {
+        let own = self.voters(key);
+        let shares =
+            |&rival: &EntryKey| own.iter().zip(self.voters(rival)).any(|(own, other)| own & other != 0);
+        self[key].rare().rivals.iter().any(shares)
+    }
+
     /// For each validator, a rival of the payment that it voted for.
     pub(super) fn votes_against(&self, key: EntryKey) -> Vec<Option<EntryKey>> {
         let mut against = vec![None; self.network.quorum().validators()];
@@ -35,6 +43,10 @@ impl Memory {
 
 impl View {
     pub(super) fn judge_dispute(&mut self, key: EntryKey) {
+        // Once it is decided, a late vote can only be evidence.
+        if self.memory[key].phase.is_decided() && !self.memory.shares_a_voter(key) {
+            return;
+        }
         let quorum = self.network.quorum();
         let (votes, against) = (self.memory.votes(key), self.memory.votes_against(key));
         for (validator, (vote, rival)) in (0..).map(ValidatorIndex).zip(votes.iter().zip(&against)) {

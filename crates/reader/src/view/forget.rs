@@ -97,7 +97,7 @@ impl View {
             && tally.watched.iter().all(|&position| tally.residents[usize::from(position)].is_some())
             && residents.iter().all(|&resident| self.memory[resident].phase.is_decided());
         residents.iter().for_each(|&resident| self.mark_forgotten(resident));
-        residents.into_iter().for_each(|resident| self.memory.remove_entry(resident));
+        self.memory.remove_residents(key);
         self.send_guests_home(key);
         self.memory.remove_tally(key);
         if !is_finished {

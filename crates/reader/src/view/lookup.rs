@@ -27,6 +27,14 @@ impl<V: Copy> Lookup<V> {
         self.table.find(widen(hash), |&(other, value)| other == hash && has_key(value)).map(|found| found.1)
     }
 
+    /// Brings these keys' slots into the processor's cache. Here the misses overlap; amid other work they come in turn.
+    pub(super) fn warm<K: Hash>(&self, keys: impl Iterator<Item = K>) {
+        let hashes: Vec<_> = keys.map(|key| self.hash(&key)).collect();
+        let found =
+            hashes.iter().filter(|&&hash| self.table.find(widen(hash), |slot| slot.0 == hash).is_some());
+        std::hint::black_box(found.count());
+    }
+
     /// The key must not be there already.
     pub(super) fn insert(&mut self, key: &impl Hash, value: V) {
         let hash = self.hash(key);

@@ -93,6 +93,7 @@ impl Memory {
         let key = TallyKey(self.tallies.insert(Tally::new(bundle.clone(), validators)) as u32);
         self.by_root.insert(bundle.root(), key);
         self.charge(key, size_of::<Tally>() + bundle.body().0.len() + validators * size_of::<Option<Cast>>());
+        self.by_id.warm(bundle.ids().iter());
         for (position, (id, payment)) in (0..).zip(bundle.ids().iter().zip(bundle.payments())) {
             match self.entry_of(id) {
                 None => _ = self.house(key, position, *id, &payment.terms),
@@ -146,7 +147,21 @@ impl Memory {
         self[key].open.iter().any(|&resident| !self[resident].phase.is_decided())
     }
 
-    pub(super) fn remove_entry(&mut self, key: EntryKey) {
+    /// To be called before a bundle's residents are validated.
+    pub(super) fn warm_claims(&self, key: TallyKey) {
+        self.claims.warm(self[key].residents.iter().flatten().map(|&resident| self[resident].payer));
+    }
+
+    pub(super) fn remove_residents(&mut self, key: TallyKey) {
+        self.warm_claims(key);
+        self.by_id.warm(self[key].residents.iter().flatten().map(|&resident| self[resident].id));
+        std::mem::take(&mut self[key].residents)
+            .into_iter()
+            .flatten()
+            .for_each(|resident| self.remove_entry(resident));
+    }
+
+    fn remove_entry(&mut self, key: EntryKey) {
         let entry = self.entries.remove(key.0 as usize);
         self.by_id.remove(&entry.id, key);
         self.claims.remove(key, &entry);

@@ -80,6 +80,7 @@ impl View {
     /// The other payments of a bad bundle are valid all the same, and a receipt would count their votes.
     fn settle_validity(&mut self, key: TallyKey, invalid: Vec<u16>) {
         self.memory[key].invalid = Some(invalid);
+        self.memory.warm_claims(key);
         let bundle = self.memory.bundle(key);
         for (index, id) in bundle.ids().iter().enumerate() {
             let entry = self.memory[key].residents[index].or_else(|| self.memory.entry_of(id));

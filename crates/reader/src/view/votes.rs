@@ -74,14 +74,20 @@ impl Memory {
         self.own_ballot(key, validator).cloned().into_iter().chain(stamps)
     }
 
+    /// Who has voted for the payment, one bit for each validator.
+    pub(super) fn voters(&self, key: EntryKey) -> Vec<u64> {
+        let mut voters = Vec::new();
+        self.write_ballot_voters(key, &mut voters);
+        for (tally, index) in self[key].places() {
+            voters.iter_mut().zip(self[tally].voters(index)).for_each(|(all, more)| *all |= more);
+        }
+        voters
+    }
+
     /// The validators of which more than one vote for the payment is held. It may be the same vote twice.
     /// `seen` is only room to work in.
     pub(super) fn repeat_voters(&self, key: EntryKey, seen: &mut Vec<u64>) -> Vec<ValidatorIndex> {
-        seen.clear();
-        seen.resize(self.network.quorum().validators().div_ceil(64), 0);
-        for ballot in &self[key].rare().ballots {
-            seen[ballot.validator.as_usize() / 64] |= 1 << (ballot.validator.0 % 64);
-        }
+        self.write_ballot_voters(key, seen);
         let mut repeats = Vec::new();
         for (tally, index) in self[key].places() {
             for (word, voters) in self[tally].voters(index).enumerate() {
@@ -94,6 +100,14 @@ impl Memory {
             }
         }
         repeats
+    }
+
+    fn write_ballot_voters(&self, key: EntryKey, voters: &mut Vec<u64>) {
+        voters.clear();
+        voters.resize(self.network.quorum().validators().div_ceil(64), 0);
+        for ballot in &self[key].rare().ballots {
+            voters[ballot.validator.as_usize() / 64] |= 1 << (ballot.validator.0 % 64);
+        }
     }
 
     fn own_ballot(&self, key: EntryKey, validator: ValidatorIndex) -> Option<&Ballot> {

@@ -54,8 +54,7 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     stage.seal([8], at(1), &[stamp(&rival, &[])]);
     let stuck = vec![bundle.ids()[1]];
     let mut sent = resends(&mut stage, 24);
-    // The rival is far from a quorum. The other lacks only what two liars could be hiding, and so goes sooner.
-    assert_eq!(sent.iter().find(|(_, ids, _)| ids == rival.ids()).map(|&(second, ..)| second), Some(1));
+    // It lacks only what two liars could be hiding, so the first try is at once.
     sent.retain(|(_, ids, _)| ids != rival.ids());
     assert_eq!(sent, [0, 1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
 
@@ -133,4 +132,12 @@ fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
 
     (0..30).for_each(|_| stage.settle());
     assert!(old.iter().all(|bundle| stage.story(bundle.ids()[0]).ends_with(&["confirmed", "narrowed"])));
+}
+
+#[test]
+fn a_payment_that_hidden_votes_could_not_confirm_waits_a_second_to_be_resent() {
+    let mut stage = Stage::new();
+    let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
+    assert_eq!(resends(&mut stage, 4).iter().map(|sent| sent.0).collect::<Vec<_>>(), [1, 3]);
 }
