@@ -49,7 +49,6 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Jumps and gaps](jumps-and-gaps.md): what a reader says about a stretch of a log that it skips.
 - [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
-- [Jumps and gaps](jumps-and-gaps.md): a reader that skips part of a log still shows the gaps that it has seen.
 - [The pipeline](reader-pipeline.md): keeping up on real machines.
 
 ## Archives

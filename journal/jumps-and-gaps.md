@@ -22,5 +22,22 @@ supposed to declare. But the horizon follows β + 1 logs, so a single log could 
 **P1 to P3.** The model test that compares a reader with one that knows everything now drops up to three records in ten, anywhere in any log.
 It passed before the fix as well: a hole already made that log's head count as zero until the horizon had passed it.
 
-**Limits.** A gap in a seal that was pruned before the reader received it cannot be shown. The reader says `skipped`, and the lab's check
-still counts that as a failure of P6. The run of 150 was not repeated.
+## A gap that was pruned first
+
+That left the gap in a seal that the reader never received. To show it, six validators kept their logs for 1 s, one of four readers was stopped for
+15 s, and a validator was killed and restarted meanwhile. That reader said `skipped`, and the lab's check failed on P6.
+
+| Option | Result |
+|---|---|
+| Let `skipped` satisfy the check | `skipped` claims nothing, so it is true. But a validator that declared no gap would pass as well. Rejected, and a test now says so. |
+| Have validators keep their gaps past pruning | Not built. It is state that grows for ever, and an idle validator declares ten gaps a second. |
+| **Fetch the skipped seals from an archive** | Chosen. A validator prunes only what the archives hold. |
+
+The stretch is walked backwards from the seal that follows it, along the hash links. That needs no signature checks, and an archive can neither add
+a gap nor leave one out. Walking forwards would not know where to start in a log that began late. Only gaps are recalled, not votes.
+
+**Archives had the same silence.** One that was told to skip lost history showed `whole_since` for each validator, but its account histories, feeds,
+positions and `unknown_payment` said only `caught_up_to`, and its status gave a past-perfect time with no condition. All of them now carry a `horizon`.
+
+**Limits.** If no archive has the stretch, or none answers for a minute, it stays `skipped`, and the lab still counts an outage in it against P6. A log has
+at most eight stretches waiting. An archive that skips does not recall. The run of 150 was not repeated.
