@@ -12,7 +12,14 @@ use super::catch_up::CatchUp;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
     let (extract, proofs) = (Base64(Default::default()), Vec::new());
-    FeedPage { cursor: cursor.to_owned(), more, caught_up_to: Timestamp::ZERO, extract, proofs }
+    FeedPage {
+        cursor: cursor.to_owned(),
+        more,
+        caught_up_to: Timestamp::ZERO,
+        horizon: None,
+        extract,
+        proofs,
+    }
 }
 
 #[test]
