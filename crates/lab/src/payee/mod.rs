@@ -3,14 +3,19 @@
 //!
 //! On another machine than the fleet's, the figures are off by the difference between the two clocks.
 
+mod holding;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use holding::Holding;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp};
+use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp, ValidatorIndex};
 use tallyline_reader::{Core, Event, Options, Reader, Seen};
 use tokio::time::Interval;
 
@@ -64,6 +69,10 @@ pub struct Payee {
     sighted: HashSet<PaymentId>,
     /// Those whose voters are still to be recorded, and from when.
     unpolled: VecDeque<(Timestamp, PaymentId)>,
+    /// What it then held of those that it has not confirmed.
+    holdings: HashMap<PaymentId, Holding>,
+    /// How far each log had been taken at the last poll. The view can be a turn behind the newest heads.
+    polled_heads: Arc<[Timestamp]>,
     horizon: Timestamp,
     watched: Watched,
 }
@@ -80,6 +89,7 @@ impl Payee {
     pub fn start(network: Arc<Network>, options: Options, history: Writer, sampler: Sampler) -> Self {
         Self {
             reader: Reader::start(network.clone(), options),
+            polled_heads: network.validators().map(|_| Timestamp::ZERO).collect(),
             network,
             history,
             sampler,
@@ -92,6 +102,7 @@ impl Payee {
             rows: Vec::new(),
             sighted: HashSet::default(),
             unpolled: VecDeque::new(),
+            holdings: HashMap::default(),
             horizon: Timestamp::ZERO,
             watched: Watched::default(),
         }
@@ -121,17 +132,25 @@ impl Payee {
     async fn record_voters(&mut self, time: Timestamp) {
         let due = self.unpolled.iter().take_while(|(from, _)| *from <= time);
         let ids: Vec<_> = due.map(|&(_, id)| id).collect();
-        let lines = self.reader.ask(move |core| {
-            let line = |id| {
-                let votes = (0..).zip(core.view.votes(&id).unwrap_or_default());
-                let validators = votes.filter_map(|(validator, vote)| vote.and(Some(validator))).collect();
-                history::Event::Voters { id, validators }
-            };
-            ids.into_iter().map(line).collect::<Vec<_>>()
+        let network = self.network.clone();
+        let poll = self.reader.ask(move |core| {
+            let head = |(validator, _)| core.follower.progress(validator).taken;
+            let heads = network.validators().map(head);
+            let heads =
+                heads.map(|seal| seal.map_or(Timestamp::ZERO, |seal| seal.header.timestamp)).collect();
+            (ids.into_iter().map(|id| (id, voters(core, &id))).collect::<Vec<_>>(), heads)
         });
-        for line in lines.await {
+        let (polled, heads) = poll.await;
+        let due_before = std::mem::replace(&mut self.polled_heads, heads);
+        for (id, voted) in polled {
             self.unpolled.pop_front();
-            self.history.record(line);
+            let validators = (0..).zip(voted.iter().flatten()).filter(|(_, voted)| **voted);
+            self.history
+                .record(history::Event::Voters { id, validators: validators.map(|it| it.0).collect() });
+            if let Some(voted) = voted.filter(|_| !self.rivals.contains(&id)) {
+                // A payment that is forgotten and seen again has lost its earlier votes.
+                self.holdings.entry(id).or_insert(Holding { voted, due_before: due_before.clone() });
+            }
         }
     }
 
@@ -164,23 +183,26 @@ impl Payee {
 
     /// Whether the reader has done all that it can for this payment. If not, showing the receipt would hide a bug.
     async fn lacks_only_hidden_votes(&self, receipt: &Receipt, goal: &Goal) -> bool {
-        let (liars, struck) = (&goal.liars, goal.struck.clone());
         let id = receipt.payment().id(&self.network);
-        let honest: Vec<_> =
-            receipt.0.votes().map(|vote| vote.validator).filter(|it| !liars.contains(&it.0)).collect();
-        let has_liar = honest.len() < receipt.0.votes().count();
-        // A payment that it has forgotten can no longer show which votes it had. One that it never saw is a bug.
-        let may_have_forgotten =
-            self.sighted.contains(&id) || receipt.payment().terms.issued_at <= self.horizon;
-        let lacks_only_hidden = move |core: &mut Core| {
-            let held = core.view.votes(&id);
-            let (up, down): (Vec<_>, Vec<_>) = honest
-                .into_iter()
-                .partition(|&it| !struck.contains(&it.0) || core.follower.progress(it).connected);
-            (has_liar || !down.is_empty())
-                && held.map_or(may_have_forgotten, |held| up.iter().all(|it| held[it.as_usize()].is_some()))
-        };
-        self.reader.ask(lacks_only_hidden).await
+        let (network, struck) = (self.network.clone(), goal.struck.clone());
+        let held = self.reader.ask(move |core| {
+            let is_up = |it: ValidatorIndex| !struck.contains(&it.0) || core.follower.progress(it).connected;
+            (
+                network.validators().map(|(validator, _)| is_up(validator)).collect::<Vec<_>>(),
+                voters(core, &id),
+            )
+        });
+        let (up, voted) = held.await;
+        let due_before =
+            up.iter().map(|&up| if up { Timestamp(u64::MAX) } else { Timestamp::ZERO }).collect();
+        let now = voted.map(|voted| Holding { voted, due_before });
+        let may_be_hidden = |it: ValidatorIndex| goal.liars.contains(&it.0) || !up[it.as_usize()];
+        receipt.0.votes().any(|vote| may_be_hidden(vote.validator))
+            && match now.as_ref().or(self.holdings.get(&id)) {
+                Some(holding) => holding.lacks_only_hidden_votes(receipt, &goal.liars),
+                // It was forgotten before it was polled. If it was never seen, the check of P3 finds that.
+                None => self.sighted.contains(&id) || receipt.payment().terms.issued_at <= self.horizon,
+            }
     }
 
     /// What it has measured so far.
@@ -246,7 +268,10 @@ impl Payee {
                 let waits = self.watched.payee.entry(second_of(terms.issued_at)).or_default();
                 waits.record(now.since(terms.issued_at));
             }
-            Some(Kind::DoubleSpend) => _ = self.rivals.insert(seen.id()),
+            Some(Kind::DoubleSpend) => {
+                self.rivals.insert(seen.id());
+                self.holdings.remove(&seen.id());
+            }
             _ => {}
         }
     }
@@ -259,4 +284,9 @@ impl Payee {
         self.rows[word] |= bit;
         before & bit != 0
     }
+}
+
+/// For each validator, whether the reader has its vote, unless it does not remember the payment.
+fn voters(core: &Core, id: &PaymentId) -> Option<Vec<bool>> {
+    Some(core.view.votes(id)?.iter().map(Option::is_some).collect())
 }
