@@ -16,10 +16,17 @@ A validator that takes more than two near round trips and 20 ms is passed over, 
 [reader-pipeline.md](reader-pipeline.md) says when a second one is asked. "Near" is
 the time for an answer that β + 1 validators match, since an average is something that liars could creep upward.
 
-Bundles with no more than β stamps cost their validator's budget, 256 kB a second. Charging every body and refunding it
-later needs a count for each root; charging only those still lone when they arrive needs nothing. The price is that one
+Bundles with no more than β stamps cost their validator's budget, 256 kB a second. Only those still lone when they arrive are
+charged. The price is that one
 validator which falls more than about seven minutes behind at peak cannot be caught up with. A reader then jumps ahead
 in that log, and an archive supplies the old bodies from its own disk.
+
+At first nothing was given back, to save a count for each root. That was wrong: a validator that merely showed its stamps first
+could owe for 32 ordinary bundles, which is megabytes, and then could not afford one that really was its alone. It came to light when a
+reader ended a run (11 validators, 100,000 a second, two liars, a disturbed machine) 5.7 s behind in one honest log, and without seven
+payments that needed that log's votes. The debt was inferred from the code and reproduced in virtual time, not seen in that run.
+Now the last 4,096 charges are remembered, and each is given back when β + 1 validators have stamped its bundle. The same run
+then passed, but on a quieter machine, so that shows little.
 
 ## Two connections to each validator
 

@@ -31,6 +31,10 @@ impl Budget {
         self.balance -= cost as i128 * MICROS_PER_S;
     }
 
+    pub(crate) fn refund(&mut self, cost: usize) {
+        self.balance = self.full.min(self.balance + cost as i128 * MICROS_PER_S);
+    }
+
     pub(crate) fn is_spent(&self) -> bool {
         self.balance <= 0
     }

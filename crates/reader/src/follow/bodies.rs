@@ -16,6 +16,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::{Bundle, BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
 
+use super::charges::{Charge, Charges};
 use super::held::Held;
 use super::source::Source;
 
@@ -35,6 +36,7 @@ pub(super) struct Bodies {
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
     held: Held,
+    charges: Charges,
     /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
     /// lengthen it only to what the honest ones take.
     near: Duration,
@@ -59,6 +61,7 @@ impl Bodies {
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
             held: Held::new(),
+            charges: Charges::default(),
             near: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
@@ -96,6 +99,11 @@ impl Bodies {
         now: Timestamp,
     ) {
         if self.holds(&root) {
+            if let Some(Charge { source, bytes, .. }) =
+                self.charges.handle_stamp(&root, validator, self.byzantine)
+            {
+                self.source(source).lone_budget.refund(bytes);
+            }
             return;
         }
         let wanted = self.wanted.entry(root).or_insert_with(|| {
@@ -144,7 +152,8 @@ impl Bodies {
     ) -> Option<Arc<Bundle>> {
         let source = &mut self.sources[validator.as_usize()];
         let wanted = source.answered(&root, now).then(|| self.wanted.get_mut(&root))??;
-        if wanted.stampers.len() <= self.byzantine {
+        let is_lone = wanted.stampers.len() <= self.byzantine;
+        if is_lone {
             source.lone_budget.spend(bytes);
         }
         let Some(bundle) = decode() else {
@@ -155,6 +164,10 @@ impl Bodies {
             }
             return None;
         };
+        if is_lone {
+            let stampers = wanted.stampers.iter().map(|&(stamper, _)| stamper).collect();
+            self.charges.insert(root, Charge { source: validator, bytes, stampers });
+        }
         self.hold(root);
         Some(bundle)
     }

@@ -8,6 +8,7 @@
 
 mod bodies;
 mod chain;
+mod charges;
 mod checks;
 mod held;
 mod source;

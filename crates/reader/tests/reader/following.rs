@@ -278,6 +278,33 @@ fn bundles_that_only_liars_stamp_are_paid_for_from_their_budgets() {
 }
 
 #[test]
+fn a_validator_that_was_merely_first_to_show_its_stamps_is_not_left_in_debt() {
+    let mut rig = live(&Options { lone_bytes_per_s: 250, ..Options::default() });
+    let usual: Vec<_> = (0..30).map(|payer| rig.stamp(payer)).collect();
+    rig.seal([0], at(1), &usual);
+    rig.run(ms(50));
+    rig.seal(1..VALIDATORS, at(1), &usual);
+    rig.run(ms(50));
+    let retry = [rig.stamp(30)];
+    rig.seal([0], at(2), &retry);
+    rig.run(ms(100));
+    assert_eq!(rig.taken(0), [0, 1]);
+}
+
+#[test]
+fn liars_earn_nothing_back_by_stamping_one_anothers_bundles_again_and_again() {
+    let mut rig = live(&Options { lone_bytes_per_s: 250, ..Options::default() });
+    let invented: Vec<_> = (0..60).map(|payer| rig.stamp(payer)).collect();
+    rig.seal([0], at(1), &invented[..30]);
+    rig.run(ms(50));
+    (0..3).for_each(|_| rig.seal(0..2, at(1), &invented[..30]));
+    rig.run(ms(50));
+    rig.seal([0], at(2), &invented[30..]);
+    rig.run(ms(2000));
+    assert_eq!(rig.bodies_asked(), 30);
+}
+
+#[test]
 fn lost_repeated_and_forged_records_and_new_links_leave_no_hole() {
     let mut rig = live(&Options::default());
     (0..6).for_each(|second| rig.seal(0..4, at(second), &[]));
