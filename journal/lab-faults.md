@@ -39,3 +39,9 @@ Now the shards' receipts go by way of the meeting to the readers, which apply th
 which it lacks; asking first would save bytes and cost a second exchange (not measured). On loopback, with 11 validators at 20,000 a
 second, the run failed before with 12 unconverged, and passes with 15 receipts shown to each reader. If the readers get the receipts but
 are not told who lied, it still fails, as it must.
+
+**A second reading of that.** The checker was unchanged, and the rule for showing was the one for one machine. But at the peak a
+reader forgets a payment within seconds, and a forgotten one was excused everything. So in a long run nearly any receipt with a liar's
+vote was shown, whatever the reader had missed. A reader that held every vote and failed to confirm was covered for too. Now
+a forgotten payment is judged by what the reader held when it was polled, and a receipt must have a vote that the reader lacked.
+One that is forgotten within 3 s, before its poll, is still excused.
