@@ -1,5 +1,6 @@
 //! `tallyline pay`: pays from a wallet, and verifies the receipt.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,9 @@ use tallyline_service::write_atomic;
 use tallyline_wallet::{Error, Fate, Wallet};
 
 use crate::wallets::{Place, Sending};
+
+/// Whoever has waited this long may soon press Ctrl-C, and pay again.
+const LONG_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -44,7 +48,12 @@ pub async fn run(args: Args) -> Result<()> {
     let wallet = args.place.open(&network, args.sending.options(&network)).await?;
     let (earlier, started) = (wallet.payments(), Instant::now());
     let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
-    let paid = match wait(&wallet, id, args.sending.patience()).await? {
+    let fate = tokio::select! {
+        biased;
+        never = warn_of_a_long_wait(id) => match never {},
+        fate = wait(&wallet, id, args.sending.patience()) => fate?,
+    };
+    let paid = match fate {
         Fate::Paid(paid) => paid,
         Fate::Dead(proof) => bail!("payment {id} is dead: {}", Error::Dead(Box::new(proof))),
     };
@@ -86,6 +95,14 @@ pub async fn wait(wallet: &Wallet, id: PaymentId, patience: Duration) -> Result<
             bail!("payment {id} is {state}. It is saved, and `tallyline wallet resume` sends it again")
         }
     }
+}
+
+async fn warn_of_a_long_wait(id: PaymentId) -> Infallible {
+    tokio::time::sleep(LONG_WAIT).await;
+    eprintln!(
+        "No receipt yet. Payment {id} is saved, and Ctrl-C does not call it off: the wallet sends it again."
+    );
+    std::future::pending().await
 }
 
 fn reference(text: &str) -> Result<Reference, String> {

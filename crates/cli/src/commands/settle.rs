@@ -66,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     if args.check {
-        println!("All {} statements are right.", number + 1);
+        println!("Every statement is right, up to this one.");
     }
     println!(
         "Statement {number}\n  payments  {payments}\n  file      {}\n  hash      {hash}",

@@ -42,6 +42,15 @@ fn payer_and_payee_each_verify_a_payment_alone() {
 }
 
 #[test]
+fn a_payer_who_is_kept_waiting_is_told_that_the_payment_is_saved() {
+    let mut rig = Rig::whole();
+    rig.run("wallet balance --dir . --name alice").expect(0);
+    rig.kill(Role::Gateway, 0..2);
+    let stderr = rig.run("pay --dir . --from alice --to bob --amount 1 --timeout-s 5").expect(1).stderr;
+    assert!(stderr.contains("Ctrl-C does not call it off"), "{stderr}");
+}
+
+#[test]
 fn money_received_can_be_spent_and_no_more() {
     let rig = Rig::whole();
     rig.run("pay --dir . --from bob --to alice --amount 1000001").expect(1);
