@@ -163,6 +163,25 @@ async fn a_till_starts_again_when_its_cursor_is_refused() {
 }
 
 #[tokio::test]
+async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let events = [(sample.payment(0, 1, 0, 1), QUORUM)];
+    let honest = stream(&sample, &events);
+    let lie = honest.replace("here", &"x".repeat(3 << 20)).repeat(24) + &honest;
+    let (asked, mut requests) = tokio::sync::watch::channel(0);
+    let answer = async move || {
+        asked.send_modify(|requests| *requests += 1);
+        if *asked.borrow() == 1 { lie } else { honest }
+    };
+    let mut file = sample.network.file().clone();
+    file.archives.push(archive_at(serve_routes(Router::new().fallback(answer)).await));
+    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    timeout(PATIENCE, requests.wait_for(|&requests| requests > 1)).await.unwrap().unwrap();
+    let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+    assert_eq!(*taking.paid.receipt.payment(), events[0].0);
+}
+
+#[tokio::test]
 async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let mut file = sample.network.file().clone();

@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_link::Backoff;
 use tallyline_protocol::ServiceInfo;
-use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::task::spawn_blocking;
@@ -31,7 +31,6 @@ use crate::bank::Bank;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
-const MAX_CURSOR_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub struct Follower {

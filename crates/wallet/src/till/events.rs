@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{Account, Network, ProofFile};
-use tallyline_service::api::archive::Incoming;
+use tallyline_service::api::archive::{Incoming, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::CallError;
 
 use crate::{Fate, Paid};
@@ -41,6 +41,9 @@ impl Events {
     fn verify(&self, data: &[u8]) -> Result<(String, Paid), CallError> {
         let Incoming { id, cursor, proof } =
             serde_json::from_slice(data).map_err(|error| CallError::Malformed(error.to_string()))?;
+        if cursor.len() > MAX_CURSOR_BYTES {
+            return Err(CallError::Malformed("its cursor is too long".to_owned()));
+        }
         let proof = ProofFile::decode(&self.network, &proof.0).ok();
         match proof.and_then(|proof| Fate::verify(&self.network, id, proof)) {
             Some(Fate::Paid(paid)) if paid.receipt.payment().terms.payee == self.account => {

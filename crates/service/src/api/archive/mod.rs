@@ -33,3 +33,6 @@ pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
 pub use positions::{Position, Positions};
 pub use status::{Gap, Status, ValidatorStatus};
+
+/// Clients save cursors, so they take a longer one for a lie.
+pub const MAX_CURSOR_BYTES: usize = 64 << 10;
