@@ -55,8 +55,9 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { counts: Counts { hedges, retries, busy, .. }, certificates, .. } = self;
-        let slowest_ms = self.latency_ms(100, ..);
-        writeln!(out, "slowest {slowest_ms} ms, {busy} busy, {retries} retries, {hedges} hedges")?;
+        let [p50, p99, slowest] = [50, 99, 100].map(|percent| self.latency_ms(percent, ..));
+        write!(out, "p50 {p50}, p99 {p99}, slowest {slowest} ms, ")?;
+        writeln!(out, "{busy} busy, {retries} retries, {hedges} hedges")?;
         writeln!(out, "  {certificates} certificates checked")?;
         let seconds = 0..self.times_ms.last().map_or(0, |(due, _)| due / 1000);
         let spans: Vec<_> = seconds.map(|second| 1000 * second..1000 * (second + 1)).collect();

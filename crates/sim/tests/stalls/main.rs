@@ -5,10 +5,12 @@
 //! prints the same runs at 120,000 a second.
 
 mod figures;
+mod starving;
 mod validator;
 mod world;
 
 use figures::Figures;
+use starving::Starving;
 use tallyline_validator::rules::Pace;
 use world::{Plan, Stall, World};
 
@@ -24,6 +26,7 @@ fn plan(stall: Stall, for_ms: u64, then_ms: u64) -> Plan {
         slow_percent: &[],
         recent_payments: Pace::default().recent_payments,
         quota_per_s: None,
+        starving: Starving::default(),
         stall,
         stall_ms,
         load_ms,
@@ -165,6 +168,34 @@ fn uneven_for_longer() {
     std::thread::scope(|threads| {
         for slow_percent in [&[75, 75, 75][..], &[91, 91, 91, 97, 97, 97], &[40, 90, 95, 95]] {
             threads.spawn(move || run(uneven(slow_percent, 7000)));
+        }
+    });
+}
+
+#[test]
+#[ignore = "takes minutes, and only prints"]
+fn on_starved_machines() {
+    let stuttering = |machines, longest_stall_ms| Starving {
+        machines,
+        stolen_percent: 25,
+        longest_stall_ms,
+        ..Starving::default()
+    };
+    let distant = |witness_ms| Starving { machines: 1, witness_ms, ..Starving::default() };
+    let cases: [(&[u32], _); 6] = [
+        (&[], stuttering(1, 200)),
+        (&[140; 4], stuttering(2, 200)),
+        (&[120; 4], stuttering(2, 60)),
+        (&[125; 6], Starving { witness_ms: 60, ..stuttering(3, 150) }),
+        (&[], distant(100)),
+        (&[], distant(300)),
+    ];
+    std::thread::scope(|threads| {
+        for (slow_percent, starving) in cases {
+            for seed in 0..if starving.stolen_percent > 0 { 3 } else { 1 } {
+                let starving = Starving { seed, ..starving };
+                threads.spawn(move || run(Plan { starving, ..uneven(slow_percent, 9000) }));
+            }
         }
     });
 }

@@ -27,6 +27,7 @@ pub struct Validator {
     checking: VecDeque<(Duration, Vec<Submission>)>,
     free_at: Duration,
     saving: VecDeque<(Duration, Sequence)>,
+    witness_delay: Duration,
     pub outputs: Vec<(Client, FromValidator)>,
 }
 
@@ -49,8 +50,13 @@ impl Validator {
             checking: VecDeque::new(),
             free_at: Duration::ZERO,
             saving: VecDeque::new(),
+            witness_delay: Duration::ZERO,
             outputs: Vec::new(),
         }
+    }
+
+    pub fn with_witness_delay(self, witness_delay: Duration) -> Self {
+        Self { witness_delay, ..self }
     }
 
     pub fn handle(&mut self, now: Duration, from: (Client, Sender), request: ToValidator, checked: &Checked) {
@@ -78,7 +84,8 @@ impl Validator {
                     .handle_bundle(sent.client, checked.entry(sent.root).or_insert_with(check).clone());
             }
         }
-        while let Some((_, next)) = self.saving.pop_front_if(|(done, _)| hears_witness && *done <= now) {
+        let is_saved = |done| hears_witness && done + self.witness_delay <= now;
+        while let Some((_, next)) = self.saving.pop_front_if(|(done, _)| is_saved(*done)) {
             self.stamper.handle_synced(next);
             self.stamper.handle_witnessed(next, status(now), now);
         }

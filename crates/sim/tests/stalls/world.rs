@@ -17,6 +17,7 @@ use tallyline_validator::rules::{Client, Pace, Quotas, Sender};
 use tallyline_wallet::{self as wallet, CourierOptions, Outcome, Submission};
 
 use crate::figures::Figures;
+use crate::starving::{Hosts, Starving};
 use crate::validator::{Checked, Validator};
 
 const PEAK: u32 = 120_000;
@@ -57,6 +58,7 @@ pub struct Plan {
     pub recent_payments: usize,
     /// If set, the validators do not know the gateways, and this is what they allow strangers in a second.
     pub quota_per_s: Option<u32>,
+    pub starving: Starving,
     pub stall: Stall,
     pub stall_ms: Range<u64>,
     pub load_ms: u64,
@@ -86,6 +88,7 @@ pub struct World {
     couriers: Vec<Courier>,
     gateways: Vec<Gateway>,
     validators: Vec<Validator>,
+    hosts: Hosts,
     checked: Checked,
     figures: Figures,
 }
@@ -97,6 +100,7 @@ impl World {
         while world.now < ms(world.plan.load_ms) || world.figures.unconfirmed() > 0 {
             assert!(world.now < ms(world.plan.load_ms + 60_000), "the backlog never cleared");
             world.now += ms(1);
+            world.hosts.tick(world.now);
             world.pay();
             (0..world.couriers.len()).for_each(|courier| world.tick_courier(courier));
             (0..world.gateways.len()).for_each(|gateway| world.tick_gateway(gateway));
@@ -134,6 +138,7 @@ impl World {
         let validator = |index: usize| {
             let slow = plan.slow_percent.get(index).map(|percent| plan.payments_per_s * percent / 100);
             Validator::new(&sample, index as u16, slow.unwrap_or(plan.capacity_per_s), quotas, pace)
+                .with_witness_delay(plan.starving.witness_delay(index))
         };
         Self {
             couriers: (0..plan.gateways).map(courier).collect(),
@@ -141,6 +146,7 @@ impl World {
             validators: (0..live).map(validator).collect(),
             now: Duration::ZERO,
             payers: BTreeMap::new(),
+            hosts: Hosts::new(plan.starving),
             checked: Checked::new(),
             figures: Figures::default(),
             plan,
@@ -253,6 +259,9 @@ impl World {
 
     fn tick_validator(&mut self, index: usize) {
         if index == 0 && self.is_stalled(Stall::Validator) {
+            return;
+        }
+        if !self.hosts.is_running(index, self.now) {
             return;
         }
         for gateway in 0..self.gateways.len() {
