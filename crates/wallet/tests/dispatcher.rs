@@ -222,6 +222,57 @@ fn when_every_gateway_is_slow_there_are_no_hedges_and_no_stampede() {
     assert!(bench.sent().values().all(|sent| sent.len() <= 103));
 }
 
+/// Route 0 stops, and route 1 answers a scout at once. Returns how many of 1,000 payments have been hedged when
+/// they are 400 ms old, and when they are 510 ms old.
+fn hedged_off_a_stopped_route(bench: &mut Bench) -> [u64; 2] {
+    let before = bench.dispatcher.counts().hedges;
+    let scout = bench.pay(0);
+    bench.pass(1);
+    bench.flood(0, 999);
+    bench.pass(259);
+    bench.confirm(1, scout);
+    [140, 110].map(|ms| {
+        bench.pass(ms);
+        bench.dispatcher.counts().hedges - before
+    })
+}
+
+fn after_a_needless_hedge() -> Bench {
+    let mut bench = Bench::new(2);
+    let hedged = bench.pay(0);
+    bench.pass(400);
+    bench.confirm(0, hedged);
+    let prompt = bench.pay(0);
+    bench.pass(240);
+    bench.confirm(0, prompt);
+    bench
+}
+
+#[test]
+fn after_a_needless_hedge_only_scouts_go_early_but_nobody_waits_over_half_a_second() {
+    let [early, in_all] = hedged_off_a_stopped_route(&mut after_a_needless_hedge());
+    assert!((1..10).contains(&early), "{early}");
+    assert_eq!(in_all, 1000);
+}
+
+#[test]
+fn a_needless_hedge_is_forgotten() {
+    let mut bench = after_a_needless_hedge();
+    bench.pass(6000);
+    assert_eq!(hedged_off_a_stopped_route(&mut bench), [1000, 1000]);
+}
+
+#[test]
+fn among_many_gateways_the_wait_for_a_bundle_is_not_held_against_one() {
+    let mut bench = Bench::new(150);
+    for _ in 0..20 {
+        let payment = bench.pay(0);
+        bench.pass(280);
+        bench.confirm(0, payment);
+    }
+    assert_eq!(bench.routes_used(), [0]);
+}
+
 #[test]
 fn hedges_stop_when_their_budget_is_spent() {
     let mut bench = Bench::new(2);

@@ -11,7 +11,8 @@ pub struct CourierOptions {
     /// The routes that share the payments which name none. Empty means all of them.
     pub prefer: Vec<usize>,
     /// The longest that a payment goes unanswered before a copy may take another route. Where receipts
-    /// usually come much sooner, so does the copy.
+    /// usually come much sooner, so does the copy. It is up to 75 ms more where gateways are many and small, and
+    /// up to 500 ms for all but a few copies while hedges keep proving needless.
     pub hedge_after: Duration,
     /// How long a payment goes unanswered before it is taken for lost and sent again. While no payment
     /// is answered promptly, only a few are.

@@ -127,6 +127,11 @@ impl Dispatcher {
             let sent =
                 flight.as_ref().and_then(|flight| flight.attempt_on(route)).map(|attempt| attempt.sent);
             newest = newest.max(sent);
+            if let Some((flight, sent)) = flight.as_ref().zip(sent)
+                && flight.was_hedged_after(sent)
+            {
+                self.routes.note_needless_hedge(now, sent);
+            }
             if self.routes.note_receipt(now, route, &id, sent) {
                 self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + 1);
             }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tallyline_protocol::{Payment, PaymentId, Timestamp};
 
+use super::usual::EARLIEST_OVERDUE;
+
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
 
@@ -70,6 +72,11 @@ impl Flight {
     /// Whether its one unanswered copy is this one.
     pub fn is_only_on(&self, route: usize, sent: Timestamp) -> bool {
         self.attempts().map(|attempt| (attempt.route, attempt.sent)).eq([(route, sent)])
+    }
+
+    /// Whether a copy is unanswered that left once the one `sent` then was overdue, and not along with it.
+    pub fn was_hedged_after(&self, sent: Timestamp) -> bool {
+        self.attempts().any(|attempt| attempt.sent >= sent + EARLIEST_OVERDUE)
     }
 
     pub fn take_attempt_on(&mut self, route: usize) -> Option<Attempt> {

@@ -4,6 +4,7 @@
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
 
+mod caution;
 mod crowding;
 mod delivery;
 mod dispatcher;

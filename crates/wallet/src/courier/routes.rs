@@ -6,7 +6,7 @@
 //!
 //! A stalled quorum looks just like a frozen gateway, and an idle route looks well whatever has happened since it
 //! was used. So traffic moves only to a route that has answered something sent since the trouble began. A few
-//! hedges go ahead as scouts to find one.
+//! hedges go ahead as scouts to find one. When scouts lose their races, `caution` holds the rest back for longer.
 //!
 //! Traffic that moves stays together. A bundle's votes cost the same however few of its payments are ours, so
 //! spreading over many gateways would multiply the work just when there is none to spare.
@@ -16,6 +16,7 @@ use std::time::Duration;
 use tallyline_protocol::{PaymentId, Timestamp};
 
 use super::CourierOptions;
+use super::caution::Caution;
 use super::crowding::{Crowding, Prospect};
 use super::usual::Usual;
 
@@ -114,6 +115,7 @@ pub(super) struct Routes {
     prefer: Vec<usize>,
     hedge_after: Duration,
     usual: Usual,
+    caution: Caution,
     /// When the newest payment that any route has answered promptly was sent.
     prompt_up_to: Timestamp,
     next_scout: Timestamp,
@@ -124,6 +126,9 @@ pub(super) struct Routes {
 impl Routes {
     pub fn new(routes: usize, gateways: usize, options: &CourierOptions) -> Self {
         let wait = |gateways| tallyline_relay::Options::default().longest_wait(gateways);
+        // Where gateways are many and small, payments wait longer for their bundles, and that is nobody's fault.
+        let bundling = wait(gateways) - wait(1);
+        let hedge_after = options.hedge_after + bundling;
         let mut prefer: Vec<_> = options.prefer.iter().copied().filter(|&route| route < routes).collect();
         if prefer.is_empty() {
             prefer.extend(0..routes);
@@ -131,8 +136,9 @@ impl Routes {
         Self {
             health: vec![Health::new(Standing::Down); routes],
             prefer,
-            hedge_after: options.hedge_after,
-            usual: Usual::new(options.hedge_after, wait(gateways) - wait(1)),
+            hedge_after,
+            usual: Usual::new(hedge_after, bundling),
+            caution: Caution::default(),
             prompt_up_to: Timestamp::ZERO,
             next_scout: Timestamp::ZERO,
             unnamed: options.seed.wrapping_mul(RUN),
@@ -189,6 +195,11 @@ impl Routes {
         }
         self.usual.note_receipt(now, sent);
         prompt
+    }
+
+    /// A payment's first copy, which was `sent` then, has brought its receipt before its hedge did.
+    pub fn note_needless_hedge(&mut self, now: Timestamp, sent: Timestamp) {
+        self.caution.note_needless(now, now.since(sent));
     }
 
     /// A batch of receipts came by `route`, and the newest of its payments was `sent` then.
@@ -264,13 +275,16 @@ impl Routes {
         let is_prompt = |route, health: &Health| route != first && health.standing(now) == Standing::Prompt;
         let troubled_since = Some(self.health[first].troubled_since).filter(|&since| since > Timestamp::ZERO);
         let since = troubled_since.unwrap_or(sent).min(sent);
-        if self.is_alone_in_trouble(now, first, sent)
+        let is_unusual = now.since(sent) >= self.caution.delay(now);
+        if is_unusual
+            && self.is_alone_in_trouble(now, first, sent)
             && let Some(proven) =
                 self.next(|route, health| is_prompt(route, health) && health.answered_up_to >= since)
         {
             return Some(proven);
         }
-        let in_vanguard = troubled_since.is_some_and(|since| (since..since + VANGUARD).contains(&sent));
+        let in_vanguard =
+            is_unusual && troubled_since.is_some_and(|since| (since..since + VANGUARD).contains(&sent));
         if !in_vanguard && now < self.next_scout {
             return None;
         }

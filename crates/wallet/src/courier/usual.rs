@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 
 /// However quick receipts usually are, a busy machine can lose this much time.
-const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
+pub(super) const EARLIEST_OVERDUE: Duration = Duration::from_millis(100);
 /// About how many samples are remembered.
 const MEMORY: u32 = 16;
 /// How many mean deviations above the mean a receipt may be.
