@@ -61,7 +61,8 @@ pub struct Tuning {
     pub seal_interval_ms: u64,
     /// The most time between two seals. Past-perfect time lags by up to this when the network is idle.
     pub heartbeat_ms: u64,
-    /// How many seals may be on their way to the disks at once, up to 8. Raise it for a distant witness.
+    /// How many seals may be on their way to the disks at once, up to 8. From the fourth, each waits twice as
+    /// long as the last.
     pub seals_in_flight: usize,
     /// How many recent payments are answered with their original vote when they come again.
     pub recent_payments: usize,

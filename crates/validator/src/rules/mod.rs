@@ -82,7 +82,7 @@ impl Default for Pace {
         Self {
             seal_interval: Duration::from_millis(5),
             heartbeat: Duration::from_millis(100),
-            seals_in_flight: 4,
+            seals_in_flight: 8,
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,

@@ -20,6 +20,9 @@ use super::{Client, Identity, Moment, Pace};
 /// An entry takes no more bundles once it has this many payments, which bounds its size and its delay.
 const MAX_ENTRY_PAYMENTS: usize = 8192;
 
+/// With up to this many entries waiting for the disks, the next follows at the least interval.
+const UNHURRIED_ENTRIES: usize = 2;
+
 /// A seal this much later than a heartbeat was due means that the validator was not running.
 const STALL: Duration = Duration::from_millis(400);
 
@@ -117,7 +120,7 @@ impl Stamper {
 
     /// The uptime at which [`Self::poll_entry`] will next have an entry, if no other input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        let interval = if self.waiting.is_empty() { self.pace.heartbeat } else { self.pace.seal_interval };
+        let interval = if self.waiting.is_empty() { self.pace.heartbeat } else { self.seal_interval() };
         let has_room = self.witness_in_step && self.unsigned.len() < self.pace.seals_in_flight;
         has_room.then(|| self.last_entry_at.map_or(Duration::ZERO, |last| last + interval))
     }
@@ -194,6 +197,14 @@ impl Stamper {
     /// What the validator remembers.
     pub fn memory(&self) -> &Memory {
         &self.memory
+    }
+
+    /// The more entries are waiting for the disks, the longer the next one gathers. Otherwise a distant witness
+    /// would have all that may be in flight leave together, and the next bundle wait a whole round trip for room.
+    fn seal_interval(&self) -> Duration {
+        let is_full = self.waiting_payments >= MAX_ENTRY_PAYMENTS;
+        let doublings = if is_full { 0 } else { self.unsigned.len().saturating_sub(UNHURRIED_ENTRIES) };
+        self.pace.heartbeat.max(self.pace.seal_interval).min(self.pace.seal_interval * (1 << doublings))
     }
 
     fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {
