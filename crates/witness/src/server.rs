@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_chain::{Chain, MAX_FRAME_BYTES, ToWitness};
+use tallyline_chain::{Chain, MAX_FRAME_BYTES};
 use tallyline_link::{Guests, Link, Listener, Receiver, Sender};
 use tallyline_protocol::Network;
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
@@ -11,6 +11,7 @@ use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::config::Config;
+use crate::requests::Requests;
 use crate::witness::{Session, Witness};
 
 /// Why a witness stopped.
@@ -97,13 +98,14 @@ impl Server {
     async fn serve_link(
         &mut self,
         session: Session,
-        mut receiver: Receiver,
+        receiver: Receiver,
         mut sender: Sender,
     ) -> Result<Option<Link>, Error> {
+        let mut requests = Requests::new(receiver);
         loop {
             let request = tokio::select! {
                 successor = self.listener.accept() => return Ok(Some(successor)),
-                request = receiver.next::<ToWitness>() => request,
+                request = requests.next() => request,
             };
             let Ok(request) = request.inspect_err(|error| tracing::warn!(%error, "lost the validator"))
             else {
