@@ -15,6 +15,7 @@ def slow_until: [.seconds[] | select(.due > 0 and (.max_ms // infinite) > 1000) 
   "us \(list(.cpu_us_per_payment | .validator, .witness, .gateway, .reader, .archive, .fleet))",
   "cores \([.busiest_cores | .validator, .reader | tostring] | join("/"))",
   "MiB \(list(.rss_mib | .validator, .reader, .archive | if . then round else . end))",
+  "hedges \(.hedges) busy \(.busy)",
   "violations \(.violations)",
   (select(.over_1s > 0) | "slow \(.over_1s) until \(slow_until)"),
   (select($status != "0")

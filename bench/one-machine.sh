@@ -20,6 +20,15 @@ fault() {
     echo "--validators 11 --rate $fault_rate --seconds 12 --faults $reports/faults.json"
 }
 
+# One of 11 validators is frozen, so nine of ten are needed, and two pairs lose a quarter of their time in short stalls.
+stuttering() {
+    jq -n '[{at_s: 1, for_s: 11, kind: "pause", validators: [10]}] + [range(2) as $pair | range(25) as $turn | {
+        at_s: (2 + 0.4 * $turn + (($turn * 7 + $pair * 5) % 11) / 55),
+        for_s: (0.02 + (($turn * 5 + $pair * 3) % 9) / 50),
+        kind: "pause", validators: [2 * $pair, 2 * $pair + 1]}]' >"$reports/faults.json"
+    echo "--validators 11 --gateways 8 --rate $fault_rate --seconds 12 --faults $reports/faults.json"
+}
+
 options() {
     local peak="--validators 6 --rate 120000 --seconds $seconds"
     case $1 in
@@ -42,6 +51,7 @@ options() {
             {at_s: 3, for_s: 3, kind: "skew", validators: [1], offset_ms: -2000'
         ;;
     kill-gateway) echo "$(fault 'kind: "kill_entry_point", entry_points: [0]') --shape hot-gateway" ;;
+    stuttering) stuttering ;;
     no-quorum) fault 'kind: "kill", validators: [0, 1, 2, 3]' ;;
     blackout) fault 'kind: "power_loss", validators: [range(11)], witnesses: [range(11)]' ;;
     --*) echo "$1" ;;

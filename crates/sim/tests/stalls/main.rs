@@ -51,6 +51,14 @@ fn uneven(slow_percent: &'static [u32], for_ms: u64) -> Plan {
     }
 }
 
+fn stuttering(machines: usize, longest_stall_ms: u64) -> Starving {
+    Starving { machines, stolen_percent: 25, longest_stall_ms, ..Starving::default() }
+}
+
+fn distant(witness_ms: u64) -> Starving {
+    Starving { machines: 1, witness_ms, ..Starving::default() }
+}
+
 /// Validators forget a vote after some 3 s here, and the overload outlasts that.
 fn gateway_dies_in_overload() -> Plan {
     Plan {
@@ -156,6 +164,26 @@ fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
     }
 }
 
+#[test]
+fn hedges_do_not_turn_stuttering_machines_into_an_overload() {
+    let figures =
+        run(Plan { starving: Starving { seed: 2, ..stuttering(2, 60) }, ..uneven(&[120; 4], 3000) });
+    assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+    assert!(figures.counts.hedges < figures.submitted() / 100);
+}
+
+#[test]
+fn a_gateway_that_freezes_among_stuttering_machines_is_still_passed_by() {
+    let starving = stuttering(1, 200);
+    assert!(run(Plan { starving, ..plan(Stall::Gateway, 3000, 1000) }).latency_ms(100, ..) < 1000);
+}
+
+#[test]
+fn a_distant_witness_costs_little_more_than_its_distance() {
+    let figures = run(Plan { starving: distant(100), ..plan(Stall::Nothing, 0, 2000) });
+    assert!(figures.latency_ms(99, START_MS..) < 200);
+}
+
 /// The world fails if any payment ends without a receipt.
 #[test]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
@@ -175,13 +203,6 @@ fn uneven_for_longer() {
 #[test]
 #[ignore = "takes minutes, and only prints"]
 fn on_starved_machines() {
-    let stuttering = |machines, longest_stall_ms| Starving {
-        machines,
-        stolen_percent: 25,
-        longest_stall_ms,
-        ..Starving::default()
-    };
-    let distant = |witness_ms| Starving { machines: 1, witness_ms, ..Starving::default() };
     let cases: [(&[u32], _); 6] = [
         (&[], stuttering(1, 200)),
         (&[140; 4], stuttering(2, 200)),
@@ -196,6 +217,18 @@ fn on_starved_machines() {
                 let starving = Starving { seed, ..starving };
                 threads.spawn(move || run(Plan { starving, ..uneven(slow_percent, 9000) }));
             }
+        }
+    });
+}
+
+#[test]
+#[ignore = "takes minutes, and only prints"]
+fn with_many_small_gateways() {
+    std::thread::scope(|threads| {
+        for (slow_percent, machines) in [(&[][..], 0), (&[75, 75, 75], 0), (&[140; 4], 2), (&[120; 6], 3)] {
+            let starving =
+                Starving { machines, stolen_percent: 15, longest_stall_ms: 100, ..Starving::default() };
+            threads.spawn(move || run(Plan { gateways: 150, starving, ..uneven(slow_percent, 5000) }));
         }
     });
 }

@@ -111,7 +111,7 @@ impl World {
     }
 
     fn new(plan: Plan) -> Self {
-        let sample = Sample::new(1, plan.validators);
+        let sample = Sample::new(1, plan.validators).with_gateways(plan.gateways as u64);
         let live = plan.validators - 1;
         let network = Arc::new(sample.network.clone());
         let courier = |own: usize| {
