@@ -16,6 +16,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [The purse](purse.md): never paying a bill twice, across crashes and lost disks.
 - [The courier](courier.md): hedging past a bad gateway without feeding an overload.
+- [Needless hedges](needless-hedges.md): how hedging turned stuttering validators into an overload.
 - [The TypeScript SDK](typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
 
 ## Gateways
@@ -33,6 +34,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Validators and witnesses
 
 - [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
+- [Seals in flight](seals-in-flight.md): pacing them over a distant witness's round trip.
 - [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
 - [The log on disk](log-on-disk.md): its format, and making syncs cheap.
 - [A validator's CPU](validator-cpu.md): larger batches when behind, and checking no copy twice.
