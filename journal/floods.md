@@ -102,6 +102,9 @@ The older build also lacks other changes of the same day.
 - Strangers' links are bounded to one thread of a validator, but that thread has the same priority as the rest. Readers are
   strangers too, and lowering it was not tried.
 - A gateway holds a frame of up to 1 MB for each of its 4,096 links.
+- **An attacker at a wallet's own address delays its direct payments.** The check from outside found 1.6 to 1.8 s under `idle`, against 58 to 77 ms from another
+  address. The wallet waits for a seat to have been quiet for 2 s. A shorter wait would beat that flood, but not one that sends a frame now and then, and nothing else
+  tells the two clients apart. So P4 now states the limit. Payments through gateways were not delayed.
 - More than 256 addresses, each with a busy link, still keep other strangers from a validator. Listed keys get in.
 - Strangers share one budget for signatures, so forgers slow wallets that go straight to validators. Not measured.
 - A gateway's credit is by link. Replays less than 500 ms old count as new, and so does a receipt with a postdated vote.
