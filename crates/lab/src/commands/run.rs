@@ -143,14 +143,16 @@ async fn experiment(
     let flooded = flood.map(Flood::finish);
 
     let outages = driver.finish().await?;
+    let (liars, struck) = (faults.liars(), faults.struck_at(last_fault));
+    let may_lack_votes = !(liars.is_empty() && struck.is_empty());
     let readers = async {
         // A node that has come back gets the chance to sign, and so to contradict itself, before they stop.
         if let Err(error) = site.wait_ready(clock::now() + load.patience_s / 3).await {
             eprintln!("after the faults, {error}");
         }
-        readers.finish(&Goal { liars: faults.liars(), struck: faults.struck_at(last_fault), ..goal }).await
+        readers.finish(&Goal { liars, struck, ..goal }).await
     };
-    let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid))?;
+    let (mut parts, archives) = tokio::try_join!(readers, archives::catch_up(site, &paid, may_lack_votes))?;
     parts.extend(archives.into_iter().map(Part::Archived));
     parts.extend(flooded.map(Part::Flooded));
     parts.push(Part::Paid(Box::new(paid)));

@@ -15,14 +15,16 @@ const POLL: Duration = Duration::from_millis(100);
 /// An archive that has confirmed nothing more for this long is not going to.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 
-/// Waits until each running archive has as many confirmed payments as the fleet has honest receipts.
-pub async fn catch_up(site: &Site, paid: &Paid) -> Result<Vec<Archived>> {
+/// Waits until each running archive has as many confirmed payments as the fleet has receipts. If some votes may be
+/// out of its reach, a double spend's may rest on them, and only the honest payments are asked for.
+pub async fn catch_up(site: &Site, paid: &Paid, may_lack_votes: bool) -> Result<Vec<Archived>> {
+    let rivals_due = if may_lack_votes { 0 } else { paid.tally.double_spends_confirmed };
     let client = reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()?;
     let archives = site.nodes.iter().filter(|node| node.id.role == Role::Archive && site.is_running(node.id));
-    Ok(join_all(archives.map(|archive| follow(&client, archive, paid))).await)
+    Ok(join_all(archives.map(|archive| follow(&client, archive, paid, rivals_due))).await)
 }
 
-async fn follow(client: &reqwest::Client, archive: &Node, paid: &Paid) -> Archived {
+async fn follow(client: &reqwest::Client, archive: &Node, paid: &Paid, rivals_due: u64) -> Archived {
     let status =
         async || client.get(format!("{}/v1/status", archive.http)).send().await?.json::<Status>().await;
     let (mut confirmed, mut give_up_at) = (0, clock::now() + STUCK_AFTER);
@@ -30,9 +32,9 @@ async fn follow(client: &reqwest::Client, archive: &Node, paid: &Paid) -> Archiv
         if let Some(status) = status().await.ok().filter(|status| status.confirmed > confirmed) {
             (confirmed, give_up_at) = (status.confirmed, clock::now() + STUCK_AFTER);
         }
-        if confirmed >= paid.tally.honest_confirmed || clock::now() > give_up_at {
+        if confirmed >= paid.tally.honest_confirmed + rivals_due || clock::now() > give_up_at {
             let after_load_ms = clock::now().since(paid.end).as_millis() as u64;
-            return Archived { index: archive.id.index, confirmed, after_load_ms };
+            return Archived { index: archive.id.index, confirmed, rivals_due, after_load_ms };
         }
         tokio::time::sleep(POLL).await;
     }

@@ -158,7 +158,7 @@ impl Report {
         self.violations.unwrap_or(0) == 0
             && self.tally.honest_confirmed == self.tally.honest
             && self.readers.iter().all(|reader| reader.confirmed >= self.tally.honest)
-            && self.archives.iter().all(|archive| archive.confirmed >= self.tally.honest)
+            && self.archives.iter().all(|archive| archive.confirmed >= self.tally.honest + archive.rivals_due)
             && self.check.as_ref().is_none_or(Verdict::has_converged)
             && self.crashed.is_empty()
     }

@@ -126,6 +126,9 @@ pub struct Archived {
     pub index: usize,
     /// The payments that it had confirmed.
     pub confirmed: u64,
+    /// The confirmed double spends that must be among those, lest they stand in for honest ones.
+    #[serde(default)]
+    pub rivals_due: u64,
     /// How long after the last receipt that was.
     pub after_load_ms: u64,
 }
