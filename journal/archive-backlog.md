@@ -41,8 +41,29 @@ Now a split over any number of recent bundles is examined ahead of the docket, a
 closed from memory, unless a validator voted twice. A split in two is announced from memory: `Split::is_quorum_of_two`
 argues why that cannot announce twice. The gauge `archive_docket_lag_ms` would have shown the backlog at once.
 
+## Was anything lost?
+
+A second run ended 1,269 short, with 7,318 open bundles, before that fix. In both runs the plain readers confirmed every payment, and in the second every
+validator had pruned at least 57% of its log. That fits a backlog, but neither journal was kept. So the ways from a vote to an announcement were read again for one that ends nowhere, and tried in virtual time
+with lost copies, hedges, exact quorums, two liars who show nothing, and wrong clocks. No counted vote was ever lost. Two faults turned up, both in re-sending:
+
+| Fault | In the test, of 360 payments after 10 s | Now |
+|---|---|---|
+| A validator had "missed" a payment if its head was 1 s past the first vote. A clock 2 s fast made that true at once, and a slow one put it off for as long as it was slow. | 341 announced, with clocks an hour out | Waits are on the archive's own steady clock. |
+| A re-send that found the queue full waited for its bundle's next examination, up to 50 s later, while the queue went idle. | 209 announced, with a queue of one | It is owed, and goes when there is room. |
+
+Either could have left a hidden vote unreplaced until the payer's floor ruled the payment out. Neither is likely to explain the two runs, which had no liars.
+[Charges for lone bundles](reader-following.md) could also hold up one log for many seconds, in an archive as in a reader.
+
+Three runs of real processes (11 validators, 15,000 a second, two frozen, two skewed, one slow, a gateway and one of two archives killed, on a starved machine) ended
+with all 225,000 payments in both archives and both readers.
+
+The lab's check had a blind spot: an archive's count includes confirmed double spends, which could stand in for as many missing honest payments. `run` now
+expects those too, unless a validator lied or stayed down.
+
 ## What remains
 
 - Copies more than one to two seconds apart, or either side of a restart, still wait their turn in the docket.
-- A payment counts as missed by a validator whose head is 1 s past its first vote. With clocks 2 s apart that is true at
-  once, which may explain the 1,192 bundles that the archive re-sent in that run. They are capped at 4,096 payments a second.
+- Re-sends are capped at 4,096 payments a second. A payment that rests on hidden votes, and that no reader or archive re-sends within the floor's hour, reaches the
+  archive only as a posted receipt.
+- With liars, or across machines, the lab still asks only for the number of honest payments.
