@@ -14,7 +14,7 @@ Segments of records, each record a 40-byte header, a head and a payload, with a 
 - **Each header says how far the log was synced when it was written.** Recovery checks only records above that
   mark. A head or payload that rots below it is reported as corrupt instead of being dropped as a torn tail.
   A rotten *header* in the last segment, or rot in the last sync's records, still looks like a torn tail. The
-  log is then an old disk, which the witness covers.
+  log is then an old disk, which the witness covers. A log with no second copy [notes its length](damaged-stores.md).
 - **No index on disk.** A closed segment is indexed from its headers when first read, and 16 such indexes are kept.
 - **Readers see only synced records**, so nothing can be served that a power loss would take back.
 

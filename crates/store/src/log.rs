@@ -184,6 +184,12 @@ impl Log {
         self.change(|log| log.owed.raise(&*log.shared.disk, next))
     }
 
+    /// Like [`owe`](Self::owe) for what has been synced, so that a later start can tell a damaged end from a torn one.
+    /// It costs no sync, so a power cut may lose the note. A log should use one or the other.
+    pub fn note_length(&mut self) -> Result<()> {
+        self.change(|log| log.owed.raise_lazily(&*log.shared.disk, log.synced))
+    }
+
     /// Durably raises a second number that is kept like [`owe`](Self::owe)'s. Two copies of a log can use it to
     /// tell which of them is the newer.
     pub fn enter_term(&mut self, term: u64) -> Result<()> {

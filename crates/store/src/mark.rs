@@ -1,5 +1,7 @@
 //! A durable number that only ever rises, kept as the name of an empty file.
 
+use std::io;
+
 use crate::{Disk, Result};
 
 pub(crate) struct Mark {
@@ -22,9 +24,18 @@ impl Mark {
     }
 
     pub fn raise(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
+        self.replace(disk, to, || disk.sync())
+    }
+
+    /// Saves a sync. A power cut may take the mark back, even to 0.
+    pub fn raise_lazily(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
+        self.replace(disk, to, || Ok(()))
+    }
+
+    fn replace(&mut self, disk: &dyn Disk, to: u64, secure: impl FnOnce() -> io::Result<()>) -> Result<()> {
         if to > self.value {
             disk.create(&self.name(to))?;
-            disk.sync()?;
+            secure()?;
             let superseded = std::mem::replace(&mut self.value, to);
             if superseded > 0 {
                 disk.remove(&self.name(superseded))?;

@@ -249,6 +249,29 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
 }
 
 #[test]
+fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_again() {
+    let rig = Rig::whole();
+    rig.pay("--amount 10 --reference first").expect(0);
+    let paid = rig.pay("--amount 20 --reference second").json();
+    for archive in &rig.devnet.network().file().archives {
+        let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
+        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
+    }
+    let mut files =
+        fs::read_dir(rig.devnet.wallet("alice").join("purse")).unwrap().map(|file| file.unwrap().path());
+    let segment = files.find(|file| file.extension().unwrap() == "log").unwrap();
+    let mut log = fs::read(&segment).unwrap();
+    // In the second entry's header. The first says that the purse is whole.
+    log[50] ^= 1;
+    fs::write(segment, log).unwrap();
+
+    assert_eq!(rig.pay("--amount 20 --reference second").json()["id"], paid["id"]);
+    rig.assert_spendable("alice", START - 30);
+    rig.assert_audit(2);
+}
+
+#[test]
 fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
     let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));

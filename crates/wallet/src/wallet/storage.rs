@@ -18,7 +18,16 @@ pub(super) fn open(folder: &Path) -> Result<Log, Error> {
         ErrorKind::ResourceBusy => Error::InUse(folder.to_owned()),
         _ => Error::Purse(error.into()),
     })?;
-    Ok(Log::open(Arc::new(disk), Options { segment_bytes: SEGMENT_BYTES })?)
+    let mut log = Log::open(Arc::new(disk), Options { segment_bytes: SEGMENT_BYTES })?;
+    if log.next() < log.owed() {
+        tracing::warn!("damage has cost the purse its latest entries; it will restore itself before it pays");
+        // The note cannot go down, so each lost entry is replaced.
+        for _ in log.next()..log.owed() {
+            log.append(&wire::encode(&Entry::Whole(false)), &[])?;
+        }
+        log.sync()?;
+    }
+    Ok(log)
 }
 
 /// Gives `purse` every entry of the log.
@@ -51,7 +60,8 @@ pub(super) fn save(
         let proof = fate.as_ref().map(|fate| fate.proof().encode(network)).unwrap_or_default();
         log.append(&wire::encode(entry), &[&proof])?;
     }
-    log.sync()
+    log.sync()?;
+    log.note_length()
 }
 
 /// The proof of payment `id` that was saved with entry `number`, verified again.
