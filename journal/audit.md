@@ -75,3 +75,11 @@ second did not at first, and the test was made stricter.
 
 **Not solved.** An audit is not incremental, since a pending payment's sway moves with every head. Bodies are read in the
 order of their roots, which is at random, and no history larger than the page cache was measured.
+
+## An archive that lies
+
+On a devnet whose validators had pruned, a proxy took one archive's place and told 18 kinds of lie. Every change to a record, a
+body or their order was refused by name, and a second source then gave the right digest. Silence got through. An archive that showed no
+head for two of six logs gave "0 confirmed" and exit 0, even with an honest archive named after it. Now a source with nothing of a
+log passes it on to the next, and a cut that ends long ago brings a warning. Asking every source for more was rejected: a liar in
+second place could then stall or spoil an audit that the first had finished.

@@ -1,7 +1,7 @@
 # Power cuts for wallets, tills and banks
 
 **Problem.** Their tests used `kill -9`, which loses nothing, since the kernel has the writes. The store's `MemoryDisk`
-loses unsynced writes, but the till and the bank's books are in fjall, which opens real files.
+loses unsynced writes, but the till and the bank's books are partly in fjall, which opens real files.
 
 **Options.** A device mapper or FUSE needs root. Giving each part a `Disk` would leave fjall out. Chosen: a preloaded library
 of 60 lines of C that replaces `fsync` and copies what it made durable. A cut rebuilds the folder from those copies. It

@@ -1,0 +1,50 @@
+# Damaged stores: fjall's journal is not used
+
+**Problem.** Fuzzing showed that no checksum covers a batch's number in fjall's journal. Reading its recovery code, and then
+flipping one bit in every byte of a small journal and removing or halving each file, showed more:
+
+| Damage | What fjall does | What that did to us |
+|---|---|---|
+| A batch's number rises | Its rows hide every later value | A bank named four credits and summed one, two or three. The rest were never credited again, so the allowance stayed too low. 23 of 851 cases. |
+| A batch's number falls | Older values hide its rows, and a keyspace that has been flushed skips them | A deposit was named and not counted. A credit could be counted and not named, and so be counted twice (from the code; not reproduced). |
+| A tag or a length, or the file's loss | Drops everything after it, and says nothing | A bank went back to an earlier write: 129 of 851. A till forgot takings and gave their numbers to other payments: 66 of 1,670, counting every kind. |
+| A file's footer | Allocates what it says | The process aborted. |
+
+So the numbers were the smaller part. The archive's and the audit's indexes only ingest, so their journals are blank and had no
+numbers to damage. But with that blank file gone, fjall counts from zero again, so it is now checked for too.
+
+**Options.**
+
+- *Check the journal before fjall does.* That needs a second parser for it, a checksum of our own in each batch, and a way to
+  tell a lost file from a retired one. Not built.
+- *A running digest of all rows.* Every start would read every row, and a bank gains 40,000 a second. Not built.
+- *Each batch removes a row that the last one wrote,* so that any change of order leaves two. It needs no parser, but it acts only
+  after fjall has cut the journal or aborted. Not built.
+- *Use our own log, and give fjall only whole files.* Chosen, as `store::Tables`. The archive already worked so, and what is left to
+  check before fjall opens (`store::find_damage`) is then the same for all four users.
+
+**A wrong guess:** that our log would be enough. A damaged header in its last file looks like a torn write, which a validator's
+witness makes good and a till's nobody. So a write also notes the log's length, in the name of an empty file, and a log that is
+shorter than its note is damaged. The purse had the same weakness. It notes its length without a sync, since that is on the
+payer's path, and restores itself from the archives when it finds entries gone.
+
+**Cost.** Synthetic pages against 1 million accounts, one run each, on a shared machine:
+
+| | fjall's journal | `Tables` |
+|---|---|---|
+| A write of one credit, median | 0.14 ms | 0.44 ms: it syncs the file, and then the folder |
+| CPU for a credit, in pages of 2,000 | 13.8 µs over 1.3 million | 8.9 µs over 1.6 million |
+
+Every 16 MiB, one write also waits for the checkpoint. Reads do not. A real bank was not measured at the peak.
+
+**What happens now.** All of the cases above are refused or harmless.
+
+| | On damage |
+|---|---|
+| Archive | Rebuilds its index and carries on, whether a start or a later read finds it. Once a run, and never for an error that a client's cursor could cause. |
+| Bank | Stops, and says to remove `books`. They could be rebuilt unasked, but a bank's operator should know that its disk rots. |
+| Till | Fails. Its numbers cannot be had again. |
+
+**Left.** A whole folder put back from an old copy is consistent, so a till cannot notice it. A block is checked only when it is
+read or merged. Power cuts are tested through the real programs, but none of those runs is long enough to reach a checkpoint; a
+checkpoint cut short is tested by putting files back. Books and tills in the earlier layout are refused as damaged.
