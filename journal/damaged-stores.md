@@ -28,6 +28,9 @@ witness makes good and a till's nobody. So a write also notes the log's length, 
 shorter than its note is damaged. The purse had the same weakness. It notes its length without a sync, since that is on the
 payer's path, and restores itself from the archives when it finds entries gone.
 
+Another was that a batch fits in one record. A lying archive could make a till's longer than 64 MiB with its cursors, and a bank's with
+a page of large disputes, and so stop either. A batch may now span records.
+
 **Cost.** Synthetic pages against 1 million accounts, one run each, on a shared machine:
 
 | | fjall's journal | `Tables` |

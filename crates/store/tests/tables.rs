@@ -5,7 +5,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use tallyline_store::drill::{Snapshot, scratch};
-use tallyline_store::{Batch, Layout, Tables, TablesError, find_damage};
+use tallyline_store::{Batch, Layout, MAX_PAYLOAD_BYTES, Tables, TablesError, find_damage};
 
 /// A checkpoint comes every few writes.
 const LAYOUT: Layout = Layout { names: &["left", "right"], cache_bytes: 1 << 20, log_bytes: 200 };
@@ -135,6 +135,33 @@ fn a_checkpoint_that_a_crash_cut_short_loses_nothing() {
     before.iter().for_each(|part| part.restore(&[]));
     let tables = Tables::open(&folder, LAYOUT).unwrap();
     for number in 9..20 {
+        check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_longer_than_a_record_is_still_all_or_nothing() {
+    let scratch = scratch();
+    let (folder, layout) = (scratch.path().join("tables"), Layout { log_bytes: u64::MAX, ..LAYOUT });
+    let mut batch = Batch::default();
+    batch.insert(0, [0], [1]);
+    batch.insert(1, [0], vec![2; MAX_PAYLOAD_BYTES]);
+    Tables::open(&folder, layout).unwrap().write(&batch).unwrap();
+    let whole = Rows::from([((0, 0), 1), ((1, 0), 2)]);
+    check(&Tables::open(&folder, layout).unwrap(), &whole).unwrap();
+
+    let file = |extension: &str| {
+        let mut files = std::fs::read_dir(folder.join("log")).unwrap().map(|entry| entry.unwrap().path());
+        files.find(|path| path.extension().unwrap() == extension).unwrap()
+    };
+    let log = std::fs::File::options().write(true).open(file("log")).unwrap();
+    log.set_len(log.metadata().unwrap().len() - 1).unwrap();
+    assert!(matches!(Tables::open(&folder, layout), Err(TablesError::Damaged(_))));
+    // With the note as it was before the write, the same files are what a crash would leave.
+    std::fs::rename(file("owed"), folder.join(format!("log/{:020}.owed", 1))).unwrap();
+    let mut model = Rows::new();
+    for number in 0..2 {
+        let tables = Tables::open(&folder, layout).unwrap();
         check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
     }
 }

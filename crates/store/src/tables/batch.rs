@@ -13,7 +13,7 @@ impl Batch {
     /// Sets a row. A key has from 1 to 65,535 bytes.
     pub fn insert(&mut self, table: u8, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         let value = value.as_ref();
-        self.push(table, key.as_ref(), value.len().try_into().expect("a value fits in a record"));
+        self.push(table, key.as_ref(), value.len().try_into().expect("a value is under 4 GiB"));
         self.0.extend(value);
     }
 

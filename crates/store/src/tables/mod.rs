@@ -23,11 +23,14 @@ use parking_lot::{Mutex, RwLock};
 pub use self::batch::Batch;
 pub use self::error::TablesError;
 use crate::segment::MAX_RECORDS;
-use crate::{Log, Options, RealDisk, find_damage, sync_folders};
+use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, sync_folders};
 
 type Result<T> = std::result::Result<T, TablesError>;
 /// The rows of one table that have changed since the last checkpoint. `None` hides an older value.
 type Recent = BTreeMap<Slice, Option<Slice>>;
+
+/// The head of each record of a batch but the last. What a peer sends can make a batch longer than one record.
+const CONTINUED: &[u8] = b"+";
 
 /// What a folder of tables holds, and how much memory it may use.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +60,7 @@ impl Tables {
             create(folder, layout)?;
         }
         let mut log = open_log(folder)?;
+        let recent = replay(&mut log, layout)?;
         if log.owed() == 0 || log.next() < log.owed() {
             return Err(TablesError::Damaged("the log of its latest writes is cut short or gone".into()));
         }
@@ -71,12 +75,7 @@ impl Tables {
         if let Some(name) = layout.names.iter().find(|name| !database.keyspace_exists(name)) {
             return Err(TablesError::Damaged(format!("its {name} are gone")));
         }
-        let (keyspaces, mut recent) =
-            (keyspaces(&database, layout)?, vec![Recent::new(); layout.names.len()]);
-        for number in log.first()..log.next() {
-            let batch = log.reader().read(number)?.payload;
-            apply(&mut recent, &batch).ok_or(crate::Error::Corrupt { number })?;
-        }
+        let keyspaces = keyspaces(&database, layout)?;
         Ok(Self { layout, recent: RwLock::new(recent), keyspaces, database, log: Mutex::new(log) })
     }
 
@@ -101,10 +100,13 @@ impl Tables {
     pub fn write(&self, batch: &Batch) -> Result<()> {
         let mut log = self.log.lock();
         // The log stays within one file, so that no part of it can go missing but its end.
-        if log.bytes() >= self.layout.log_bytes || log.next() - log.first() == MAX_RECORDS {
+        if log.bytes() >= self.layout.log_bytes || log.next() - log.first() >= MAX_RECORDS / 2 {
             self.checkpoint(&mut log)?;
         }
-        let number = log.append(&[], &[&batch.0])?;
+        let mut parts = batch.0.chunks(MAX_PAYLOAD_BYTES);
+        let last = parts.next_back().unwrap_or_default();
+        parts.try_for_each(|part| log.append(CONTINUED, &[part]).map(drop))?;
+        let number = log.append(&[], &[last])?;
         log.sync()?;
         // A crash here leaves a write that is whole and was shown to nobody. The next start notes it.
         log.owe(number + 1)?;
@@ -133,6 +135,24 @@ impl Tables {
         let _freed_after_unlocking = std::mem::replace(&mut *self.recent.write(), empty);
         Ok(())
     }
+}
+
+/// Applies every whole batch, and drops the start of one that a crash cut short.
+fn replay(log: &mut Log, layout: Layout) -> Result<Vec<Recent>> {
+    let (mut recent, mut batch, mut whole) =
+        (vec![Recent::new(); layout.names.len()], Vec::new(), log.first());
+    for number in log.first()..log.next() {
+        let record = log.reader().read(number)?;
+        batch.extend_from_slice(&record.payload);
+        if record.head != CONTINUED {
+            apply(&mut recent, &std::mem::take(&mut batch)).ok_or(crate::Error::Corrupt { number })?;
+            whole = number + 1;
+        }
+    }
+    if whole < log.next() {
+        log.truncate(whole)?;
+    }
+    Ok(recent)
 }
 
 fn apply(recent: &mut [Recent], mut batch: &[u8]) -> Option<()> {
