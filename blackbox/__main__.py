@@ -12,14 +12,14 @@ from pathlib import Path
 from . import local
 from .check import judge
 from .local.scenarios import SCENARIOS
-from .record import Recording, new_session
+from .record import EXTRAS, Recording, new_session
 from .watch import watch
 
 
 def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
-    asyncio.run(Recording(session).run(options.seconds, options.rate))
+    asyncio.run(Recording(session, options.also).run(options.seconds, options.rate))
     return True
 
 
@@ -36,13 +36,23 @@ def _local(options) -> bool:
     out = options.out or Path(tempfile.mkdtemp(prefix="blackbox-"))
     print(f"Records go in {out}", flush=True)
 
-    def run(name: str) -> bool:
+    def record(name: str) -> None:
         local.run(SCENARIOS[name], out / name, options.bin, options.seed)
+
+    def run(name: str) -> bool:
+        if not SCENARIOS[name].alone:
+            record(name)
         # In its own process, so that it cannot hold up another scenario's faults.
         return subprocess.run([sys.executable, "-m", "blackbox", "check", out / name]).returncode == 0
 
+    names = options.only or list(SCENARIOS)
+    if any("sdk" in SCENARIOS[name].extras for name in names):
+        local.build_sdk()
+    for name in names:
+        if SCENARIOS[name].alone:
+            record(name)
     with ThreadPoolExecutor(options.at_once) as pool:
-        return all(list(pool.map(run, options.only or SCENARIOS)))
+        return all(list(pool.map(run, names)))
 
 
 def main() -> int:
@@ -72,6 +82,8 @@ def main() -> int:
     command.add_argument("--out", type=path, required=True)
     command.add_argument("--seconds", type=float, required=True)
     command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
+    extras = "; ".join(f"{name}: {what}" for name, what in EXTRAS.items())
+    command.add_argument("--also", action="append", default=[], choices=EXTRAS, help=extras)
 
     command = commands.add_parser("watch", help="write down when faults that someone else carries out begin and end")
     command.set_defaults(run=_watch)

@@ -3,7 +3,22 @@
 import json
 from pathlib import Path
 
-from . import auditing, clocks, finality, latecomers, liveness, money, overload, validators  # noqa: F401 (their checks)
+from . import (  # noqa: F401 (their checks)
+    auditing,
+    clocks,
+    disks,
+    finality,
+    gaps,
+    holes,
+    latecomers,
+    liveness,
+    manners,
+    money,
+    overload,
+    receipts,
+    validators,
+    wallets,
+)
 from .history import History
 from .registry import CHECKS, SLOW, STUCK, WRONG
 
@@ -30,11 +45,12 @@ def judge(folder: Path) -> bool:
 
 def _figures(h: History) -> dict:
     outages = liveness.outages(h)
-    timed = sorted(
-        latency
-        for sent, latency in liveness.latencies(h)
-        if not any(start - liveness.LIMIT <= sent["due"] <= end for start, end in outages)
-    )
+
+    def met_no_outage(due: int) -> bool:
+        return not any(start - liveness.LIMIT <= due <= end for start, end in outages)
+
+    timed = sorted(latency for sent, latency in liveness.latencies(h) if met_no_outage(sent["due"]))
+    commands = [took for command, took in wallets.timed(h) if met_no_outage(command["asked"])]
     return {
         "sent": len(h.events["sent"]),
         "confirmed_in_log": len(h.ledger.confirmed),
@@ -47,5 +63,6 @@ def _figures(h: History) -> dict:
         "timed": len(timed),
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
         "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
+        "wallets_slowest_ms": max(commands) // 1000 if commands else None,
         "load_average": round(max((load["average"] for load in h.events["load"]), default=0)),
     }

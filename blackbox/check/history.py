@@ -1,6 +1,7 @@
 """A record, read and verified. The checks see only this."""
 
 import base64
+import contextlib
 import json
 import math
 from collections import defaultdict
@@ -49,6 +50,7 @@ class History:
         self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         self.till = journal.read(folder / "till.jsonl")
         self.stall = journal.read(folder / "stall.jsonl")
+        self.markets = {e["account"]: journal.read(folder / f"{e['name']}.jsonl") for e in self.events["market"]}
         self.audit = journal.read(folder / "audit.jsonl")
         self.background = [r for file in sorted(folder.glob("background*.json")) for r in journal.read(file) or [None]]
         self.statements = [json.loads(file.read_text()) for file in sorted(folder.glob("books/statement-*.json"))]
@@ -58,6 +60,14 @@ class History:
 
     def commands(self, step: str) -> list[dict]:
         return [command for command in self.events["command"] if command.get("step") == step]
+
+    def has(self, extra: str) -> bool:
+        return extra in self.events["started"][0]["extras"]
+
+    def verified(self, file: str | None):
+        """What a proof file in base64 proves, if anything."""
+        with contextlib.suppress(Refused):
+            return proof.verify(self.network, base64.b64decode(file or ""))
 
     @cached_property
     def ledger(self) -> Ledger:

@@ -24,6 +24,15 @@ def outages(h: History) -> list[tuple[int, float]]:
     return sorted(found + [(fault.start, fault.end + RECOVERY) for fault in h.faults if fault.kind == "overload"])
 
 
+def deadline_for(due: int, excused: list[tuple[int, float]]) -> float:
+    """A payment that meets an outage has until the recovery's end, and then its second."""
+    deadline = due + LIMIT
+    for start, end in excused:
+        if start <= deadline:
+            deadline = max(deadline, end + LIMIT)
+    return deadline
+
+
 def latencies(h: History, kind: str = "honest") -> list[tuple[dict, float]]:
     """Each honest payment, and how long after it was due a receipt came that proved good."""
     first: dict[str, int] = {}
@@ -34,11 +43,12 @@ def latencies(h: History, kind: str = "honest") -> list[tuple[dict, float]]:
     return [(sent, first.get(sent["payment"].id, math.inf) - sent["due"]) for sent in honest]
 
 
-def _circumstances(h: History, time: int) -> str:
+def circumstances(h: History, time: int) -> str:
+    floods = [e["kind"] for e in h.events["flood"] if e["start"] - LIMIT <= time <= e["end"] + LIMIT]
     near = [load for load in h.events["load"] if abs(load["due"] - time) < 2 * SECOND]
     faults = [fault.kind for fault in h.faults if fault.start - LIMIT <= time <= fault.end + LIMIT]
     return (
-        f"at {(time - h.events['started'][0]['at']) / SECOND:.1f} s, during {faults}; "
+        f"at {(time - h.events['started'][0]['at']) / SECOND:.1f} s, during {faults + floods}; "
         f"load average {max((load['average'] for load in near), default=0):.0f}, and the recorder itself up to "
         f"{max((load['at'] - load['due'] for load in near), default=0) // 1000} ms late"
     )
@@ -61,7 +71,7 @@ def everything_comes_back_and_the_recording_ends(h: History):
     yield from (f"{event['nodes']} not ready after {event['kind']}" for event in h.events["not back"])
     yield from (f"{event['kind']} was not seen to hit {event['nodes']}" for event in h.events["not seen"])
     yield from (f"{event['name']} quit with {event['code']}" for event in h.events["quit"])
-    if h.events["out of patience"] or not h.events["finished"]:
+    if h.events["out of patience"] or not h.events["finished"] or not h.events["probed"]:
         yield "some client never finished"
     if any(fault.start > h.events["started"][0]["until"] for fault in h.faults):
         yield "the load ended before the last fault began"
@@ -69,15 +79,10 @@ def everything_comes_back_and_the_recording_ends(h: History):
 
 @check("P4", SLOW)
 def honest_payments_take_a_second_at_most(h: History):
-    """One that meets an outage has until the recovery's end, and then its second."""
     excused = outages(h)
     for sent, latency in latencies(h):
-        deadline = sent["due"] + LIMIT
-        for start, end in excused:
-            if start <= deadline:
-                deadline = max(deadline, end + LIMIT)
-        if deadline < sent["due"] + latency < math.inf:
-            yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {_circumstances(h, sent['due'])}"
+        if deadline_for(sent["due"], excused) < sent["due"] + latency < math.inf:
+            yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {circumstances(h, sent['due'])}"
 
 
 @check("P4", SLOW)
@@ -90,7 +95,7 @@ def a_returning_validator_votes_again(h: History):
             disturbed = any(start < deadline and fault.end < end for start, end in own)
             voted = any(stamps and fault.end < seal.timestamp <= deadline for seal, stamps in h.export.logs[v])
             if not (voted or disturbed or deadline > h.events["started"][0]["until"]):
-                yield f"validator {v} did not vote after {fault.kind}, which ended {_circumstances(h, fault.end)}"
+                yield f"validator {v} did not vote after {fault.kind}, which ended {circumstances(h, fault.end)}"
 
 
 @check("P1", STUCK)
@@ -113,4 +118,4 @@ def received_money_can_be_spent_within_a_second(h: History):
     for event in h.events["spendable"]:
         took = event["at"] - event["paid"]
         if took > LIMIT and not any(start - LIMIT <= event["paid"] <= end for start, end in excused):
-            yield f"{event['id'][:12]} took {took // 1000} ms {_circumstances(h, event['paid'])}"
+            yield f"{event['id'][:12]} took {took // 1000} ms {circumstances(h, event['paid'])}"

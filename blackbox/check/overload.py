@@ -43,3 +43,15 @@ def confirming_goes_on_at_capacity(h: History):
             if rate < share * overload["capacity"]:
                 seconds = f"{(low - start) // SECOND} to {(high - start) // SECOND} s"
                 yield f"from {seconds} into the overload it confirmed {rate} a second, of {overload['capacity']}"
+
+
+@check("floods", STUCK)
+def every_flood_really_pressed(h: History):
+    """The other checks judge what they did. This one sees that they happened, and under load."""
+    for flood in h.events["flood"]:
+        if not flood["per_second"] or flood["end"] > h.events["started"][0]["until"]:
+            yield f"{flood['kind']} pressed at {flood['per_second']} a second, or outlasted the load"
+        if not any(
+            c.get("afar") and c["asked"] < flood["end"] and flood["start"] < c["at"] for c in h.events["command"]
+        ):
+            yield f"no wallet at another address met {flood['kind']}"

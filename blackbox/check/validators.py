@@ -98,7 +98,7 @@ def a_failed_write_stops_the_node(h: History):
     )
 
 
-def _covered(gaps: list[tuple[int, int]], start: int, end: int) -> bool:
+def covered(gaps: list[tuple[int, int]], start: int, end: int) -> bool:
     for low, high in sorted(gaps):
         if low <= start:
             start = max(start, high)
@@ -127,14 +127,14 @@ def every_absence_is_declared_and_shown(h: History):
     shown = {name: events for name, events in h.readers.items() if not h.horizon(name)}
     shown |= {c["arguments"][0]: line["gaps"] for c in h.commands("audit") for line in c["lines"]}
     for validator, start, end in absences(h):
-        if not _covered([seal.gap for seal, _ in h.export.logs[validator] if seal.gap], start, end):
+        if not covered([seal.gap for seal, _ in h.export.logs[validator] if seal.gap], start, end):
             yield f"validator {validator} declared no gap for {start}..{end}"
             continue
         for name, events in shown.items():
             gaps = [
                 (e["from"], e["to"]) for e in events if e.get("event", "gap") == "gap" and e["validator"] == validator
             ]
-            if not _covered(gaps, start, end):
+            if not covered(gaps, start, end):
                 yield f"{name} shows no gap of validator {validator} for {start}..{end}"
 
 

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from ..journal import Journal
+from .privacy import look_for_secrets
 from .rig import Rig
 from .scenarios import Scenario
 
@@ -17,6 +18,7 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int) -> None:
         scenario.start(rig)
         shared = ["--network", rig.network, "--seconds", scenario.seconds, "--seed", seed]
         record = [sys.executable, "-m", "blackbox", "record", *shared, "--out", folder, "--bin", programs]
+        record += [f"--also={extra}" for extra in scenario.extras]
         recorder = rig.spawn("record", record, stdout=subprocess.PIPE)
         if not recorder.stdout.readline():
             raise RuntimeError(f"the recording did not start: see {rig.folder}/logs/record.log")
@@ -24,4 +26,14 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int) -> None:
         scenario.faults(rig)
         recorder.wait()
         rig.note_who_is_not_ready()
+        scenario.afterwards(rig)
+        look_for_secrets(rig)
     shutil.rmtree(rig.folder / "data")
+
+
+def build_sdk() -> None:
+    """The recorder imports the TypeScript SDK as any other program would, so it has to be installed and built."""
+    root = Path(__file__).parents[2]
+    steps = [] if (root / "node_modules").exists() else [["ci"]]
+    for step in [*steps, ["run", "build", "--workspace", "sdk/typescript"]]:
+        subprocess.run(["npm", "--silent", *step], cwd=root, check=True)

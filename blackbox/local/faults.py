@@ -1,6 +1,7 @@
 """Faults made with signals, files, config and load alone. Each returns once its nodes are back."""
 
 import asyncio
+import json
 import resource
 import signal
 import socket
@@ -144,7 +145,7 @@ def ration(rig: Rig, capacity: int, memory_s: int) -> None:
     gateways = tomllib.loads(rig.network.read_text())["gateways"]
     unknown = {gateway["link_key"]: SecretKey().public.hex() for gateway in gateways}
     tuning = {"stranger_payments_per_s": capacity, "recent_payments": capacity * memory_s}
-    rig.reconfigure("validator", "tuning", tuning, network_edits=unknown)
+    rig.reconfigure(rig.named("validator"), "tuning", tuning, network_edits=unknown)
     rig.journal.write("short memory")
 
 
@@ -162,14 +163,36 @@ def overload(rig: Rig, capacity: int, seconds: int) -> None:
     rig.journal.write("fault", kind="overload", nodes=[], start=start, end=now())
 
 
-def make_forgetful(rig: Rig) -> None:
-    """Validators remember their votes, and keep their logs, for only a few seconds."""
+def flood(rig: Rig, kinds: list[str], rate: int, seconds: int) -> None:
+    """Each kind in turn, with a load of its own, whose payers it forges and replays."""
+    for number, kind in enumerate(kinds):
+        start, report = int(time.time() + 1.5), rig.folder / f"flood-{kind}.json"
+        load = ["--rate", rate, "--seconds", seconds, "--seed", 10 + number, "--start-at", start]
+        rig.load(f"background-{kind}", "--network", rig.network, *load)
+        options = ["--dir", rig.folder, "--kind", kind, "--save", report, *(["--attackers", 32] * (kind == "deaf"))]
+        code = rig.spawn("flood", [rig.lab, "flood", *options, *load]).wait()
+        pressed = json.loads(report.read_text())["flooded"]["per_second"] if code == 0 else 0
+        rig.journal.write("flood", kind=kind, start=start * SECOND, end=(start + seconds) * SECOND, per_second=pressed)
+
+
+def leave_without_clients(rig: Rig, seconds: float) -> None:
+    """Before any reader or load has started, so that the gateways and archives are all the clients that there are."""
+    clients = rig.named("gateway") + rig.named("archive")
+    rig.kill(clients)
+    time.sleep(0.5)
+    rig.stay_away(rig.named("validator"), seconds)
+    rig.start(clients)
+    wait_until(lambda: all(node.is_ready() for node in rig.nodes.values()))
+
+
+def make_forgetful(rig: Rig, validators: list[Node], network_edits: dict[str, str] | None = None) -> None:
+    """They remember their votes, and keep their logs, for only a few seconds."""
     tuning = {"recent_payments": 1500, "segment_kib": 128, "checkpoint_cycle_kib": 256}
-    rig.reconfigure("validator", "tuning", tuning, edits={"retention_s = 60": "retention_s = 5"})
+    rig.reconfigure(validators, "tuning", tuning, {"retention_s = 60": "retention_s = 5"}, network_edits)
     rig.journal.write("short memory")
 
 
-def note_what_is_pruned(rig: Rig) -> None:
-    for node in rig.named("validator"):
+def note_what_is_pruned(rig: Rig, *indexes: int) -> None:
+    for node in rig.named("validator", *indexes):
         first = asyncio.run(gauge(node.http, "tallyline_validator_first_sequence"))
         rig.journal.write("pruned", validator=node.index, first=first or 0)

@@ -33,10 +33,18 @@ class Node:
     def is_ready(self) -> bool:
         return is_ready(self.http)
 
+    def _states(self) -> set[str]:
+        threads = list(Path(f"/proc/{self.pid}/task").iterdir())
+        return {(thread / "stat").read_text().rpartition(")")[2].split()[0] for thread in threads}
+
+    def is_frozen(self) -> bool:
+        with contextlib.suppress(OSError):
+            return self._states() == {"T"}
+        return False
+
     def is_alive(self) -> bool:
         try:
-            threads = list(Path(f"/proc/{self.pid}/task").iterdir())
-            return any((thread / "stat").read_text().rpartition(")")[2].split()[0] not in "ZX" for thread in threads)
+            return bool(self._states() - {"Z", "X"})
         except OSError:
             return Path(f"/proc/{self.pid}").exists()
 
@@ -76,6 +84,7 @@ class Rig:
         self.journal = journal
         self.nodes: dict[str, Node] = {}
         self.retired: set[str] = set()
+        self.environment = dict(os.environ)
         self._children: list[subprocess.Popen] = []
 
     def __enter__(self) -> "Rig":
@@ -96,7 +105,8 @@ class Rig:
     def spawn(self, name: str, argv: list, **streams) -> subprocess.Popen:
         logs = self.folder / "logs"
         with ((logs if logs.exists() else self.folder.parent) / f"{name}.log").open("a") as log:
-            self._children.append(subprocess.Popen(list(map(str, argv)), **({"stdout": log, "stderr": log} | streams)))
+            options = {"stdout": log, "stderr": log, "env": self.environment} | streams
+            self._children.append(subprocess.Popen(list(map(str, argv)), **options))
         return self._children[-1]
 
     def load(self, name: str, *options) -> subprocess.Popen:
@@ -173,9 +183,8 @@ class Rig:
         _copy_edited(Path(node.argv[-1]), config, edits | {"network.toml": network.name})
         return config
 
-    def reconfigure(self, role: str, table: str, settings: dict[str, int], edits=None, network_edits=None) -> None:
-        """Starts every node of a role again, and from now on, with one more table and some edits in its config."""
-        nodes = self.named(role)
+    def reconfigure(self, nodes: list[Node], table: str, settings: dict, edits=None, network_edits=None) -> None:
+        """Starts them again, and from now on, with one more table and some edits in their config."""
         self.kill(nodes)
         for node in nodes:
             config = self.edited_config(node, edits or {}, network_edits)
@@ -184,7 +193,7 @@ class Rig:
             node.argv[-1] = str(config)
         self.start(nodes)
         if not wait_until(lambda: all(node.is_ready() for node in self.nodes.values())):
-            raise RuntimeError(f"a {role} did not take {settings}: see {self.folder}/logs")
+            raise RuntimeError(f"a node did not take {settings}: see {self.folder}/logs")
 
     def note_who_is_not_ready(self) -> None:
         missing = [name for name, node in self.nodes.items() if name not in self.retired and not node.is_ready()]

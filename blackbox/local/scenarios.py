@@ -7,7 +7,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ..journal import SECOND
-from . import faults
+from . import disks as bad
+from . import faults, privacy, pruning
 from .rig import Rig, free_ports
 
 VALIDATORS = 11
@@ -17,6 +18,8 @@ RECOVER_S = 7
 HOST_HEAD_START_S = 10
 # Payments a second in `overload`, and for how long validators remember their votes: as long as they do at the peak.
 CAPACITY, MEMORY_S = 800, 20
+FLOODS = ["forged-links", "forged-churn", "forged-http", "forged-bundles", "forged-listed", "replays", "replays-http"]
+FLOODS += ["scraps", "status", "deaf", "old-bodies", "rewinds", "handshakes", "idle"]
 
 
 @dataclass
@@ -25,6 +28,11 @@ class Scenario:
     faults: Callable[[Rig], None]
     start: Callable[[Rig], None] = lambda rig: rig.start_devnet(VALIDATORS)
     background_rate: int = 300
+    extras: tuple[str, ...] = ()
+    # Harm that the network does not recover from, done once the recording is over.
+    afterwards: Callable[[Rig], None] = lambda rig: None
+    # It takes all the cores that it can get, so no other scenario runs beside it.
+    alone: bool = False
 
 
 def crashes(rig: Rig) -> None:
@@ -76,7 +84,7 @@ def overload(rig: Rig) -> None:
 def start_forgetful(rig: Rig) -> None:
     """The last validator misses the first payments, and so is the only one that can stamp them when they come again."""
     rig.start_devnet(FEW)
-    faults.make_forgetful(rig)
+    faults.make_forgetful(rig, rig.named("validator"))
     rig.kill(rig.named("validator", FEW - 1))
 
 
@@ -95,6 +103,72 @@ def forgetting(rig: Rig) -> None:
     faults.kill(rig, named("validator") + named("gateway"), 1, "kill more than f")
     time.sleep(RECOVER_S)
     faults.note_what_is_pruned(rig)
+
+
+def start_few(rig: Rig) -> None:
+    rig.start_devnet(FEW)
+
+
+def failing_gateways(rig: Rig) -> None:
+    """Each hangs and each dies, with a validator down."""
+    for index, fault in enumerate([faults.pause, faults.pause, faults.kill, faults.kill]):
+        time.sleep(2)
+        fault(rig, rig.named("gateway", index % 2) + rig.named("validator", index), 3)
+
+
+def start_watched(rig: Rig) -> None:
+    """With all the logging that there is, and with tripwires between the validators."""
+    rig.environment["TALLYLINE_LOG"] = "debug"
+    rig.start_devnet(FEW)
+    rig.reconfigure(rig.named("validator"), "tuning", {}, network_edits=privacy.tripwires(rig))
+
+
+def bad_disks(rig: Rig) -> None:
+    named = rig.named
+    time.sleep(2)
+    bad.damage(rig, *named("validator", 0), running=False)
+    bad.damage(rig, *named("validator", 1), running=True)
+    faults.wipe(rig, named("validator", 2))
+    bad.fill(rig, named("validator", 2) + named("bank", 1))
+    bad.fill(rig, named("witness", 3) + named("archive", 0))
+    bad.damage_what_is_derived(rig, *named("archive", 1), *named("bank", 0))
+
+
+def beyond_repair(rig: Rig) -> None:
+    for index in (4, 5):
+        bad.damage_beyond_repair(rig, *rig.named("validator", index), *rig.named("witness", index), wiped=index == 5)
+
+
+def start_lonely(rig: Rig) -> None:
+    rig.start_devnet(FEW)
+    faults.make_forgetful(rig, rig.named("validator"), privacy.tripwires(rig))
+    faults.leave_without_clients(rig, 2)
+
+
+def absent_archive(rig: Rig) -> None:
+    time.sleep(1)
+    faults.kill(rig, rig.named("validator", 0), 1)
+    pruning.keep_away(rig, *rig.named("archive", 1), *rig.named("archive", 0), 14)
+    faults.pause(rig, rig.named("validator", 1), 2.5)
+    faults.note_what_is_pruned(rig)
+
+
+def start_one_forgetful(rig: Rig) -> None:
+    rig.start_devnet(FEW)
+    faults.make_forgetful(rig, rig.named("validator", 1))
+
+
+def one_forgets(rig: Rig) -> None:
+    """The others keep their logs, so a reader that comes later keeps its horizon, and has to skip in this one."""
+    time.sleep(1)
+    faults.pause(rig, rig.named("validator", 1), 2.5)
+    faults.kill(rig, rig.named("validator", 2), 1)
+    time.sleep(9)
+    faults.note_what_is_pruned(rig, 1)
+
+
+def floods(rig: Rig) -> None:
+    faults.flood(rig, FLOODS, 500, 3)
 
 
 def one_crash(rig: Rig) -> None:
@@ -160,7 +234,14 @@ SCENARIOS = {
         validators=FEW,
     ),
     "forgetting": Scenario(40, forgetting, start_forgetful),
+    "bad-disks": Scenario(30, bad_disks, start_watched, afterwards=beyond_repair),
+    "lost-history": Scenario(30, absent_archive, start_lonely, afterwards=pruning.lose_all_history),
+    "wallets": Scenario(26, failing_gateways, start_few, extras=("wallets",)),
+    "sdk": Scenario(26, failing_gateways, start_few, extras=("sdk",)),
+    "one-forgets": Scenario(18, one_forgets, start_one_forgetful),
+    "holes": Scenario(9, one_crash, start_few, extras=("holes",)),
+    "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }
 
 # What the self-tests spoil.
-SMALLEST = Scenario(9, one_crash, lambda rig: rig.start_devnet(FEW))
+SMALLEST = Scenario(9, one_crash, start_few, extras=("wallets",))

@@ -1,16 +1,14 @@
-"""Hashes, signatures and Merkle trees (protocol.md, sections 2 and 5).
-
-OpenSSL refuses some crafted signatures that ZIP 215 accepts. A wallet may not, but a checker can: nothing here crafts
-one, and the difference could only raise a false alarm.
-"""
+"""Hashes, signatures and Merkle trees (protocol.md, sections 2 and 5)."""
 
 import functools
 import hashlib
+import os
 from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from . import zip215
 from .wire import Decoder, integer, require, sized
 
 WEAK_KEYS = {
@@ -34,12 +32,19 @@ def is_weak(key: bytes) -> bool:
 
 
 class SecretKey:
-    def __init__(self):
-        self._key = Ed25519PrivateKey.generate()
+    def __init__(self, seed: bytes | None = None):
+        self.seed = seed or os.urandom(32)
+        self._key = Ed25519PrivateKey.from_private_bytes(self.seed)
         self.public = self._key.public_key().public_bytes_raw()
 
     def sign(self, label: bytes, hashed: bytes) -> bytes:
         return self._key.sign(sized(label) + hashed)
+
+    def sign_oddly(self, label: bytes, hashed: bytes, commitment: bytes) -> bytes:
+        """With an R of small order: ZIP 215 accepts that, and OpenSSL mostly does not. It gives the key away."""
+        secret = int.from_bytes(hashlib.sha512(self.seed).digest()[:32], "little") & (2**254 - 8) | 2**254
+        s = zip215.challenge(commitment, self.public, sized(label) + hashed) * secret % zip215.ORDER
+        return commitment + s.to_bytes(32, "little")
 
 
 @functools.cache
@@ -47,7 +52,8 @@ def holds(key: bytes, label: bytes, hashed: bytes, signature: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, sized(label) + hashed)
     except InvalidSignature:
-        return False
+        if not zip215.holds(key, sized(label) + hashed, signature):
+            return False
     return not is_weak(key)
 
 

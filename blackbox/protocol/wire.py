@@ -24,14 +24,18 @@ def sized(content: bytes) -> bytes:
     return integer(len(content)) + content
 
 
+def listed(items: list[bytes]) -> bytes:
+    return integer(len(items)) + b"".join(items)
+
+
 class Decoder:
     def __init__(self, content: bytes):
-        self._content, self._at = content, 0
+        self._content, self.at = content, 0
 
     def raw(self, length: int) -> bytes:
-        self._at += length
-        require(self._at <= len(self._content), "malformed")
-        return self._content[self._at - length : self._at]
+        self.at += length
+        require(self.at <= len(self._content), "malformed")
+        return self._content[self.at - length : self.at]
 
     def integer(self, bits: int = 64) -> int:
         value = shift = 0
@@ -50,6 +54,11 @@ class Decoder:
     def list(self, item: Callable) -> list:
         return [item(self) for _ in range(self.integer())]
 
+    def with_bytes(self, item: Callable) -> tuple:
+        """The next item, and the bytes that it took."""
+        start = self.at
+        return item(self), self._content[start : self.at]
+
     def optional(self, item: Callable):
         return item(self) if self.integer(1) else None
 
@@ -57,11 +66,11 @@ class Decoder:
 def decode(content: bytes, item: Callable):
     decoder = Decoder(content)
     value = item(decoder)
-    require(decoder._at == len(content), "malformed")
+    require(decoder.at == len(content), "malformed")
     return value
 
 
 def frames(content: bytes) -> Iterator[bytes]:
     decoder = Decoder(content)
-    while decoder._at < len(content):
+    while decoder.at < len(content):
         yield decoder.raw(int.from_bytes(decoder.raw(4), "big"))

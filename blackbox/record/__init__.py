@@ -5,10 +5,13 @@ import shutil
 from pathlib import Path
 
 from ..journal import SECOND, now
-from . import books
+from . import books, holes, probes
+from .afar import Afar
 from .customer import ask_bank
+from .deceived import Deceived
 from .latecomers import Latecomers
 from .observers import Observers
+from .second_thoughts import SecondThoughts
 from .session import Session
 from .stories import Stories
 from .wallets import Wallets
@@ -17,6 +20,13 @@ from .wallets import Wallets
 PATIENCE_S = 30
 CONVERGE_S = 5
 LOOKUPS_AT_ONCE = 16
+# What a recording does only if it is asked to.
+EXTRAS = {
+    "wallets": "the product's wallet cancels, reclaims, pays anew, and is lied to, as is its till",
+    "sdk": "the same with the TypeScript SDK",
+    "afar": "a wallet pays directly from another loopback address, so only for a network on this machine",
+    "holes": "at the end, one account makes holes until it is refused",
+}
 
 
 def new_session(network: Path, keys: Path, folder: Path, tallyline: str, seed: int) -> Session:
@@ -27,22 +37,27 @@ def new_session(network: Path, keys: Path, folder: Path, tallyline: str, seed: i
 
 
 class Recording:
-    def __init__(self, session: Session):
-        self.session = session
+    def __init__(self, session: Session, extras: list[str]):
+        self.session, self.extras = session, extras
         self.stories, self.wallets = Stories(session), Wallets(session)
         self.observers, self.latecomers = Observers(session), Latecomers(session)
+        kinds = [extra == "sdk" for extra in extras if extra in ("wallets", "sdk")]
+        self.users = [
+            u for sdk in kinds for u in (SecondThoughts(session, sdk), Deceived(session, self.observers, sdk))
+        ]
+        self.users += [Afar(session)] if "afar" in extras else []
 
     async def run(self, seconds: float, rate: float) -> None:
         session, wallets, observers = self.session, self.wallets, self.observers
         try:
             async with asyncio.timeout(PATIENCE_S):
-                await asyncio.gather(self.stories.open(), wallets.open())
+                await asyncio.gather(self.stories.open(), wallets.open(), *(user.open() for user in self.users))
             await observers.reader("first", "oldest")
             await observers.reader("second", "oldest")
             await observers.follow("till", "wallet", "watch", "--wallet", "shop")
             await self._use(seconds, rate)
             await asyncio.sleep(CONVERGE_S)
-            await asyncio.gather(wallets.restore(), self.latecomers.wake())
+            await asyncio.gather(wallets.restore(), self.latecomers.wake(), *(user.close() for user in self.users))
             await observers.follow("stall", "wallet", "watch", "--wallet", "stall", "--start", wallets.shown_by_stall)
             await asyncio.sleep(CONVERGE_S)
             await self._ask_about_everything()
@@ -50,19 +65,25 @@ class Recording:
             await observers.stop()
             await books.verify_evidence(session)
             session.journal.write("finished")
+            await probes.run(session)
+            if "holes" in self.extras:
+                await holes.run(session)
+            session.journal.write("probed")
         finally:
             await observers.stop()
 
     async def _use(self, seconds: float, rate: float) -> None:
         session, observers = self.session, self.observers
-        session.until = now() + int(seconds * SECOND)
-        session.journal.write("started", until=session.until)
+        session.began = now()
+        session.until = session.began + int(seconds * SECOND)
+        session.journal.write("started", until=session.until, extras=self.extras)
         print("recording", flush=True)
         try:
             async with asyncio.timeout(seconds + PATIENCE_S):
                 await asyncio.gather(
                     self.stories.run(rate),
                     self.wallets.run(),
+                    *(user.run() for user in self.users),
                     self.wallets.open_the_stall(2),
                     self.latecomers.fall_asleep(),
                     books.settle_meanwhile(session),

@@ -31,10 +31,10 @@ async def deposit(session: Session, account: str, name: str, amount: int) -> dic
 
 
 class Customer:
-    def __init__(self, session: Session):
+    def __init__(self, session: Session, key: SecretKey | None = None, bank: int | None = None):
         self.session = session
-        self.key = SecretKey()
-        self.account = Account(session.random.choice(sorted(session.tokens)), self.key.public)
+        self.key = key or SecretKey()
+        self.account = Account(session.random.choice(sorted(session.tokens)) if bank is None else bank, self.key.public)
         self.offset = 0
         self.limit = 0
         self.allowance = b""

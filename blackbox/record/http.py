@@ -22,20 +22,24 @@ async def call(method: str, url: str, body=None, token: str | None = None, timeo
         return Answer(0, {})
 
 
+async def text(url: str) -> str:
+    """The whole answer, head included, or nothing."""
+    try:
+        return (await asyncio.wait_for(_exchange("GET", url, None, None), 2)).decode()
+    except OSError:
+        return ""
+
+
 async def gauge(url: str, name: str) -> float | None:
     """One figure from a node's metrics, if it answers."""
-    try:
-        raw = await asyncio.wait_for(_exchange("GET", f"{url}/metrics", None, None), 2)
-    except OSError:
-        return None
-    found = re.search(rf"^{name} (\S+)$", raw.decode(), re.MULTILINE)
+    found = re.search(rf"^{name} (\S+)$", await text(f"{url}/metrics"), re.MULTILINE)
     return float(found[1]) if found else None
 
 
 async def _exchange(method: str, url: str, body, token: str | None) -> bytes:
     parts = urlsplit(url)
     secure = parts.scheme == "https"
-    content = b"" if body is None else json.dumps(body).encode()
+    content = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
     head = [
         f"{method} {parts.path}{'?' if parts.query else ''}{parts.query} HTTP/1.0",
         f"Host: {parts.netloc}",

@@ -1,7 +1,6 @@
 """Payers who never heard that their payments were confirmed, and ask again when the recording is nearly over."""
 
 import asyncio
-import re
 import shutil
 
 from .customer import Customer, deposit
@@ -24,10 +23,8 @@ class Latecomers:
         account = created["lines"][0]["account"]
         await deposit(session, account, "opening", 1000)
         self.terms = ["--to", Customer(session).account, "--amount", 10, "--reference", "slept"]
-        offline = folder / "offline.toml"
-        offline.write_text(_with_only_banks_in_reach(session.network_file.read_text()))
         while not (await session.command("wallet", "list", "--wallet", "sleeper"))["lines"]:
-            await session.command("pay", "--wallet", "sleeper", *self.terms, "--timeout-s", 1, network=offline)
+            await session.command("pay", "--wallet", "sleeper", *self.terms, "--timeout-s", 1, network=session.offline)
         for route in ROUTES:
             shutil.copytree(folder / "sleeper", folder / f"sleeper-{route}")
         while (await session.command("pay", "--wallet", "sleeper", *self.terms))["code"]:
@@ -55,14 +52,3 @@ class Latecomers:
                 await session.look_up(payment, gateway % len(session.network.archives), by_latecomer=True)
                 return
             await asyncio.sleep(RETRY_AFTER_S)
-
-
-def _with_only_banks_in_reach(network: str) -> str:
-    ports = iter(range(1, 1000))
-    tables = re.split(r"^(?=\[\[)", network, flags=re.MULTILINE)
-
-    def unreachable(table: str) -> str:
-        place = r'^((?:address|http) = "(?:https?://)?)[^"]*'
-        return re.sub(place, lambda found: f"{found[1]}127.0.0.1:{next(ports)}", table, flags=re.MULTILINE)
-
-    return "".join(table if table.startswith("[[banks]]") else unreachable(table) for table in tables)

@@ -15,10 +15,10 @@ class Observers:
         self.session = session
         self.followers: dict[str, asyncio.subprocess.Process] = {}
 
-    async def follow(self, name: str, *arguments) -> None:
+    async def follow(self, name: str, *arguments, **how) -> None:
         folder = self.session.folder
         with (folder / f"{name}.jsonl").open("w") as out, (folder / f"{name}.log").open("w") as log:
-            self.followers[name] = await self.session.start(*arguments, stdout=out, stderr=log)
+            self.followers[name] = await self.session.start(*arguments, **how, stdout=out, stderr=log)
 
     async def reader(self, name: str, start: str, after_s: float = 0) -> None:
         await asyncio.sleep(after_s)

@@ -2,7 +2,11 @@
 
 import asyncio
 import base64
+import itertools
+import json
 import random
+import tomllib
+from functools import cached_property
 from pathlib import Path
 
 from ..journal import SECOND, Journal, json_lines, now
@@ -12,6 +16,7 @@ from .http import Answer, call
 
 HEDGE_AFTER_S = 0.25
 RETRY_AFTER_S = 0.25
+SDK_CLIENT = Path(__file__).with_name("sdk_client.mjs")
 
 
 class Session:
@@ -25,7 +30,7 @@ class Session:
         self.journal = Journal(folder / "clients.jsonl")
         self.confirmed: list[Payment] = []
         self.sent: list[Payment] = []
-        self.until = 0
+        self.began = self.until = 0
         self.closed = False
 
     def running(self) -> bool:
@@ -85,11 +90,13 @@ class Session:
             await asyncio.sleep(RETRY_AFTER_S)
         return answer
 
-    async def command(self, *arguments, timeout_s: float = 60, network: Path | None = None, **notes) -> dict:
+    async def command(
+        self, *arguments, timeout_s: float = 60, network: Path | None = None, sdk: bool = False, **notes
+    ) -> dict:
         """Runs `tallyline` and records what it says. At the timeout it is killed with no warning."""
         arguments = [str(argument) for argument in arguments]
-        pipe = asyncio.subprocess.PIPE
-        process = await self.start(*arguments, network=network, stdout=pipe, stderr=pipe)
+        pipe, asked = asyncio.subprocess.PIPE, now()
+        process = await self.start(*arguments, network=network, sdk=sdk, stdout=pipe, stderr=pipe)
         talk = asyncio.ensure_future(process.communicate())
         try:
             await asyncio.wait([talk], timeout=timeout_s)
@@ -98,12 +105,33 @@ class Session:
                 process.kill()
         out, error = await talk
         result = {"code": process.returncode, "lines": json_lines(out.decode()), "error": error.decode()[-600:]}
-        self.journal.write("command", arguments=arguments, **result, **notes)
+        self.journal.write("command", arguments=arguments, asked=asked, sdk=sdk, **result, **notes)
         return result
 
-    async def start(self, *arguments, network: Path | None = None, **streams) -> asyncio.subprocess.Process:
+    async def start(
+        self, *arguments, network: Path | None = None, sdk: bool = False, **streams
+    ) -> asyncio.subprocess.Process:
+        program = ["node", SDK_CLIENT] if sdk else [self.tallyline]
         arguments = [*map(str, arguments), "--network", network or self.network_file, "--json"]
-        return await asyncio.create_subprocess_exec(self.tallyline, *arguments, cwd=self.folder, **streams)
+        return await asyncio.create_subprocess_exec(*program, *arguments, cwd=self.folder, **streams)
+
+    def network_with(self, name: str, **roles: list[dict] | None) -> Path:
+        """A copy of the network file, with these changes to each member of a role, or with the role out of reach."""
+        file, ports = tomllib.loads(self.network_file.read_text()), itertools.count(1)
+        for role, changes in roles.items():
+            for index, member in enumerate(file[role]):
+                nowhere = {"address": f"127.0.0.1:{next(ports)}", "http": f"http://127.0.0.1:{next(ports)}"}
+                member |= changes[index] if changes else {key: nowhere[key] for key in nowhere.keys() & member.keys()}
+        tables = [("", {key: value for key, value in file.items() if not isinstance(value, list)})]
+        tables += [(f"[[{role}]]", member) for role, own in file.items() if isinstance(own, list) for member in own]
+        lines = [[head, *(f"{key} = {json.dumps(value)}" for key, value in table.items())] for head, table in tables]
+        (self.folder / f"{name}.toml").write_text("\n".join(itertools.chain(*lines)) + "\n")
+        return self.folder / f"{name}.toml"
+
+    @cached_property
+    def offline(self) -> Path:
+        """With this, a wallet gets its allowance and saves its payment, and can send it nowhere."""
+        return self.network_with("offline", validators=None, gateways=None, archives=None)
 
 
 def encoded(payment: Payment) -> str:

@@ -35,8 +35,9 @@ class EveryCheckCanFail(unittest.TestCase):
 
     def test_each_spoiled_record_has_a_new_finding(self):
         true = pickle.loads(self.saved)
+        before = {name: set(check.run(true)) for name, check in CHECKS.items()}
         for name, spoil in SPOILERS:
             with self.subTest(spoil.__name__):
                 spoiled = pickle.loads(self.saved)
                 spoil(spoiled)
-                self.assertTrue(set(CHECKS[name].run(spoiled)) - set(CHECKS[name].run(true)))
+                self.assertTrue(set(CHECKS[name].run(spoiled)) - before[name])

@@ -4,7 +4,7 @@ import unittest
 from pathlib import Path
 
 from .. import journal
-from ..protocol import proof
+from ..protocol import proof, signatures
 from ..protocol.bounds import Quorum, Timing
 from ..protocol.network import Network
 from ..protocol.wire import Refused
@@ -29,10 +29,16 @@ class Vectors(unittest.TestCase):
 
     def test_receipts_and_proofs_of_death(self):
         network = Network.load(VECTORS / "network.toml")
-        for case in cases("proofs.jsonl"):
+        for case in cases("proofs.jsonl") + cases("packed.jsonl"):
             file = bytes.fromhex(case["bytes"])
             with self.subTest(case["name"]):
                 if "error" in case["expect"]:
                     self.assertRaises(Refused, proof.verify, network, file)
                 elif file[36:37] != EVIDENCE:
                     self.assertEqual(proof.verify(network, file).payment.id, case["expect"]["id"])
+
+    def test_signatures(self):
+        for case in cases("signatures.jsonl"):
+            key, hashed, signature = (bytes.fromhex(case[field]) for field in ("key", "digest", "signature"))
+            with self.subTest(case["name"]):
+                self.assertEqual(signatures.holds(key, case["label"].encode(), hashed, signature), case["holds"])

@@ -1,27 +1,18 @@
-"""For each check, ways to spoil a true record that it must catch."""
+"""Spoilers of what payers, readers, auditors and banks saw."""
 
 import base64
 from dataclasses import replace
 
-from ..check import CHECKS, History
-from ..check.history import Fault
-from ..journal import SECOND
-from ..protocol.log import Stamp
-from ..protocol.proof import Endorsement, Vote
-
-SPOILERS = []
-
-
-def caught_by(check: str):
-    def register(spoil):
-        SPOILERS.append((check, spoil))
-        return spoil
-
-    return register
+from ...check import CHECKS, History
+from ...check.history import Fault
+from ...journal import SECOND
+from ...protocol.log import Stamp
+from ...protocol.proof import Endorsement, Vote
+from .registry import caught_by
 
 
 def sent(h: History, kind: str) -> dict:
-    return next(event for event in h.events["sent"] if event["kind"] == kind)
+    return next(e for e in h.events["sent"] if e["kind"] == kind and e["at"] > h.events["started"][0]["at"])
 
 
 def receipts(h: History) -> list[dict]:

@@ -1,0 +1,182 @@
+"""The product's wallet and the SDK's: what they say and do when payments go wrong, and when they are lied to."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from ..protocol.payment import Payment
+from ..protocol.proof import Death, Endorsement, Refund
+from .clocks import TOLERANCE
+from .history import History
+from .liveness import circumstances, deadline_for, outages
+from .registry import SLOW, STUCK, check
+
+
+def _commands(h: History, action: str | None = None) -> list[dict]:
+    return [c for c in h.events["command"] if "purse" in c and action in (None, c["action"])]
+
+
+def _name(command: dict) -> str:
+    folder = command["arguments"][command["arguments"].index("--wallet") + 1]
+    return f"{folder} ({command['action']}{', ' + command['trick'] if 'trick' in command else ''})"
+
+
+def _by_payer(h: History) -> dict[str, list[Payment]]:
+    payments = defaultdict(list)
+    for payment in (h.ledger.payments | h.confirmed).values():
+        payments[str(payment.payer)].append(payment)
+    return payments
+
+
+def _paid_out(h: History, payments: list[Payment]) -> list[Payment]:
+    return [payment for payment in payments if payment.id in h.confirmed and payment.payee != payment.payer]
+
+
+def _is_dead(h: History, line: dict, own: list[Payment], by: int) -> bool:
+    """Going by its range, since a payment that every validator refused is in no log."""
+    start, end = line["offset"], line["offset"] + line["amount"]
+    rivals = [p for p in own if p.id != line["id"] and max(start, p.offset) < min(end, p.end)]
+    against = {v for rival in rivals for v, time in h.ledger.votes.get(rival.id, {}).items() if time <= by + TOLERANCE}
+    return len(against | h.unreliable) >= h.quorum.fatal
+
+
+@check("wallet")
+def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
+    payments = _by_payer(h)
+    for command in _commands(h):
+        for line in command["lines"]:
+            if line.get("state") == "confirmed" and line["id"] not in h.confirmed:
+                yield f"{_name(command)} calls {line['id']} confirmed"
+            if line.get("state") == "dead" and not _is_dead(h, line, payments[command["purse"]], command["at"]):
+                yield f"{_name(command)} calls {line['id']} dead"
+        if command["action"] == "pay" and command["code"] == 0:
+            paid = {
+                p.id for p in _paid_out(h, payments[command["purse"]]) if p.reference.decode() == command["reference"]
+            }
+            if not paid or {line["id"] for line in command["lines"]} - paid:
+                yield f"{_name(command)} says that it paid {command['reference']}"
+
+
+@check("P8")
+def a_bill_is_paid_anew_only_when_its_payment_is_dead(h: History):
+    payments, bills = _by_payer(h), defaultdict(dict)
+    for purse in h.events["purse"]:
+        for p in payments[purse["account"]]:
+            line = {"id": p.id, "offset": p.offset, "amount": p.amount, "issued_at": p.issued_at}
+            bills[purse["account"], p.reference.hex() if p.payee != p.payer else ""][p.id] = line
+    for command in _commands(h, "list"):
+        for line in command["lines"]:
+            bills[command["purse"], line["reference"]].setdefault(line["id"], line)
+    forgotten = {command["purse"]: command["at"] for command in _commands(h, "restore")}
+    for (account, reference), lines in bills.items():
+        attempts = sorted(lines.values(), key=lambda line: line["issued_at"]) if reference else []
+        for old, new in zip(attempts, attempts[1:]):
+            # A wallet that comes back from its key cannot know of a payment that reached nobody.
+            unknown = old["id"] not in h.ledger.payments and old["issued_at"] < forgotten[account] < new["issued_at"]
+            if old["id"] in h.confirmed or not (unknown or _is_dead(h, old, payments[account], new["issued_at"])):
+                yield f"{account} signed {new['id']} for a bill while {old['id']} could still pay it"
+
+
+@check("wallet")
+def a_cancel_says_who_won(h: History):
+    """One that nobody raced must win, and one that came after the receipt must lose."""
+    for command in (command for command in _commands(h, "cancel") if "id" in command):
+        states = [line["state"] for line in command["lines"] if line["id"] == command["id"]]
+        if command["code"] == 0 and (command["id"] in h.confirmed or states != ["dead"]):
+            yield f"{_name(command)} succeeded, with {states}"
+        if "expect" in command and states != [command["expect"]]:
+            yield f"{_name(command)} ended with {states}, and not {command['expect']}: {command['error']}"
+
+
+@check("wallet")
+def a_wallet_never_cancels_unasked(h: History):
+    asked = {command["purse"] for action in ("cancel", "reclaim") for command in _commands(h, action)}
+    for command in _commands(h, "list"):
+        if command["purse"] not in asked and any(line["payee"] == line["payer"] for line in command["lines"]):
+            yield f"{_name(command)} has a cancel of its own accord"
+
+
+@check("P8")
+def a_wallet_ends_with_its_funds_less_what_it_paid(h: History):
+    """So cancels and reclaims got back all that was due, and no more. A race may leave some contested."""
+    payments, last = _by_payer(h), {c["purse"]: c for c in _commands(h, "balance") if c.get("last")}
+    for purse in (purse for purse in h.events["purse"] if purse["account"] not in h.markets):
+        left = purse["funds"] - sum(payment.amount for payment in _paid_out(h, payments[purse["account"]]))
+        command = last.get(purse["account"], {"lines": []})
+        spendable = [line["spendable"] for line in command["lines"]]
+        if not spendable or spendable[0] > left or (command["exact"] and spendable[0] < left):
+            yield f"{purse['name']} ends with {command['lines']}, and should have {left}"
+
+
+@check("P8")
+def a_wallets_proofs_hold_and_a_refund_is_of_nothing_paid(h: History):
+    payments, proofs = _by_payer(h), h.events["wallet's proof"]
+    for event in proofs:
+        proof = h.verified(event["proof"])
+        if not isinstance(proof, Refund if event["refund"] else (Endorsement, Death)):
+            yield f"the wallet's proof for {event['id']} does not hold"
+        elif not event["refund"] and proof.payment.id != event["id"]:
+            yield f"the wallet's proof for {event['id']} is of {proof.payment.id}"
+        elif event["refund"]:
+            said = {x for line in event["lines"] for p in line["points"] for x in range(p["start"], p["end"])}
+            paid = _paid_out(h, payments[str(proof.payer)])
+            if said != proof.points or any(p.offset <= x < p.end for p in paid for x in said):
+                yield f"`verify` gives {event['lines']}, and the rule gives {len(proof.points)} unpaid points"
+    if h.has("wallets") and not any(event["refund"] for event in proofs):
+        yield "no wallet gave a refund proof"
+
+
+@check("wallet")
+def a_wallet_among_liars_alone_concludes_nothing(h: History):
+    """It was shown no true proof, so its payment is still open, even if it has in fact gone through."""
+    for command in (command for command in _commands(h) if command.get("hopeless")):
+        states = [line["state"] for line in command["lines"]]
+        if command["code"] == 0 if command["action"] == "pay" else states != ["pending"]:
+            yield f"{_name(command)} exited with {command['code']}, and says {states}"
+
+
+@check("wallet", STUCK)
+def the_liars_were_heard(h: History):
+    """Otherwise outlasting them would show nothing."""
+    played = {(event["payer"], event["trick"]) for event in h.events["shown"]}
+    for command in _commands(h, "pay"):
+        if "trick" in command and (command["purse"], command["trick"]) not in played:
+            yield f"{_name(command)} never met its trick"
+    for account in h.markets:
+        if not any(event["account"] == account for event in h.events["false taking"]):
+            yield f"the till of {account} never asked the lying archive"
+    if h.markets and not (played and h.events["false status"]):
+        yield "no wallet asked a lying gateway and a lying archive"
+
+
+@check("wallet")
+def a_till_that_is_lied_to_shows_each_real_sale_once(h: History):
+    for account, lines in h.markets.items():
+        real = Counter(id for id, p in h.confirmed.items() if str(p.payee) == account and p.payer != p.payee)
+        shown = Counter(line["id"] for line in lines)
+        yield from (f"{account} showed {id} {shown[id]} times" for id in (shown - real) + (real - shown))
+
+
+def timed(h: History) -> Iterator[tuple[dict, int]]:
+    """Each `pay` that had a working route and was not killed. Node's own start is not the SDK's time."""
+    for command in h.events["command"]:
+        if (command.get("timed") or "bill" in command) and command["code"] >= 0:
+            own = command["sdk"] and command["lines"]
+            yield command, own[0]["elapsed_ms"] * 1000 if own else command["at"] - command["asked"]
+
+
+def _is_crowded_out(h: History, command: dict) -> bool:
+    """By an attacker at its own address who holds every seat for strangers. P4 excludes that route, and no other."""
+    idle = [flood for flood in h.events["flood"] if flood["kind"] == "idle"]
+    met = any(flood["start"] < command["at"] and command["asked"] < flood["end"] for flood in idle)
+    return met and "--direct" in command["arguments"] and not command.get("afar")
+
+
+@check("P4", SLOW)
+def a_wallets_payment_takes_a_second_at_most(h: History):
+    """The whole command, through gateways that hang, die or lie, or with none."""
+    excused = outages(h)
+    for command, took in timed(h):
+        due = command["at"] - took
+        if command["at"] > deadline_for(due, excused) and not (_is_crowded_out(h, command) and command["code"] == 0):
+            how = command.get("trick") or ("direct" if "--direct" in command["arguments"] else "by gateway")
+            yield f"`pay` ({how}) took {took // 1000} ms to exit with {command['code']} {circumstances(h, due)}"

@@ -1,0 +1,187 @@
+"""Disks that fill up or go bad."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from ..protocol.network import Network
+from ..record.http import call, gauge
+from .rig import Node, Rig, wait_until
+
+OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
+COMPLAINT = re.compile("cannot mend|is damaged")
+PATIENCE_S = 10
+
+
+class SmallDisk:
+    """A tmpfs over a node's `data`, in a mount namespace of its own, so that it needs no privilege."""
+
+    def __init__(self, rig: Rig, node: Node):
+        self.node = node
+        argv = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", OWN_DISK.format(node.data)]
+        self.holder = rig.spawn(f"disk-of-{node}", argv, stdout=subprocess.PIPE)
+        if not self.holder.stdout.readline():
+            raise RuntimeError(f"a full disk needs user namespaces: see {rig.folder}/logs/disk-of-{node}.log")
+        self.inside = ["nsenter", f"--target={self.holder.pid}", "--user", "--mount", "--preserve-credentials"]
+        self.folder = Path(f"/proc/{self.holder.pid}/root{node.data}")
+        subprocess.run(["cp", "-a", f"{node.data}/.", self.folder], check=True)
+        self.argv, node.argv = node.argv, self.inside + node.argv
+
+    def _resize(self, size: int) -> None:
+        subprocess.run([*self.inside, "mount", "-o", f"remount,size={size}", self.node.data], check=True)
+
+    def fill(self) -> None:
+        """To the last byte. Shrinking it first saves memory."""
+        self._resize(shutil.disk_usage(self.folder).used + 2**24)
+        with contextlib.suppress(OSError), open(self.folder / "ballast", "wb", buffering=0) as ballast:
+            while True:
+                ballast.write(bytes(2**16))
+
+    def release_what_is_reserved(self) -> None:
+        for file in filter(Path.is_file, self.folder.rglob("*")):
+            os.truncate(file, file.stat().st_size)
+
+    def make_room(self) -> None:
+        os.unlink(self.folder / "ballast")
+        self._resize(2**32)
+
+    def leave(self) -> None:
+        subprocess.run(["cp", "-a", f"{self.folder}/.", f"{self.node.data}.new"], check=True)
+        shutil.rmtree(self.node.data)
+        os.rename(f"{self.node.data}.new", self.node.data)
+        self.node.argv = self.argv
+        self.holder.terminate()
+
+
+def _progress(rig: Rig, node: Node) -> float | None:
+    """A figure that grows while the node takes on new payments. Heartbeats may go on in space that was reserved."""
+    if node.role == "archive":
+        return asyncio.run(call("GET", f"{node.http}/v1/status", timeout_s=1)).body.get("confirmed")
+    return asyncio.run(gauge(rig.nodes[f"validator-{node.index}"].http, "tallyline_validator_stamps_total"))
+
+
+def _has_stopped(rig: Rig, node: Node) -> bool:
+    if node.role == "bank":
+        return not node.is_ready()
+    before = _progress(rig, node)
+    time.sleep(1)
+    return _progress(rig, node) in (before, None)
+
+
+def fill(rig: Rig, nodes: list[Node]) -> None:
+    """Under load. Afterwards they are killed, so that whatever they kept only in memory is lost."""
+    with rig.fault("full disk", nodes):
+        rig.kill(nodes)
+        disks = [SmallDisk(rig, node) for node in nodes]
+        rig.start(nodes)
+        started = wait_until(lambda: all(node.is_ready() for node in nodes), PATIENCE_S)
+        for disk in disks:
+            if disk.node.role in ("archive", "bank"):  # They would take minutes to use up what they have reserved.
+                rig.signal([disk.node], signal.SIGSTOP)
+                wait_until(disk.node.is_frozen)
+                disk.release_what_is_reserved()
+            disk.fill()
+            rig.signal([disk.node], signal.SIGCONT)
+        for node in nodes:
+            stopped = wait_until(lambda: _has_stopped(rig, node), PATIENCE_S)
+            rig.journal.write("full disk", nodes=[str(node)], started=started, stopped=stopped, alive=node.is_alive())
+        for disk in disks:
+            disk.make_room()
+        running = [node for node in nodes if node.is_alive()]
+        if not wait_until(lambda: all(node.is_ready() or not node.is_alive() for node in running), PATIENCE_S):
+            rig.journal.write("not back", nodes=list(map(str, running)), kind="room was made")
+        rig.kill(nodes)
+        for disk in disks:
+            disk.leave()
+        rig.start(nodes)
+
+
+class Damage:
+    """One bit of a payment in a node's log. A payment starts with four bytes of the network's id."""
+
+    def __init__(self, rig: Rig, node: Node, like: "Damage | None" = None):
+        self.rig, self.node = rig, node
+        start = like.bytes if like else Network.load(rig.network).id[:4]
+        self.file = next(file for file in sorted(Path(node.data).glob("*.log")) if start in file.read_bytes())
+        content = self.file.read_bytes()
+        self.at = content.find(start, 0 if like else len(content) // 2)
+        self.bytes = content[self.at : self.at + 100]
+        with self.file.open("r+b") as file:
+            file.seek(self.at + 20)
+            file.write(bytes([self.bytes[20] ^ 1]))
+
+    def is_mended(self) -> bool:
+        return any(self.bytes in file.read_bytes() for file in Path(self.node.data).glob("*.log"))
+
+
+def _read_until(rig: Rig, validator: Node, condition) -> bool:
+    """A reader takes its whole log, and has nobody else to ask for the bodies."""
+    validators = tomllib.loads(rig.network.read_text())["validators"]
+    text = rig.network.read_text()
+    for port, address in enumerate(re.findall(r'^address = "(.*)"', text, re.MULTILINE), 1):
+        if address != validators[validator.index]["address"]:
+            text = text.replace(f'"{address}"', f'"127.0.0.1:{port}"')
+    (network := rig.folder / f"only-{validator}.toml").write_text(text)
+    reader = rig.spawn("reader-of-damage", [rig.tallyline, "follow", "--network", network, "--summary", "--no-resend"])
+    met = wait_until(condition, PATIENCE_S)
+    reader.terminate()
+    return met
+
+
+def damage(rig: Rig, validator: Node, running: bool) -> None:
+    """The witness's copy is good, so the entry must be mended once it is read, at the start or by a reader."""
+    with rig.fault("damaged entry", [validator]):
+        rig.kill([validator])
+        if running:  # Afresh, or it would serve the entry from memory and never see the damage.
+            rig.start([validator])
+            wait_until(validator.is_ready, PATIENCE_S)
+        hurt = Damage(rig, validator)
+        if not running:
+            rig.start([validator])
+        mended = _read_until(rig, validator, hurt.is_mended)
+        rig.journal.write("damage", nodes=[str(validator)], mendable=True, mended=mended, named=False)
+
+
+def damage_beyond_repair(rig: Rig, validator: Node, witness: Node, wiped: bool) -> None:
+    """The witness's entry is damaged, and the validator's either is too or is gone. Somebody must say so."""
+    pair = [validator, witness]
+    rig.retired.update(map(str, pair))
+    rig.kill(pair)
+    logs = {file: file.stat().st_size for file in (rig.folder / "logs" / f"{node}.log" for node in pair)}
+    hurt = Damage(rig, witness)
+    if wiped:
+        rig.wipe([validator])
+    else:
+        Damage(rig, validator, like=hurt)
+    rig.start(pair)
+
+    def is_named() -> bool:
+        return any(COMPLAINT.search(file.read_bytes()[size:].decode()) for file, size in logs.items())
+
+    named = _read_until(rig, validator, is_named)
+    rig.journal.write("damage", nodes=list(map(str, pair)), mendable=False, mended=hurt.is_mended(), named=named)
+    rig.kill(pair)
+
+
+def damage_what_is_derived(rig: Rig, archive: Node, bank: Node) -> None:
+    """Every file of an index and of a bank's books. The archive must mend itself; the bank's operator has to help."""
+    books = Path(bank.data) / "books"
+    with rig.fault("damaged index", [archive, bank]):
+        rig.kill([archive, bank])
+        for file in filter(Path.is_file, [*Path(archive.data).glob("index/**/*"), *books.rglob("*")]):
+            with file.open("r+b") as opened:
+                if start := opened.read(2**16).rstrip(b"\0"):
+                    opened.seek(len(start) // 2)
+                    opened.write(bytes([start[len(start) // 2] ^ 1]))
+        rig.start([archive, bank])
+        wait_until(lambda: not bank.is_alive(), 2)
+        rig.kill([bank])
+        shutil.rmtree(books)
+        rig.start([bank])

@@ -1,0 +1,71 @@
+"""A true receipt taken apart, so that it can be put together wrongly, as a file or for a link."""
+
+import base64
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from ...protocol.network import Network
+from ...protocol.payment import Payment
+from ...protocol.proof import DEATH, RECEIPT, decode_vote
+from ...protocol.signatures import MerklePath
+from ...protocol.wire import Decoder, decode, integer, listed
+
+
+class Part(NamedTuple):
+    place: bytes
+    bundle: bytes
+    votes: list[bytes]
+
+
+@dataclass
+class Pieces:
+    network: Network
+    payment: Payment
+    parts: list[Part]
+
+    @staticmethod
+    def of(network: Network, receipt: str) -> "Pieces":
+        def part(d: Decoder, payment: Payment) -> Part:
+            (signature, path), place = d.with_bytes(lambda d: (d.raw(64), MerklePath.decode(d)))
+            bundle = path.root(payment.leaf(signature))
+            return Part(place, bundle, d.list(lambda d: d.with_bytes(lambda d: decode_vote(network, bundle, d))[1]))
+
+        def whole(d: Decoder) -> Pieces:
+            payment = Payment.decode(network, d)
+            return Pieces(network, payment, d.list(lambda d: part(d, payment)))
+
+        return decode(base64.b64decode(receipt)[37:], whole)
+
+    def _with_votes(self, votes: list[bytes]) -> "Pieces":
+        return replace(self, parts=[self.parts[0]._replace(votes=votes)])
+
+    def one_vote_short(self) -> "Pieces":
+        return self._with_votes(self.parts[0].votes[: self.network.quorum.alpha - 1])
+
+    def one_voter_many_times(self) -> "Pieces":
+        return self._with_votes(self.parts[0].votes[:1] * self.network.quorum.n)
+
+    def one_vote_forged(self) -> "Pieces":
+        first, *rest = self.parts[0].votes[: self.network.quorum.alpha]
+        return self._with_votes([first[:-20] + bytes([first[-20] ^ 1]) + first[-19:], *rest])
+
+    def claiming(self, payment: Payment) -> "Pieces":
+        """Another payment, over the same votes."""
+        return replace(self, payment=payment)
+
+    def _endorsement(self) -> bytes:
+        return self.payment.encode() + listed([part.place + listed(part.votes) for part in self.parts])
+
+    def _file(self, kind: int, content: bytes) -> str:
+        return base64.b64encode(b"TLY1" + self.network.id + integer(kind) + content).decode()
+
+    def receipt(self) -> str:
+        return self._file(RECEIPT, self._endorsement())
+
+    def as_the_death_of(self, payment: Payment) -> str:
+        return self._file(DEATH, payment.encode() + listed([self._endorsement()]))
+
+    def batch(self) -> bytes:
+        certificates = listed([part.bundle + listed(part.votes) for part in self.parts])
+        places = listed([integer(number) + part.place for number, part in enumerate(self.parts)])
+        return certificates + listed([bytes.fromhex(self.payment.id) + places])

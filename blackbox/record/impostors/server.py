@@ -1,0 +1,45 @@
+"""Listening on loopback, and the least of HTTP."""
+
+import asyncio
+import base64
+import contextlib
+import json
+import re
+
+from ...protocol.network import Network
+from ...protocol.payment import Payment
+from ...protocol.wire import decode
+
+_SERVERS: list[asyncio.Server] = []
+
+
+async def listen(serve) -> str:
+    """Runs `serve(reader, writer)` for each connection until the process ends, and returns the address."""
+
+    async def quietly(reader, writer):
+        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
+            await serve(reader, writer)
+
+    _SERVERS.append(await asyncio.start_server(quietly, "127.0.0.1", 0))
+    return f"127.0.0.1:{_SERVERS[-1].sockets[0].getsockname()[1]}"
+
+
+async def request(network: Network, reader: asyncio.StreamReader) -> tuple[str, Payment | None]:
+    """Its path, and the payment that it posts, if any."""
+    head = (await reader.readuntil(b"\r\n\r\n")).decode()
+    length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)
+    body = json.loads(await reader.readexactly(int(length[1]))) if length and int(length[1]) else {}
+    content = base64.b64decode(body.get("payment", ""))
+    return head.split()[1], decode(content, lambda d: Payment.decode(network, d)) if content else None
+
+
+def head(status: int, kind: str) -> bytes:
+    return f"HTTP/1.1 {status} -\r\nContent-Type: {kind}\r\nConnection: close\r\n\r\n".encode()
+
+
+def respond(writer: asyncio.StreamWriter, status: int, body: dict) -> None:
+    if status == 200:
+        writer.write(head(status, "application/json") + json.dumps(body).encode())
+    else:
+        problem = {"status": status, "title": "-", "detail": "-", "retry": False} | body
+        writer.write(head(status, "application/problem+json") + json.dumps(problem).encode())

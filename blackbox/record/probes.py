@@ -1,0 +1,113 @@
+"""Questions that need no fault, asked once the books are closed, so that they can help nobody to catch up."""
+
+import asyncio
+import base64
+import json
+
+from ..journal import json_lines
+from ..protocol.signatures import SecretKey
+from .customer import Customer, ask_bank
+from .http import call
+from .impostors.forgery import Pieces
+from .session import Session, encoded
+
+RECEIPTS = 6
+CATCH_UP_S, QUIET_S = 30, 1.5
+
+
+async def run(session: Session) -> None:
+    await asyncio.gather(
+        _read_from_the_start(session),
+        _send_nonsense(session),
+        _pin_other_keys(session),
+        *(_handle_receipts(session, archive) for archive in range(len(session.network.archives))),
+    )
+
+
+async def _read_from_the_start(session: Session) -> None:
+    """A reader that starts now, with its horizon where the recording began. All but its payments is kept."""
+    options = ["follow", "--from", session.began, "--no-resend", "--payee", Customer(session).account]
+    process = await session.start(*options, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL)
+    events, loop = [], asyncio.get_running_loop()
+    deadline, caught_up = loop.time() + CATCH_UP_S, False
+    try:
+        async with asyncio.timeout_at(deadline) as limit:
+            async for line in process.stdout:
+                for event in json_lines(line.decode()):
+                    news = event["event"] != "past_perfect"
+                    events += [event] * news
+                    if (caught_up and news) or (not caught_up and not news and event["timestamp"] > session.until):
+                        caught_up = True
+                        limit.reschedule(min(deadline, loop.time() + QUIET_S))
+    except TimeoutError:
+        process.kill()
+    await process.communicate()
+    session.journal.write("historian", horizon=session.began, caught_up=caught_up, events=events)
+
+
+async def _send_nonsense(session: Session) -> None:
+    network, sent = session.network, session.confirmed[0]
+    content, account = sent.encode(), str(sent.payer)
+    not_payments = [b"", content[:-1], content + b"\0", b"\xff" * 300, content[:4] + b"\xff\xff\x7f" + content[5:]]
+    bodies = [b"", b"{", b"\xff\xfe", b"[]", b"{}", b"[" * 100_000, b" " * 300_000 + b"{}"]
+
+    def bad(field: str, values: list) -> list[bytes]:
+        return bodies + [json.dumps({field: value}).encode() for value in [None, 7, "!", *values]]
+
+    texts = [base64.b64encode(each).decode() for each in not_payments]
+    posts = [(f"{url}/v1/payments", "payment") for url in network.gateways]
+    posts += [(f"{url}/v1/payments/lookup", "payment") for url in network.archives]
+    posts += [(f"{url}/v1/receipts", "proof") for url in network.archives]
+    requests = [("POST", url, body) for url, field in posts for body in bad(field, texts)]
+    paths = ["payments/zz", f"payments/{sent.id[:-2]}/receipt", f"payments/{sent.id}/receipt?packed=maybe", "bundles/0"]
+    paths += ["validators/9999/log", "validators/-1/log", "validators/0/log?from=x", "banks/99999/feed", "nothing"]
+    paths += [f"accounts/{account}/payments?{query}" for query in ("direction=up", "direction=outgoing&cursor=%ff")]
+    paths += ["accounts/0:00/incoming", f"accounts/{account}/incoming?cursor=-", "banks/0/feed?cursor=x"]
+    requests += [("GET", f"{url}/v1/{path}", None) for url in network.archives for path in paths]
+    bank = f"{network.banks[sent.payer.bank]}/v1/accounts"
+    amounts = ["-1", "1.5", "1e3", "", str(2**64)]
+    requests += [("PUT", f"{bank}/{account}/deposits/nonsense", body) for body in bad("amount", amounts)]
+    strangers = ["0:zz", "x", f"9999:{sent.payer.key.hex()}", f"{sent.payer.bank}:{'00' * 32}"]
+    requests += [(method, f"{bank}/{name}", None) for method in ("GET", "PUT") for name in strangers]
+    requests += [("DELETE", url, None) for url in (posts[0][0], posts[-1][0], f"{bank}/{account}")]
+    for method, url, body in requests:
+        answer = await call(method, url, body, session.tokens[sent.payer.bank] if url.startswith(bank) else None)
+        session.journal.write("nonsense", request=f"{method} {url} {body and body[:60]}", **vars(answer))
+
+
+async def _pin_other_keys(session: Session) -> None:
+    def others(urls: list) -> list[dict]:
+        return [{"link_key": SecretKey().public.hex()} for _ in urls]
+
+    network = session.network
+    file = session.network_with("other-keys", validators=others(network.validators), archives=others(network.archives))
+    for source in ("validators", "archive-0"):
+        await session.command("audit", "--from", source, network=file, step="other keys")
+
+
+async def _handle_receipts(session: Session, archive: int) -> None:
+    """Packed ones, checked also with a network file whose addresses have changed; then posted back, true and false."""
+    url, file = f"{session.network.archives[archive]}/v1", session.folder / f"packed-{archive}.receipt"
+    moved = session.network_with(f"moved-{archive}", validators=None, gateways=None, archives=None, banks=None)
+    honest = [payment for payment in session.confirmed if payment.payer != payment.payee]
+    for payment in honest[:: len(honest) // RECEIPTS + 1]:
+        plain = await call("GET", f"{url}/payments/{payment.id}/receipt")
+        packed = await call("GET", f"{url}/payments/{payment.id}/receipt?packed=true")
+        session.journal.write("packed", id=payment.id, plain=plain.body.get("proof"), packed=packed.body.get("proof"))
+        if plain.status == packed.status == 200:
+            file.write_bytes(base64.b64decode(packed.body["proof"]))
+            await session.command("verify", file, network=moved, step="unspoiled")
+            await _post(session, url, Pieces.of(session.network, plain.body["proof"]), packed.body["proof"])
+    await asyncio.sleep(1)
+    session.journal.write("positions", archive=archive, **vars(await call("GET", f"{url}/positions")))
+    for payee in {str(payment.payee) for payment in honest[:: len(honest) // RECEIPTS + 1]}:
+        await ask_bank(session, payee)
+
+
+async def _post(session: Session, url: str, true: Pieces, packed: str) -> None:
+    unsent = (await Customer(session).open(1)).sign(true.payment.payee, 0, 1)
+    forgeries = [true.one_vote_short(), true.one_voter_many_times(), true.one_vote_forged(), true.claiming(unsent)]
+    for proof, holds in [(true.receipt(), True), (packed, True), *((each.receipt(), False) for each in forgeries)]:
+        session.journal.write("posted", holds=holds, **vars(await call("POST", f"{url}/receipts", {"proof": proof})))
+    answer = await call("POST", f"{url}/payments/lookup", {"payment": encoded(unsent)})
+    session.journal.write("never sent", **vars(answer))

@@ -1,0 +1,72 @@
+"""A wallet of the product's, or of the TypeScript SDK's, whose every command is recorded under its account."""
+
+import asyncio
+import shutil
+
+from ..protocol.signatures import SecretKey
+from .customer import Customer, ask_bank
+from .session import RETRY_AFTER_S, Session
+
+FUNDS = 100_000
+
+
+class Purse:
+    def __init__(self, session: Session, name: str, sdk: bool):
+        self.session, self.sdk = session, sdk
+        self.name = f"purses/{'sdk' if sdk else 'cli'}-{name}"
+        # Signs with the same key, as a second device would.
+        self.owner = Customer(session, SecretKey())
+        self.account = str(self.owner.account)
+
+    async def open(self) -> "Purse":
+        self._write_key(f'bank = {self.owner.account.bank}\nsecret = "{self.owner.key.seed.hex()}"\n')
+        await self.owner.open(FUNDS)
+        self.session.journal.write("purse", account=self.account, name=self.name, funds=FUNDS)
+        await self.wallet("restore")
+        return self
+
+    def copy(self) -> str:
+        shutil.copytree(self.session.folder / self.name, self.session.folder / f"{self.name}-copy")
+        return f"{self.name}-copy"
+
+    def lose_all_but_the_key(self) -> None:
+        folder = self.session.folder / self.name
+        key = (folder / "key.toml").read_text()
+        shutil.rmtree(folder)
+        self._write_key(key)
+
+    def _write_key(self, text: str) -> None:
+        folder = self.session.folder / self.name
+        folder.mkdir(parents=True)
+        (folder / "key.toml").touch(0o600)
+        (folder / "key.toml").write_text(text)
+
+    async def _run(self, *arguments, folder: str | None = None, **notes) -> dict:
+        options = ["--wallet", folder or self.name]
+        return await self.session.command(*arguments, *options, sdk=self.sdk, purse=self.account, **notes)
+
+    async def wallet(self, action: str, *arguments, **notes) -> dict:
+        return await self._run("wallet", action, *arguments, action=action, **notes)
+
+    async def pay(self, payee, amount: int, reference: str, patience_s: int = 10, direct=False, **notes) -> bool:
+        terms = ["--to", payee, "--amount", amount, "--reference", reference, "--timeout-s", patience_s]
+        terms += ["--direct"] if direct else []
+        return (await self._run("pay", *terms, action="pay", reference=reference, **notes))["code"] == 0
+
+    async def insist(self, *bill, **notes) -> None:
+        while not await self.pay(*bill, **notes):
+            await asyncio.sleep(RETRY_AFTER_S)
+
+    async def save(self, payee, amount: int, reference: str) -> dict:
+        """Leaves the wallet with a payment that nobody has been sent, and returns its line of `wallet list`."""
+        while True:
+            await self.pay(payee, amount, reference, 1, network=self.session.offline)
+            for line in (await self.wallet("list"))["lines"]:
+                if line["reference"] == reference.encode().hex():
+                    return line
+
+    async def close(self, exact: bool = True) -> None:
+        """`exact` unless its owner raced two payments, which may leave money contested."""
+        await self.wallet("list", last=True)
+        await self.wallet("balance", last=True, exact=exact)
+        await ask_bank(self.session, self.account, last=True)

@@ -1,0 +1,93 @@
+"""Owners of real wallets whose payments do not simply go through. Each story has a new account."""
+
+import asyncio
+import base64
+import itertools
+
+from .customer import Customer
+from .purse import Purse
+from .session import Session
+
+BILL, AMOUNT = "the bill", 100
+ARCHIVES_HEAR_S = 1
+STORY_EVERY_S = {False: 1.0, True: 2.5}  # Node is slow to start.
+
+
+class SecondThoughts:
+    def __init__(self, session: Session, sdk: bool):
+        self.session, self.sdk = session, sdk
+        self.payee = Customer(session).account
+        self.purses: list[tuple[Purse, bool]] = []
+        stories = [self.cancel, self.overtaken, self.cancel_too_late, self.cancel_in_a_race]
+        # The SDK has no way to reclaim a range for which it knows no payment.
+        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.lose_it]))
+
+    async def open(self) -> None:
+        pass
+
+    async def run(self) -> None:
+        await self.session.every(STORY_EVERY_S[self.sdk], self._next)
+
+    async def close(self) -> None:
+        for purse, exact in self.purses:
+            await purse.close(exact)
+
+    async def _next(self, _due: int) -> None:
+        number, story = next(self.stories)
+        purse = await Purse(self.session, f"{story.__name__}-{number}", self.sdk).open()
+        await purse.insist(self.payee, 5, "an earlier bill")
+        saved = await purse.save(self.payee, AMOUNT, BILL)
+        await story(purse, saved)
+        await self._ask_for_proofs(purse, saved["id"])
+        if story != self.cancel_in_a_race:
+            await purse.insist(self.payee, AMOUNT, BILL, owed=True)
+        else:  # The vote may have split, and then this must go on waiting.
+            await purse.pay(self.payee, AMOUNT, BILL, 1)
+        await purse.insist(self.payee, 5, "a later bill", owed=True)
+        self.purses.append((purse, story != self.cancel_in_a_race))
+
+    async def cancel(self, purse: Purse, saved: dict) -> None:
+        """A payment that nobody has seen. The cancel is cut short once, as by a crash."""
+        await purse.wallet("cancel", saved["id"], timeout_s=self.session.random.uniform(0.005, 0.05))
+        await purse.wallet("cancel", saved["id"], id=saved["id"], expect="dead")
+
+    async def overtaken(self, purse: Purse, saved: dict) -> None:
+        """Another device spends the middle of its range. The rest is to be reclaimed, and no more."""
+        rival = purse.owner.sign(self.payee, saved["offset"] + 20, 30, reference=b"a rival")
+        self.session.announce(rival, "honest")
+        await self.session.deliver(rival)
+        await purse.wallet("resume")
+        await asyncio.sleep(ARCHIVES_HEAR_S)
+        await purse.wallet("restore")  # It asks for this, once it has seen a payment that it did not make.
+        for _ in range(2):
+            await purse.wallet("reclaim")
+
+    async def cancel_too_late(self, purse: Purse, saved: dict) -> None:
+        """The payment went through, and this copy of the wallet never heard."""
+        await purse.insist(self.payee, AMOUNT, BILL, folder=purse.copy())
+        await purse.wallet("cancel", saved["id"], id=saved["id"], expect="confirmed")
+
+    async def cancel_in_a_race(self, purse: Purse, saved: dict) -> None:
+        async def pay(folder: str) -> None:
+            await asyncio.sleep(self.session.random.uniform(0, 0.01))
+            await purse.wallet("resume", "--timeout-s", 3, folder=folder)
+
+        await asyncio.gather(pay(purse.copy()), purse.wallet("cancel", saved["id"], "--timeout-s", 3, id=saved["id"]))
+
+    async def lose_it(self, purse: Purse, saved: dict) -> None:
+        """A later payment goes through, and then all but the key is lost, so nobody knows what the range was for."""
+        later = purse.owner.sign(self.payee, saved["offset"] + AMOUNT, 30, reference=b"from another device")
+        self.session.announce(later, "honest")
+        await self.session.deliver(later)
+        await asyncio.sleep(ARCHIVES_HEAR_S)
+        purse.lose_all_but_the_key()
+        await purse.wallet("restore")
+        await purse.wallet("reclaim")
+
+    async def _ask_for_proofs(self, purse: Purse, id: str) -> None:
+        for refund in () if self.sdk else ([], ["--refund"]):
+            file = self.session.folder / f"{purse.name}.proof"
+            if (await purse.wallet("proof", id, file, *refund))["code"] == 0:
+                verdict = await self.session.command("verify", file, step="unspoiled")
+                proof = base64.b64encode(file.read_bytes()).decode()
+                self.session.journal.write("wallet's proof", id=id, refund=bool(refund), proof=proof, **verdict)
