@@ -35,6 +35,12 @@ class Purse:
         shutil.rmtree(folder)
         self._write_key(key)
 
+    def flip_a_bit(self) -> None:
+        file = max((self.session.folder / self.name).rglob("*.log"), key=lambda file: file.stat().st_size)
+        content = bytearray(file.read_bytes())
+        content[self.session.random.randrange(len(content.rstrip(b"\0")))] ^= 1
+        file.write_bytes(content)
+
     def _write_key(self, text: str) -> None:
         folder = self.session.folder / self.name
         folder.mkdir(parents=True)

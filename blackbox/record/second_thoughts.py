@@ -19,8 +19,8 @@ class SecondThoughts:
         self.payee = Customer(session).account
         self.purses: list[tuple[Purse, bool]] = []
         stories = [self.cancel, self.overtaken, self.cancel_too_late, self.cancel_in_a_race]
-        # The SDK has no way to reclaim a range for which it knows no payment.
-        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.lose_it]))
+        # The SDK cannot reclaim a range for which it knows no payment, and promises nothing of a damaged journal.
+        self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.lose_it, self.damage_it]))
 
     async def open(self) -> None:
         pass
@@ -83,6 +83,15 @@ class SecondThoughts:
         purse.lose_all_but_the_key()
         await purse.wallet("restore")
         await purse.wallet("reclaim")
+
+    async def damage_it(self, purse: Purse, _saved: dict) -> None:
+        """The bill is paid, and then a bit flips in the wallet's files. It may refuse to go on, but not pay again."""
+        await purse.insist(self.payee, AMOUNT, BILL)
+        await asyncio.sleep(ARCHIVES_HEAR_S)
+        purse.flip_a_bit()
+        if not await purse.pay(self.payee, AMOUNT, BILL):
+            purse.lose_all_but_the_key()
+            await purse.wallet("restore")
 
     async def _ask_for_proofs(self, purse: Purse, id: str) -> None:
         for refund in () if self.sdk else ([], ["--refund"]):
