@@ -74,3 +74,20 @@ findings were mended. The second's last ten minutes, 33,000 runs, found nothing.
   address near 2⁶⁴.
 - **An abort.** fjall sizes an allocation from the end of a table's file before it checks the checksum. Footers are now
   [checked first](damaged-stores.md), and the index is rebuilt.
+
+## After the stores were mended
+
+Ten minutes each, on one core of a very busy machine, with no finding in these runs.
+
+| Target | What it reaches | Thousands of runs |
+|---|---|---|
+| `pem_files` | A certificate and a key for HTTPS, as text and as what it encodes | 3,667 |
+| `config_files` | As above, key files included | 2,131 |
+| `tables` | Any writes, then damage, then more writes, against a model | 15 |
+| `bank_files`, `wallet_files` | As above | 21, 47 |
+| `archive_files`, `archive_rows` | As above | 11, 12 |
+
+- The first run of `pem_files` found that a refusal quoted the line that did not parse. In a file that holds both certificate and key,
+  that can be the key. The test is in `crates/service/tests/http.rs`.
+- libFuzzer starts with short inputs and lengthens them as runs go by. At 30 runs a second they were still 4 to 6 bytes long after
+  a minute, too short to say where to do damage. `fuzz/run` now allows long inputs from the start.
