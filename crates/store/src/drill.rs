@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 pub type Damage = (u8, u8, u16, u16);
 
 /// What a folder held.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     root: PathBuf,
     files: Vec<File>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct File {
     path: PathBuf,
     /// Without the zeros at the end, of which a store may have set aside megabytes.

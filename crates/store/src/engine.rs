@@ -17,6 +17,8 @@ use std::path::{Path, PathBuf};
 
 use lsm_tree::checksum::ChecksummedWriter;
 
+pub(crate) const JOURNAL: &str = "0.jnl";
+
 /// A footer is a table of contents, and then its checksum, its place and its length.
 const TRAILER_BYTES: u64 = 38;
 const MAX_CONTENTS_BYTES: u64 = 4096;
@@ -57,7 +59,7 @@ fn check_database(folder: &Path) -> Blamed<()> {
     for name in ["version", "lock", "keyspaces/0"] {
         blame(folder.join(name), |path| fs::metadata(path))?;
     }
-    blame(folder.join("0.jnl"), check_blank)?;
+    blame(folder.join(JOURNAL), check_blank)?;
     let list =
         |path: &Path| fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
     blame(folder.join("keyspaces"), list)?

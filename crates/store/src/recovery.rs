@@ -45,6 +45,18 @@ pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
     Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term })
 }
 
+/// Whether a log of one segment has a note of its length, and is that long. Unlike [`recover`], which would take damage
+/// for a torn tail and drop all that follows, this leaves the records as they are.
+pub(crate) fn reaches_its_note(disk: &dyn Disk) -> Result<bool> {
+    disk.sync()?;
+    let names = disk.list()?;
+    let noted = Mark::recover(disk, &names, "owed")?.value;
+    let Some(id) = names.iter().filter_map(|name| SegmentId::parse(name)).max() else { return Ok(false) };
+    let last = Segment::open(disk, id)?;
+    (id.first..noted.min(last.next())).try_for_each(|number| last.read(number).map(drop))?;
+    Ok((1..=last.next()).contains(&noted))
+}
+
 fn drop_torn_tail(last: &Segment) -> Result<()> {
     let mut next = last.last_header()?.map_or(0, |header| header.synced).max(last.id.first);
     // Syncing is not enough: pages whose fsync failed in an earlier run can read back whole and yet

@@ -107,6 +107,37 @@ fn a_refusal_is_repeated_at_the_next_start() {
     }
 }
 
+/// A till's numbers cannot be had again, so whatever is left of them must stay for whoever can mend it.
+#[test]
+fn a_refusal_leaves_the_log_as_it_was() {
+    let scratch = scratch();
+    let folder = scratch.path().join("tables");
+    let (_, files) = (history(&folder), Snapshot::take(&folder));
+    for damage in files.flips(|path| path.starts_with("log")).into_iter().chain(files.losses()) {
+        files.restore(&[damage]);
+        let before = Snapshot::take(&folder.join("log"));
+        if Tables::open(&folder, LAYOUT).is_err() {
+            assert!(Snapshot::take(&folder.join("log")) == before, "{damage:?}");
+        }
+    }
+}
+
+#[test]
+fn a_folder_in_the_earlier_layout_is_told_from_a_damaged_one_and_left_alone() {
+    let scratch = scratch();
+    let (earlier, damaged) = (scratch.path().join("earlier"), scratch.path().join("damaged"));
+    let database = fjall::Database::builder(&earlier).worker_threads(1).open().unwrap();
+    database.keyspace("left", Default::default).unwrap().insert([0], [1]).unwrap();
+    drop(database);
+    history(&damaged);
+    std::fs::remove_dir_all(damaged.join("log")).unwrap();
+
+    let before = Snapshot::take(scratch.path());
+    let refusals = [earlier, damaged].map(|folder| Tables::open(&folder, LAYOUT).err().unwrap());
+    assert!(Snapshot::take(scratch.path()) == before);
+    assert!(matches!(refusals, [TablesError::EarlierLayout, TablesError::Damaged(_)]), "{refusals:?}");
+}
+
 #[test]
 fn what_a_crash_leaves_is_not_damage() {
     let scratch = scratch();

@@ -10,6 +10,9 @@ pub enum TablesError {
     /// The files do not hold what was written. Retrying cannot help.
     #[error("{0}")]
     Damaged(String),
+    /// A version that kept its writes in fjall's journal made the folder, and can still open it.
+    #[error("an earlier version made the folder")]
+    EarlierLayout,
     /// Another process has them open, and may soon be done.
     #[error("the folder is in use by another process")]
     InUse,

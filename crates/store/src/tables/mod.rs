@@ -4,7 +4,8 @@
 //! cover each record's place, and stays in memory. A checkpoint ingests those rows into fjall and empties the log.
 //!
 //! A log alone cannot tell a damaged end from a write that a crash cut short. So before a write returns, the log's length
-//! is also noted beside it. A log that is shorter than its note has lost a write that someone may have acted on.
+//! is also noted beside it. A log that is shorter than its note has lost a write that someone may have acted on,
+//! and is refused as it stands.
 //!
 //! The folder is made under another name, so if it is there, every part of it must be.
 
@@ -22,6 +23,8 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::batch::Batch;
 pub use self::error::TablesError;
+use crate::engine::JOURNAL;
+use crate::recovery::reaches_its_note;
 use crate::segment::MAX_RECORDS;
 use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, sync_folders};
 
@@ -29,6 +32,7 @@ type Result<T> = std::result::Result<T, TablesError>;
 /// The rows of one table that have changed since the last checkpoint. `None` hides an older value.
 type Recent = BTreeMap<Slice, Option<Slice>>;
 
+const LOG: &str = "log";
 /// The head of each record of a batch but the last. What a peer sends can make a batch longer than one record.
 const CONTINUED: &[u8] = b"+";
 
@@ -59,16 +63,11 @@ impl Tables {
         if is_vacant(folder)? {
             create(folder, layout)?;
         }
-        let mut log = open_log(folder)?;
+        let mut log = open_log(check(folder)?)?;
         let recent = replay(&mut log, layout)?;
-        if log.owed() == 0 || log.next() < log.owed() {
-            return Err(TablesError::Damaged("the log of its latest writes is cut short or gone".into()));
-        }
-        if let Some(file) = find_damage(folder)? {
-            return Err(TablesError::Damaged(format!("{} is missing or fails its check", file.display())));
-        }
-        // What a killed predecessor wrote may be neither durable nor noted, and is about to be shown.
+        // What a killed predecessor wrote or named may be neither durable nor noted, and is about to be shown.
         sync_folders(folder)?;
+        fs::File::open(folder.join(".."))?.sync_all()?;
         log.owe(log.next())?;
 
         let database = open_database(folder, layout)?;
@@ -137,6 +136,23 @@ impl Tables {
     }
 }
 
+/// Refuses a folder that cannot be believed, before anything in it is changed. Returns its log's folder, locked.
+fn check(folder: &Path) -> Result<RealDisk> {
+    let cut_short = || TablesError::Damaged("the log of its latest writes is cut short or gone".into());
+    if !folder.join(LOG).try_exists()? {
+        let has_journaled = find_damage(folder)? == Some(folder.join(JOURNAL));
+        return Err(if has_journaled { TablesError::EarlierLayout } else { cut_short() });
+    }
+    let disk = RealDisk::open(folder.join(LOG))?;
+    if !reaches_its_note(&disk)? {
+        return Err(cut_short());
+    }
+    match find_damage(folder)? {
+        Some(file) => Err(TablesError::Damaged(format!("{} is missing or fails its check", file.display()))),
+        None => Ok(disk),
+    }
+}
+
 /// Applies every whole batch, and drops the start of one that a crash cut short.
 fn replay(log: &mut Log, layout: Layout) -> Result<Vec<Recent>> {
     let (mut recent, mut batch, mut whole) =
@@ -175,18 +191,17 @@ fn create(folder: &Path, layout: Layout) -> Result<()> {
     }
     if is_vacant(folder)? {
         // Numbers start at 1, so that a note of 0 is one that was lost.
-        let mut log = open_log(&draft)?;
+        let mut log = open_log(RealDisk::open(draft.join(LOG))?)?;
         log.reset(1).and_then(|()| log.owe(1))?;
         keyspaces(&open_database(&draft, layout)?, layout)?;
         sync_folders(&draft)?;
         fs::rename(&draft, folder)?;
     }
-    fs::remove_dir(&workshop)?;
-    Ok(fs::File::open(workshop.parent().expect("it has a name"))?.sync_all()?)
+    Ok(fs::remove_dir(&workshop)?)
 }
 
-fn open_log(folder: &Path) -> Result<Log> {
-    Ok(Log::open(Arc::new(RealDisk::open(folder.join("log"))?), Options { segment_bytes: u64::MAX })?)
+fn open_log(disk: RealDisk) -> Result<Log> {
+    Ok(Log::open(Arc::new(disk), Options { segment_bytes: u64::MAX })?)
 }
 
 fn open_database(folder: &Path, layout: Layout) -> fjall::Result<Database> {
