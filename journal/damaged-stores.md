@@ -45,9 +45,15 @@ Every 16 MiB, one write also waits for the checkpoint. Reads do not. A real bank
 | | On damage |
 |---|---|
 | Archive | Rebuilds its index and carries on, whether a start or a later read finds it. Once a run, and never for an error that a client's cursor could cause. |
-| Bank | Stops, and says to remove `books`. They could be rebuilt unasked, but a bank's operator should know that its disk rots. |
+| Bank | Stops, and says to move `books` aside. They could be rebuilt unasked, but a bank's operator should know that its disk rots. |
 | Till | Fails. Its numbers cannot be had again. |
+
+**A second reading** found that refusing did harm of its own. The log was opened before its note was looked at, so one flipped bit in a
+header cut off every later write, and only then was the folder refused. It is now read first, and left as it is. Three messages were
+wrong too. A folder in the earlier layout was called damaged. A damaged purse said to empty its folder, which holds the key. And a
+bank with a damaged mirror said to empty its data folder, which held the only whole copy of its orders.
 
 **Left.** A whole folder put back from an old copy is consistent, so a till cannot notice it. A block is checked only when it is
 read or merged. Power cuts are tested through the real programs, but none of those runs is long enough to reach a checkpoint; a
-checkpoint cut short is tested by putting files back. Books and tills in the earlier layout are refused as damaged.
+checkpoint cut short is tested by putting files back. Books and tills in the earlier layout are refused, not converted. fjall does not say why a
+merge failed, so one that fails on a full disk is taken for damage, and costs an archive a rebuild.

@@ -1,5 +1,7 @@
 //! Why a bank stops.
 
+use std::path::PathBuf;
+
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
 use tallyline_store::TablesError;
@@ -15,9 +17,18 @@ pub enum Error {
     #[error("the books cannot be read or written: {0}")]
     Books(TablesError),
     #[error(
-        "the books are damaged: {0}; remove the `books` folder and start again, and the bank rebuilds them from its orders and the archives"
+        "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its orders and the archives"
     )]
     DamagedBooks(String),
+    #[error(
+        "the books are in an earlier version's layout, and were left as they are; move the `books` folder aside and start again, and the bank rebuilds them from its orders and the archives"
+    )]
+    EarlierBooks,
+    #[error(
+        "record {number} of the orders in {} is damaged; if their other copy is whole, move this one aside and start again",
+        folder.display()
+    )]
+    DamagedOrders { folder: PathBuf, number: u64 },
     #[error("the log of orders cannot be read or written: {0}")]
     Orders(#[from] tallyline_store::Error),
     #[error("the bank's disk cannot be trusted: {0}")]
@@ -32,6 +43,7 @@ impl From<TablesError> for Error {
     fn from(error: TablesError) -> Self {
         match error {
             TablesError::Damaged(how) => Self::DamagedBooks(how),
+            TablesError::EarlierLayout => Self::EarlierBooks,
             error => Self::Books(error),
         }
     }

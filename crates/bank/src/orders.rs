@@ -4,7 +4,7 @@
 //! others. So any one copy may be lost or rolled back. The first record names the bank and its network, so
 //! that another's money is never taken for this one's.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tallyline_protocol::{BankIndex, NetworkId, wire};
@@ -17,7 +17,12 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 
 pub struct Orders {
     /// At least one, and all alike.
-    copies: Vec<Log>,
+    copies: Vec<Replica>,
+}
+
+struct Replica {
+    folder: PathBuf,
+    log: Log,
 }
 
 impl Orders {
@@ -33,40 +38,56 @@ impl Orders {
                 log.append(&wire::encode(&owner), &[])?;
                 log.sync()?;
             }
-            if log.reader().head(0)? != wire::encode(&owner) {
+            let copy = Replica { folder: folder.to_owned(), log };
+            if copy.record(0)? != wire::encode(&owner) {
                 return Err(Error::Inconsistent("it belongs to another bank, or another network"));
             }
-            copies.push(log);
+            copies.push(copy);
         }
-        let longest = copies.iter().max_by_key(|log| log.next()).expect("a bank has a data folder").reader();
-        for log in &mut copies {
-            let last = log.next() - 1;
-            if log.reader().head(last)? != longest.head(last)? {
+        let lengths: Vec<_> = copies.iter().map(|copy| copy.log.next()).collect();
+        let longest = (0..copies.len()).max_by_key(|&copy| lengths[copy]).expect("a bank has a data folder");
+        for (copy, &length) in lengths.iter().enumerate() {
+            if copies[copy].record(length - 1)? != copies[longest].record(length - 1)? {
                 return Err(Error::Inconsistent("its orders and their mirror have gone different ways"));
             }
-            for number in log.next()..longest.next() {
-                log.append(&longest.head(number)?, &[])?;
+            for number in length..lengths[longest] {
+                let record = copies[longest].record(number)?;
+                copies[copy].log.append(&record, &[])?;
             }
-            log.sync()?;
+            copies[copy].log.sync()?;
         }
         Ok(Self { copies })
     }
 
     /// How many orders there are.
     pub fn count(&self) -> u64 {
-        self.copies[0].next() - 1
+        self.copies[0].log.next() - 1
     }
 
     /// The order that had `earlier` orders before it.
-    pub fn read(&self, earlier: u64) -> Result<Order, StoreError> {
-        let number = earlier + 1;
-        wire::decode(&self.copies[0].reader().head(number)?).map_err(|_| StoreError::Corrupt { number })
+    pub fn read(&self, earlier: u64) -> Result<Order, Error> {
+        let (copy, number) = (&self.copies[0], earlier + 1);
+        wire::decode(&copy.record(number)?).map_err(|_| copy.damaged(number))
     }
 
     /// Makes an order durable in every copy.
     pub fn append(&mut self, order: &Order) -> Result<(), StoreError> {
-        self.copies
-            .iter_mut()
-            .try_for_each(|log| log.append(&wire::encode(order), &[]).and_then(|_| log.sync()))
+        self.copies.iter_mut().try_for_each(|Replica { log, .. }| {
+            log.append(&wire::encode(order), &[]).and_then(|_| log.sync())
+        })
+    }
+}
+
+impl Replica {
+    fn record(&self, number: u64) -> Result<Vec<u8>, Error> {
+        match self.log.reader().head(number) {
+            Err(StoreError::Corrupt { .. }) => Err(self.damaged(number)),
+            record => Ok(record?.into()),
+        }
+    }
+
+    /// It names the folder, since an operator who cleared the other would lose every deposit.
+    fn damaged(&self, number: u64) -> Error {
+        Error::DamagedOrders { folder: self.folder.clone(), number }
     }
 }

@@ -253,10 +253,32 @@ async fn a_bank_refuses_books_with_a_damaged_write_or_footer_and_says_how_to_reb
         let outcome =
             tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
         let Ok(Err(refusal @ Error::DamagedBooks(_))) = outcome else { panic!("{folder}: {outcome:?}") };
-        assert!(refusal.to_string().contains("remove the `books` folder"));
+        assert!(refusal.to_string().contains("move the `books` folder aside"));
         rig.restart_without(&[&books]).await;
         assert_eq!(rig.standing(0).await.unwrap(), before);
     }
+}
+
+/// Emptying the other copy would lose every deposit.
+#[tokio::test]
+async fn a_bank_names_the_copy_of_its_orders_that_is_damaged() {
+    let mut rig = Rig::start().await;
+    let before = rig.standing(0).await.unwrap();
+    let copies = [rig.config.data.join("orders"), rig.config.mirror.clone()];
+    for (damaged, whole) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
+        rig.deposit(0, &format!("{}", *damaged == copies[0]), 1, TOKEN).await.unwrap();
+        rig.stop().await;
+        let path = std::fs::read_dir(damaged).unwrap().next().unwrap().unwrap().path();
+        let mut log = std::fs::read(&path).unwrap();
+        // In the first record, after its header.
+        log[41] ^= 1;
+        std::fs::write(path, log).unwrap();
+        let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+        let names = |folder: &Path| refusal.contains(folder.to_str().unwrap());
+        assert!(names(damaged) && !names(whole) && !refusal.contains("empty"), "{refusal}");
+        rig.restart_without(&[damaged]).await;
+    }
+    assert_eq!(rig.standing(0).await.unwrap().deposited, before.deposited + 2);
 }
 
 #[tokio::test]

@@ -32,7 +32,11 @@ pub enum Error {
     #[error(transparent)]
     Key(#[from] ConfigError),
     #[error("the purse cannot be read or written: {0}")]
-    Purse(#[from] tallyline_store::Error),
+    Purse(#[source] tallyline_store::Error),
+    #[error(
+        "entry {0} of the purse is damaged; keep this folder, copy key.toml to an empty one, and restore the wallet there"
+    )]
+    DamagedPurse(u64),
     #[error("the purse's disk failed; open the wallet again to learn what was saved")]
     Stopped,
     #[error("the till cannot be read or written: {0}")]
@@ -41,12 +45,27 @@ pub enum Error {
         "the till is damaged: {0}; a new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
     )]
     DamagedTill(String),
+    #[error(
+        "the till is in an earlier version's layout, and was left as it is; move it aside. A new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
+    )]
+    EarlierTill,
+}
+
+impl From<tallyline_store::Error> for Error {
+    fn from(error: tallyline_store::Error) -> Self {
+        match error {
+            // The log's own advice is to empty the folder, which here holds the key.
+            tallyline_store::Error::Corrupt { number } => Self::DamagedPurse(number),
+            error => Self::Purse(error),
+        }
+    }
 }
 
 impl From<TablesError> for Error {
     fn from(error: TablesError) -> Self {
         match error {
             TablesError::Damaged(how) => Self::DamagedTill(how),
+            TablesError::EarlierLayout => Self::EarlierTill,
             error => Self::Till(error),
         }
     }

@@ -18,6 +18,7 @@ use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Incoming};
 use tallyline_service::api::bank::Standing;
 use tallyline_service::api::text::Base64;
+use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
     Courier, CourierOptions, Error, Full, Outcome, Route, Submission, Till, Wallet, WalletOptions,
 };
@@ -179,6 +180,20 @@ async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
     timeout(PATIENCE, requests.wait_for(|&requests| requests > 1)).await.unwrap().unwrap();
     let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
     assert_eq!(*taking.paid.receipt.payment(), events[0].0);
+}
+
+#[tokio::test]
+async fn a_damaged_purse_does_not_have_its_owner_delete_the_key() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let mut log =
+        Log::open(Arc::new(RealDisk::open(folder.path().join("purse")).unwrap()), Default::default())
+            .unwrap();
+    log.append(b"\xff is no entry", &[]).and_then(|_| log.sync()).unwrap();
+    drop(log);
+    let opened = Wallet::open(&folder, Arc::new(sample.network.clone()), Default::default()).await;
+    let refusal = opened.err().unwrap().to_string();
+    assert!(refusal.contains("copy key.toml") && !refusal.contains("empty this"), "{refusal}");
 }
 
 #[tokio::test]
