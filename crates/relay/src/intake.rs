@@ -210,6 +210,7 @@ impl Line {
         if lane.is_empty() {
             self.turns.push_back(waiting.origin);
         }
+        self.cadence.note_payment(waiting.since);
         lane.push_back(waiting);
         self.waiting += 1;
     }

@@ -1,5 +1,6 @@
 //! The dispatcher against model validators, in virtual time. Every receipt is verified as a wallet would.
 
+mod cadence;
 mod faults;
 mod load;
 mod model;
