@@ -85,12 +85,14 @@ impl Memory {
     ) -> Outcome {
         let mut outcome = Outcome { stamp: None, earlier: Vec::new(), refusals: Vec::new() };
         let (mut exclusions, mut stamped) = (Exclusions::default(), false);
+        let keys: Vec<_> = bundle.payments().iter().map(|paid| self.salt.key(&paid.terms.payer)).collect();
+        self.ranges.warm(&keys);
         for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
             let terms = &payment.terms;
             let claimed = if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
                 Err(Refusal::Early)
             } else {
-                self.ranges.claim(self.salt.key(&terms.payer), terms)
+                self.ranges.claim(keys[index], terms)
             };
             let Err(refusal) = claimed else {
                 stamped = true;

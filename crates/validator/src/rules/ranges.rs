@@ -4,6 +4,8 @@
 //! gives the same table. The table is sharded so that neither growing a shard nor copying one into the log
 //! holds up a seal for long.
 
+use std::hint::black_box;
+
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Account, Domain, Offset, Range, RangeSet, SecretKey, Terms};
@@ -80,6 +82,14 @@ impl Ranges {
 
     pub(super) fn accounts(&self) -> usize {
         self.shards.iter().map(|shard| shard.compact.len() + shard.scattered.len()).sum()
+    }
+
+    /// Brings these accounts into the processor's cache. The table is far larger than that, and the waits for memory
+    /// overlap only in a loop that does nothing else.
+    pub(super) fn warm(&self, keys: &[AccountKey]) {
+        let shards: Vec<_> = keys.iter().map(|&key| &self.shards[self.index(key)].compact).collect();
+        black_box(shards.iter().map(|shard| shard.len()).sum::<usize>());
+        black_box(shards.iter().zip(keys).filter(|(shard, key)| shard.contains_key(key)).count());
     }
 
     /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
