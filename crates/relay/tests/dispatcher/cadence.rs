@@ -2,7 +2,7 @@
 
 use tallyline_relay::Options;
 
-use crate::world::World;
+use crate::world::{World, scramble};
 
 const SECONDS: u64 = 8;
 /// The round trip to a quorum, with the relay's own work.
@@ -25,15 +25,10 @@ fn feed(mut arriving: impl FnMut(u64) -> usize) -> (f64, u64) {
     (per_s, median_ms)
 }
 
-/// Whether something happens that does so in one of `one_in` tries, with no pattern.
-fn chance(seed: u64, one_in: u64) -> bool {
-    let mixed = (seed + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    ((mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32).is_multiple_of(one_in)
-}
-
 #[test]
 fn payments_at_random_share_the_networks_budget() {
-    let (per_s, _) = feed(|at_ms| (0..8).filter(|slot| chance(8 * at_ms + slot, 10)).count());
+    let (per_s, _) =
+        feed(|at_ms| (0..8).filter(|slot| scramble(8 * at_ms + slot).is_multiple_of(10)).count());
     assert!(per_s <= 15.0);
 }
 
@@ -42,7 +37,8 @@ fn payments_at_random_share_the_networks_budget() {
 fn a_couriers_run_makes_one_bundle_and_does_not_wait() {
     for (per_ms, every_ms) in [(8, 77), (8, 85), (64, 80)] {
         let in_run = |at_ms| if at_ms % every_ms < 64 / per_ms { per_ms as usize } else { 0 };
-        let (per_s, median_ms) = feed(|at_ms| in_run(at_ms) + usize::from(chance(at_ms, 125)));
+        let (per_s, median_ms) =
+            feed(|at_ms| in_run(at_ms) + usize::from(scramble(at_ms).is_multiple_of(125)));
         assert!(per_s <= 15.0 && median_ms <= 10);
     }
 }

@@ -262,3 +262,9 @@ impl World {
         self.events.insert((Timestamp(self.now.0 + delay_us), self.scheduled), event);
     }
 }
+
+/// A number with no pattern, and always the same one for a seed.
+pub fn scramble(seed: u64) -> u64 {
+    let mixed = (seed + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32
+}
