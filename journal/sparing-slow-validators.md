@@ -46,6 +46,8 @@ validators whose witnesses it holds. And it stalls rather than slows, taking out
 - At first anyone who was late was spared, on the guess that in good times nobody is. On those hosts somebody always was: in the reference run, with no fault, 59 validators each
   missed over 1% of the payments, and the worst 23%. That bought nothing, and within the hour would have cost holes and memory. Now nobody is spared while 130 of 150 are prompt. With 29
   out the rule is the one that was measured. **With none out it has not been run at 150 validators on separate machines.**
+- That was not enough. When over 20 were late at random, a bundle still passed over all that it could, and then needed every one of the rest. While 130 answer at all, a validator
+  is now spared only if a bundle has waited 180 ms for it. See [many small gateways](small-gateways.md#sparing-on-a-guess).
 - A distant validator is judged against its own quickest answer.
 
 No check is weakened: a receipt is still a quorum of validators who each checked every signature.

@@ -71,6 +71,11 @@ impl Peer {
         self.connected
     }
 
+    /// How long its oldest unanswered bundle has waited.
+    pub fn waited(&self, now: Timestamp) -> Duration {
+        self.unanswered.front().map_or(Duration::ZERO, |oldest| now.since(oldest.at))
+    }
+
     pub fn strain(&self, now: Timestamp) -> Strain {
         match self.unanswered.front() {
             _ if !self.connected || !self.is_trusted(now) => Strain::Stopped,

@@ -8,6 +8,10 @@
 //! Sparing costs holes in the validator's ranges, and slack. So it waits until the prompt validators are little
 //! more than a quorum, and then spares only those who are late. At the first sign that a bundle needs them after
 //! all, they are sent it.
+//!
+//! A bundle that passes over all that it can needs every one of the rest, where it could have taken the quickest.
+//! When validators are late at random, that is far slower. So while there is a choice, an estimate is not enough:
+//! a validator is spared only if it is plainly late now.
 
 use std::cmp::Reverse;
 
@@ -21,6 +25,8 @@ use crate::speed::Strain;
 
 /// Nobody is spared while the prompt exceed a quorum by one in this many of the votes that it can do without.
 const COMFORT: usize = 3;
+/// With fewer votes to spare than this, taking the quickest is little better than needing all.
+const LEAST_CHOICE: usize = 3;
 
 impl Dispatcher {
     /// Chooses who is not sent a new bundle. Those who have stopped are sent it as usual, but not counted on.
@@ -36,8 +42,13 @@ impl Dispatcher {
             }
         }
         let quorum = self.network.quorum().size();
-        if willing - behind.len() >= quorum + (self.peers.len() - quorum).div_ceil(COMFORT) {
+        let comfort = (self.peers.len() - quorum).div_ceil(COMFORT);
+        if willing - behind.len() >= quorum + comfort {
             return;
+        }
+        if willing >= quorum + comfort.max(LEAST_CHOICE) {
+            let plainly_late = ms(self.options.spare_after_ms) * 3 / 2;
+            behind.retain(|&(_, validator)| self.peers[validator].waited(now) >= plainly_late);
         }
         behind.sort_unstable();
         behind.truncate(willing.saturating_sub(quorum));

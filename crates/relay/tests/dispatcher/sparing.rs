@@ -1,10 +1,12 @@
 //! Validators that cannot keep up, when a quorum can do without only some of them.
 
+use std::time::Duration;
+
 use tallyline_protocol::wire::Refusal;
-use tallyline_relay::Measure;
+use tallyline_relay::{Measure, Options};
 
 use crate::model::Conduct;
-use crate::world::World;
+use crate::world::{World, scramble};
 
 /// Of eleven, the first is frozen, and the next three can do three quarters of 4,000 payments a second.
 fn uneven() -> World {
@@ -35,6 +37,33 @@ fn a_few_who_are_late_miss_nothing_while_plenty_are_prompt() {
     world.stream(1, 600);
     world.expect_confirmed(800, 110);
     assert!(world.validators.iter().all(|model| model.payments_received == 800));
+}
+
+#[test]
+fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_quorum() {
+    let mut world = World::among(150, 150, Options::default());
+    world.validators.iter_mut().for_each(|model| model.round_trip_ms += 18);
+    for at_ms in 0..4000 {
+        for (index, model) in (0..).zip(&mut world.validators) {
+            let (one_in, longest_ms) = if index % 7 == 0 { (100, 350) } else { (50, 100) };
+            let luck = scramble(150 * at_ms + index);
+            if luck.is_multiple_of(one_in) {
+                let stall = Duration::from_millis(scramble(luck) % longest_ms);
+                model.free_at = model.free_at.max(world.now + stall);
+            }
+        }
+        world.stream(1, 1);
+    }
+    world.expect_confirmed(4000, 75 + 160);
+    assert!(spared(&world) < 5 * world.bundles().len());
+}
+
+#[test]
+fn forty_slow_validators_take_turns_though_none_is_down() {
+    let mut world = World::among(150, 150, Options::default());
+    world.validators[..40].iter_mut().for_each(|model| model.cost_us = 1250);
+    world.stream(1, 5000);
+    world.expect_confirmed(5000, 350);
 }
 
 #[test]
