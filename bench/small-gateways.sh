@@ -15,7 +15,8 @@ trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$dir"' EXIT
 mkdir "$dir/saved"
 
 "$lab" plan --dir "$dir/net" --validators "$validators" --gateways "$gateways" --archives 0 --base-port "${PORT:-21000}" \
-    --on validator=127.0.0.1 --on gateway=127.0.0.1 --set validator.retention_s=10 >/dev/null
+    --on validator=127.0.0.1 --on gateway=127.0.0.1 --set validator.retention_s=10 \
+    --set "validator.tuning.verify_threads=${VERIFY_THREADS:-4}" >/dev/null
 jq -n "[{at_s: 0, kind: \"slow\", delay_ms: $delay_ms, validators: [range($validators)]} | select(.delay_ms > 0)]" \
     >"$dir/faults.json"
 start=$(($(date +%s) + ${LEAD_S:-14}))
