@@ -56,7 +56,9 @@ second, which is the whole of the figure for `forged-churn`.
 
 **Seats were first come, first served, and given before the key was seen.** Now each listed key has eight of its own,
 and a witness has none for strangers. In a full room, the address with the most seats gives up its quietest; among equals
-only one that has been quiet for 2 s goes. HTTP uses the same rule. Handshakes have their own thread. Lock-outs are
+only one that has been quiet for 300 ms goes. That was 2 s, as it still is for HTTP, until a wallet at the address of an `idle` flood
+was seen to need 1.6 to 1.8 s to pay directly. It now took 45 to 198 ms, in 31 payments on a busy machine. An attacker there who
+keeps its links busy still keeps that wallet out. Handshakes have their own thread. Lock-outs are
 shown by tests, not by the table, whose honest links were open before the flood.
 
 **The kernel held megabytes for each deaf client.** Strangers' unsent bytes are now capped at 128 KiB. Peak TCP memory

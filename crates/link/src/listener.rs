@@ -29,6 +29,9 @@ const MAX_STRANGERS: usize = 4096;
 const STRANGER_WINDOW_BYTES: usize = 64 << 10;
 /// The same where nobody is listed, and so the heavy senders are strangers too.
 const OPEN_WINDOW_BYTES: usize = 512 << 10;
+/// Three heartbeats, so no link that follows a log is idle. A wallet that finds the room full of idlers waits this
+/// long for a seat, and must still be paid within its second.
+const STRANGER_IDLE: Duration = Duration::from_millis(300);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
 const LINKS_A_LISTED_KEY: usize = 8;
@@ -86,7 +89,7 @@ impl Listener {
             acceptor: tls::server(identity).into(),
             max_frame,
             listed: guests.listed.into_iter().map(own_seats).collect(),
-            strangers: Seats::new(guests.strangers),
+            strangers: Seats::idle_after(guests.strangers, STRANGER_IDLE),
             window_bytes: if is_for_anyone { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES },
             home: Handle::current(),
             links,

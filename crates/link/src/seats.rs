@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// Twenty heartbeats: no link that follows a log is quiet for so long.
+/// A request may wait this long for its answer, with nothing sent either way.
 const IDLE: Duration = Duration::from_secs(2);
 
 /// Room for a fixed number of connections. One address gets at most a quarter of it, except loopback, which
