@@ -56,9 +56,7 @@ second, which is the whole of the figure for `forged-churn`.
 
 **Seats were first come, first served, and given before the key was seen.** Now each listed key has eight of its own,
 and a witness has none for strangers. In a full room, the address with the most seats gives up its quietest; among equals
-only one that has been quiet for 300 ms goes. That was 2 s, as it still is for HTTP, until a wallet at the address of an `idle` flood
-was seen to need 1.6 to 1.8 s to pay directly. It now took 45 to 198 ms, in 31 payments on a busy machine. An attacker there who
-keeps its links busy still keeps that wallet out. Handshakes have their own thread. Lock-outs are
+only one that has been quiet for 300 ms goes. HTTP uses the same rule, with 2 s. Handshakes have their own thread. Lock-outs are
 shown by tests, not by the table, whose honest links were open before the flood.
 
 **The kernel held megabytes for each deaf client.** Strangers' unsent bytes are now capped at 128 KiB. Peak TCP memory
@@ -105,7 +103,7 @@ The older build also lacks other changes of the same day.
   strangers too, and lowering it was not tried.
 - A gateway holds a frame of up to 1 MB for each of its 4,096 links.
 - **An attacker at a wallet's own address delays its direct payments.** The check from outside found 1.6 to 1.8 s under `idle`, against 58 to 77 ms from another
-  address. The wallet waits for a seat to have been quiet for 2 s. A shorter wait would beat that flood, but not one that sends a frame now and then, and nothing else
+  address. The wallet waited for a seat to have been quiet for 2 s. With 300 ms, 31 payments took 45 to 198 ms. That beats this flood, but not one that sends a frame now and then, and nothing else
   tells the two clients apart. So P4 now states the limit. Payments through gateways were not delayed.
 - More than 256 addresses, each with a busy link, still keep other strangers from a validator. Listed keys get in.
 - Strangers share one budget for signatures, so forgers slow wallets that go straight to validators. Not measured.
