@@ -10,7 +10,7 @@ pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8
 
 pub const SCENARIOS: [Scenario; 13] = [
     Scenario::new("ordinary", &[]),
-    // 800 payments a second each. A relay cuts 15 bundles a second of an even stream, and 18 to 24 of bursts.
+    // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
