@@ -319,6 +319,18 @@ fn a_backlog_is_let_out_a_window_at_a_time_newest_first() {
 }
 
 #[test]
+fn payments_that_have_missed_their_second_go_oldest_first_behind_those_that_have_not() {
+    let mut bench = Bench::new(1);
+    bench.dispatcher.handle_disconnected(bench.now, 0);
+    let [first, second, third, fourth] = [0, 500, 1000, 500].map(|after_ms| {
+        bench.pass(after_ms);
+        bench.pay(0)
+    });
+    bench.dispatcher.handle_connected(bench.now, 0);
+    assert_eq!(bench.sent(), [(0, vec![fourth, third, first, second])].into());
+}
+
+#[test]
 fn a_payment_that_the_only_gateway_drops_is_sent_again() {
     let mut bench = Bench::new(1);
     let payment = bench.pay(0);

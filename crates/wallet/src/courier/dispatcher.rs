@@ -329,7 +329,7 @@ impl Dispatcher {
     fn send_retries(&mut self, now: Timestamp) {
         self.retried_at = now;
         let mut passed_over = BTreeSet::new();
-        while let Some(id) = self.retries.pop(&passed_over) {
+        while let Some(id) = self.retries.pop(now, &passed_over) {
             let Some(flight) = self.flights.get(&id).filter(|flight| flight.wait == Wait::ForRoute) else {
                 continue;
             };
