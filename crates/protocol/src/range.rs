@@ -91,9 +91,15 @@ impl RangeSet {
 
 impl From<Vec<Range>> for RangeSet {
     fn from(mut ranges: Vec<Range>) -> Self {
+        ranges.retain(|range| !range.is_empty());
         ranges.sort_unstable();
-        let mut set = Self::default();
-        ranges.into_iter().for_each(|range| set.insert(range));
-        set
+        ranges.dedup_by(|next, kept| {
+            let joins = next.start <= kept.end;
+            if joins {
+                kept.end = kept.end.max(next.end);
+            }
+            joins
+        });
+        Self(ranges)
     }
 }

@@ -13,6 +13,7 @@ mod examples;
 mod following;
 mod forming;
 mod gateway;
+mod holes;
 mod liar;
 mod lying;
 mod money;

@@ -38,7 +38,7 @@ pub enum Failure {
     Overlaps,
     #[error("the payment is dated more than 30 s ahead; retry later")]
     Early,
-    #[error("the account has too many holes; re-send the payments in them, lowest first, then retry")]
+    #[error("the account has too many holes; re-send the payments in them, then retry")]
     TooManyHoles(Vec<Range>),
 }
 

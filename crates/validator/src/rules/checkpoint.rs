@@ -64,7 +64,7 @@ impl Checkpoint {
         self.owed_bytes += (payload.len() as u64).max(ENTRY_WEIGHT) as i64;
         let (mut slices, mut count) = (Vec::new(), 0usize);
         while self.owed_bytes > 0 && slices.len() < MAX_SLICE_BYTES && count < self.written_at.len() {
-            let slice = wire::encode(&(self.cursor as u16, &ranges.shards()[self.cursor]));
+            let slice = wire::encode(&(self.cursor as u16, ranges.save_shard(self.cursor)));
             self.owed_bytes -= (SPACING * slice.len() as u64).max(self.least_spacing) as i64;
             slices.extend_from_slice(&slice);
             count += 1;
@@ -80,7 +80,7 @@ impl Checkpoint {
     pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Slices) {
         for (shard, saved) in slices.0 {
             self.resharded |= !ranges.is_of_shard(&saved, usize::from(shard));
-            ranges.restore_shard(saved);
+            ranges.restore_shard(&saved);
             self.mark(usize::from(shard), sequence);
         }
     }

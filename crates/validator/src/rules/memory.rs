@@ -8,8 +8,8 @@ use std::sync::Arc;
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
-    Exclusions, MAX_ISSUED_AHEAD, Offset, PaymentId, Range, SealHeader, Sequence, Stamp, Timestamp,
-    ValidBundle,
+    Exclusions, MAX_BUNDLE_PAYMENTS, MAX_ISSUED_AHEAD, Offset, PaymentId, Range, SealHeader, Sequence, Stamp,
+    Timestamp, ValidBundle,
 };
 
 use super::ahead::in_order;
@@ -50,11 +50,11 @@ impl Memory {
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
-        let ranges = Ranges::new(pace.shard_bits);
+        let ranges = Ranges::new(pace.shard_bits, pace.holes);
         let mut memory = Self {
             tip: newest.header,
             salt: Salt::new(&identity.key),
-            checkpoint: Checkpoint::new(ranges.shards().len(), pace.checkpoint_cycle_bytes),
+            checkpoint: Checkpoint::new(ranges.shards(), pace.checkpoint_cycle_bytes),
             ranges,
             recent: Recent::new(pace.recent_payments),
         };
@@ -76,6 +76,11 @@ impl Memory {
         self.ranges.accounts()
     }
 
+    /// How many holes they have borrowed: see [`super::HoleLimits`].
+    pub fn borrowed_holes(&self) -> usize {
+        self.ranges.borrowed_holes()
+    }
+
     /// Stamps each payment of the bundle whose money is still free.
     pub(super) fn stamp(
         &mut self,
@@ -85,8 +90,9 @@ impl Memory {
     ) -> Outcome {
         let mut outcome = Outcome { stamp: None, earlier: Vec::new(), refusals: Vec::new() };
         let (mut exclusions, mut stamped) = (Exclusions::default(), false);
-        let keys: Vec<_> = bundle.payments().iter().map(|paid| self.salt.key(&paid.terms.payer)).collect();
-        self.ranges.warm(&keys);
+        let keys: Vec<_> =
+            bundle.payments().iter().map(|payment| self.salt.key(&payment.terms.payer)).collect();
+        self.ranges.warm(keys.iter().copied());
         for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
             let terms = &payment.terms;
             let claimed = if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
@@ -120,8 +126,9 @@ impl Memory {
     }
 
     fn restore(&mut self, entry: Digested) {
-        for (key, floor, range) in entry.claims {
-            self.ranges.restore(key, floor, range);
+        for claims in entry.claims.chunks(MAX_BUNDLE_PAYMENTS) {
+            self.ranges.warm(claims.iter().map(|&(key, ..)| key));
+            claims.iter().for_each(|&(key, floor, range)| self.ranges.restore(key, floor, range));
         }
         for (logged, ids) in &entry.recent {
             self.recent.insert(logged, ids);

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
+use tallyline_protocol::Offset;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{Offset, Range};
-use tallyline_validator::rules::MAX_HOLES;
 
 use crate::rig::Site;
 
@@ -67,30 +66,6 @@ fn a_payment_from_the_future_waits_and_takes_no_range() {
     assert_eq!(site.submit(&mut running, &[payment]).refusals, [(0, Refusal::Early)]);
     site.wait(Duration::from_secs(1));
     assert!(site.submit(&mut running, &[payment]).vote.is_some());
-}
-
-#[test]
-fn too_many_holes_are_named_and_a_floor_closes_them() {
-    let mut site = Site::new();
-    let mut running = site.start().unwrap();
-    let (template, key) = (site.sample.terms(1, 2, 0, 1), site.sample.wallet(1));
-    let network = site.sample.network.clone();
-    let pay = |offset, floor| {
-        tallyline_protocol::Terms { offset: Offset(offset), floor: Offset(floor), ..template }
-            .sign(&network, &key)
-    };
-    let spaced: Vec<_> = (1..=MAX_HOLES as u64).map(|hole| pay(10 * hole, 0)).collect();
-    for bundle in spaced.chunks(1024) {
-        assert!(site.submit(&mut running, bundle).refusals.is_empty());
-    }
-    let end = 10 * MAX_HOLES as u64 + 1;
-    let refused = site.submit(&mut running, &[pay(end + 5, 0)]);
-    let [(0, Refusal::TooManyHoles(holes))] = &refused.refusals[..] else { panic!("{refused:?}") };
-    assert_eq!(holes[0], Range { start: Offset(0), end: Offset(10) });
-
-    assert!(site.submit(&mut running, &[pay(end, 0)]).vote.is_some(), "this one makes no new hole");
-    assert!(site.submit(&mut running, &[pay(end + 5, 100)]).vote.is_some());
-    assert_eq!(site.submit(&mut running, &[pay(5, 0)]).refusals, [(0, Refusal::Overlaps)]);
 }
 
 proptest! {

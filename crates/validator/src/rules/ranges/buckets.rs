@@ -1,0 +1,114 @@
+//! A hash table from accounts to a few bytes each, with next to nothing wasted.
+//!
+//! A validator that keeps missing payments has several holes in nearly every account. An ordinary map would spend
+//! more on empty slots and on pointers than on the holes. Here a bucket is one allocation that holds several records
+//! end to end: a key, a length in two bytes, and the value.
+
+use std::ops::Range;
+
+use super::AccountKey;
+
+/// The table doubles when its buckets hold more records than this on average.
+const LOAD: usize = 8;
+const HEAD_BYTES: usize = size_of::<AccountKey>() + size_of::<u16>();
+
+pub(super) struct Buckets {
+    /// Their number is a power of two.
+    buckets: Vec<Box<[u8]>>,
+    len: usize,
+}
+
+impl Default for Buckets {
+    fn default() -> Self {
+        Self { buckets: vec![Box::default()], len: 0 }
+    }
+}
+
+impl Buckets {
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (AccountKey, &[u8])> {
+        self.buckets
+            .iter()
+            .flat_map(|bucket| records(bucket).map(|(key, at)| (key, &bucket[at][HEAD_BYTES..])))
+    }
+
+    /// The bytes that a search for `key` reads.
+    pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
+        &self.buckets[index(key, self.buckets.len())]
+    }
+
+    pub(super) fn get(&self, key: AccountKey) -> Option<&[u8]> {
+        let bucket = self.searched(key);
+        find(bucket, key).map(|at| &bucket[at][HEAD_BYTES..])
+    }
+
+    pub(super) fn insert(&mut self, key: AccountKey, value: &[u8]) {
+        let length = u16::try_from(value.len()).expect("values are short").to_le_bytes();
+        let bucket = self.bucket(key);
+        match find(bucket, key) {
+            Some(at) if at.len() == HEAD_BYTES + value.len() => {
+                bucket[at][HEAD_BYTES..].copy_from_slice(value)
+            }
+            Some(at) => {
+                *bucket = [&bucket[..at.start], &bucket[at.end..], &key.0, &length, value].concat().into()
+            }
+            None => {
+                *bucket = [&bucket[..], &key.0, &length, value].concat().into();
+                self.len += 1;
+                self.make_room_for(self.len);
+            }
+        }
+    }
+
+    pub(super) fn remove(&mut self, key: AccountKey) {
+        let bucket = self.bucket(key);
+        if let Some(at) = find(bucket, key) {
+            *bucket = [&bucket[..at.start], &bucket[at.end..]].concat().into();
+            self.len -= 1;
+        }
+    }
+
+    /// Grows, unless it is large enough for this many records in all.
+    pub(super) fn make_room_for(&mut self, len: usize) {
+        if len <= LOAD * self.buckets.len() {
+            return;
+        }
+        let count = len.div_ceil(LOAD).next_power_of_two();
+        let mut grown = vec![Box::<[u8]>::default(); count];
+        for bucket in &self.buckets {
+            for (key, at) in records(bucket) {
+                let home = &mut grown[index(key, count)];
+                *home = [&home[..], &bucket[at]].concat().into();
+            }
+        }
+        self.buckets = grown;
+    }
+
+    fn bucket(&mut self, key: AccountKey) -> &mut Box<[u8]> {
+        let index = index(key, self.buckets.len());
+        &mut self.buckets[index]
+    }
+}
+
+/// A key is a salted hash already. Its first bytes chose the shard, so its last choose the bucket.
+fn index(key: AccountKey, buckets: usize) -> usize {
+    u32::from_le_bytes(*key.0.last_chunk().expect("16 bytes hold 4")) as usize & (buckets - 1)
+}
+
+fn find(bucket: &[u8], key: AccountKey) -> Option<Range<usize>> {
+    records(bucket).find_map(|(held, at)| (held == key).then_some(at))
+}
+
+/// Each record's key, and where in the bucket the record is.
+fn records(bucket: &[u8]) -> impl Iterator<Item = (AccountKey, Range<usize>)> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = end;
+        let (key, rest) = bucket[start..].split_first_chunk()?;
+        end += HEAD_BYTES + usize::from(u16::from_le_bytes(*rest.first_chunk()?));
+        Some((AccountKey(*key), start..end))
+    })
+}

@@ -1,0 +1,128 @@
+//! Which points of each account's line this validator has stamped. This is all the state that safety needs.
+//!
+//! Points are only ever added, so applying the same stamp or checkpoint slice twice, or in another order,
+//! gives the same table. The table is sharded so that neither growing a shard nor copying one into the log
+//! holds up a seal for long.
+
+mod buckets;
+#[cfg(test)]
+mod footprint;
+mod holes;
+mod packing;
+mod pages;
+mod shard;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{Account, Domain, Offset, Range, SecretKey, Terms};
+
+pub use holes::HoleLimits;
+use holes::Stock;
+pub(super) use shard::SavedShard;
+use shard::Shard;
+
+const CACHE_LINE: usize = 64;
+const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
+
+/// A salted hash of an account. Half the size of the account, and nobody else can aim it at one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct AccountKey([u8; 16]);
+
+/// Makes [`AccountKey`]s.
+#[derive(Clone, Copy)]
+pub(super) struct Salt([u8; 16]);
+
+pub(super) struct Ranges {
+    shards: Vec<Shard>,
+    stock: Stock,
+}
+
+impl Salt {
+    pub(super) fn new(key: &SecretKey) -> Self {
+        Self(first_half(Domain::Account.hash_bytes(&[b"salt", &key.seed()]).0))
+    }
+
+    pub(super) fn key(&self, account: &Account) -> AccountKey {
+        AccountKey(first_half(
+            Domain::Account.hash_bytes(&[&self.0, &account.bank.0.to_le_bytes(), &account.key.0]).0,
+        ))
+    }
+}
+
+fn first_half(digest: [u8; 32]) -> [u8; 16] {
+    *digest.first_chunk().expect("32 bytes hold 16")
+}
+
+impl Ranges {
+    pub(super) fn new(shard_bits: u8, limits: HoleLimits) -> Self {
+        let shards = (0..1usize << shard_bits).map(|_| Shard::default()).collect();
+        Self { shards, stock: Stock::new(limits) }
+    }
+
+    pub(super) fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub(super) fn accounts(&self) -> usize {
+        self.shards.iter().map(Shard::accounts).sum()
+    }
+
+    pub(super) fn borrowed_holes(&self) -> usize {
+        self.stock.borrowed()
+    }
+
+    /// Brings these accounts into the processor's cache. Fetched together, they share one wait for memory, where
+    /// each claim alone would wait several times.
+    pub(super) fn warm(&self, keys: impl Iterator<Item = AccountKey>) {
+        let buckets: Vec<_> = keys.map(|key| self.shards[self.index(key)].searched(key)).collect();
+        let lines = buckets.iter().flat_map(|bucket| bucket.iter().step_by(CACHE_LINE).chain(bucket.last()));
+        std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
+    }
+
+    /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
+    pub(super) fn claim(&mut self, key: AccountKey, terms: &Terms) -> Result<(), Refusal> {
+        self.shards[self.index(key)].check(key, terms.floor, terms.range(), &self.stock)?;
+        self.add(key, &[Range::below(terms.floor), terms.range()]);
+        Ok(())
+    }
+
+    /// Takes a range and floor that were claimed before a restart.
+    pub(super) fn restore(&mut self, key: AccountKey, floor: Offset, range: Range) {
+        self.add(key, &[Range::below(floor), range]);
+    }
+
+    /// One shard's slice of a checkpoint.
+    pub(super) fn save_shard(&self, shard: usize) -> SavedShard {
+        self.shards[shard].save()
+    }
+
+    /// Whether a slice's accounts all belong in the shard that it is said to be of.
+    pub(super) fn is_of_shard(&self, saved: &SavedShard, shard: usize) -> bool {
+        saved.keys().all(|key| self.index(key) == shard)
+    }
+
+    /// Takes everything in a checkpoint's slice.
+    pub(super) fn restore_shard(&mut self, saved: &SavedShard) {
+        if let Some(index) = saved.keys().next().map(|key| self.index(key)) {
+            self.shards[index].make_room_for(saved.keys().count());
+        }
+        saved.for_each(|key, ranges| self.add(key, ranges));
+    }
+
+    fn add(&mut self, key: AccountKey, ranges: &[Range]) {
+        let index = self.index(key);
+        self.shards[index].add(key, ranges, &mut self.stock);
+    }
+
+    /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same
+    /// few seconds, on every validator at once.
+    fn index(&self, key: AccountKey) -> usize {
+        let uniform =
+            f64::from(u32::from_le_bytes(*key.0.first_chunk().expect("16 bytes hold 4"))) / TWO_TO_THE_32;
+        // IEEE 754 fixes every bit of a square root, so an account's shard is the same on any machine.
+        let sloped = (1.0 + 3.0 * uniform).sqrt() - 1.0;
+        (sloped * self.shards.len() as f64) as usize
+    }
+}

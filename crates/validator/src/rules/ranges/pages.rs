@@ -1,0 +1,77 @@
+//! The ranges of an account that has very many, packed a page at a time, so that a payment touches only a few.
+
+use tallyline_protocol::{Offset, Range, RangeSet};
+
+use super::packing::{MAX_PACKED, pack, unpack};
+
+/// Ranges that ascend and neither overlap nor touch, within a page or between two. No page is empty.
+pub(super) struct Pages {
+    pages: Vec<Page>,
+    len: usize,
+}
+
+struct Page {
+    start: Offset,
+    packed: Box<[u8]>,
+}
+
+impl Pages {
+    pub(super) fn new(set: &RangeSet) -> Self {
+        Self { pages: paginate(set).collect(), len: set.ranges().len() }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    /// There is one below each range, unless it starts at zero.
+    pub(super) fn holes(&self) -> usize {
+        self.len - usize::from(self.pages[0].start == Offset(0))
+    }
+
+    pub(super) fn ranges(&self) -> impl Iterator<Item = Range> {
+        ranges(&self.pages)
+    }
+
+    /// The ranges of the last two pages.
+    pub(super) fn highest(&self) -> Vec<Range> {
+        ranges(&self.pages[self.pages.len().saturating_sub(2)..]).collect()
+    }
+
+    /// If any range overlaps it, so does the last that starts below its end.
+    pub(super) fn overlaps(&self, range: &Range) -> bool {
+        let below = &self.pages[..self.pages.partition_point(|page| page.start < range.end)];
+        below.last().is_some_and(|page| unpack(&page.packed).any(|held| held.overlaps(range)))
+    }
+
+    pub(super) fn insert(&mut self, range: Range) {
+        if range.is_empty() {
+            return;
+        }
+        // One page more than it can touch, so that pages which have shrunk are joined.
+        let first = self.pages.partition_point(|page| page.start <= range.start).saturating_sub(2);
+        let after = self.pages.partition_point(|page| page.start <= range.end).max(1);
+        let mut touched = RangeSet::from(ranges(&self.pages[first..after]).collect::<Vec<_>>());
+        self.len -= touched.ranges().len();
+        touched.insert(range);
+        self.len += touched.ranges().len();
+        self.pages.splice(first..after, paginate(&touched));
+        if self.pages.capacity() > 4 * self.pages.len() {
+            self.pages.shrink_to_fit();
+        }
+    }
+}
+
+fn ranges(pages: &[Page]) -> impl Iterator<Item = Range> {
+    pages.iter().flat_map(|page| unpack(&page.packed))
+}
+
+/// As few pages as will do, about equally full. The set must not be empty.
+fn paginate(set: &RangeSet) -> impl Iterator<Item = Page> {
+    let len = set.ranges().len();
+    set.ranges().chunks(len.div_ceil(len.div_ceil(MAX_PACKED))).map(|ranges| {
+        let mut packed = Vec::with_capacity(8 * ranges.len());
+        pack(ranges, &mut packed);
+        Page { start: ranges[0].start, packed: packed.as_slice().into() }
+    })
+}

@@ -1,0 +1,129 @@
+//! The accounts whose keys share a prefix, and their form in a checkpoint.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{Offset, Range, RangeSet};
+
+use super::AccountKey;
+use super::buckets::Buckets;
+use super::holes::Stock;
+use super::packing::{MAX_PACKED, pack, unpack};
+use super::pages::Pages;
+
+/// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+const NO_RANGE: Range = Range { start: Offset(0), end: Offset(0) };
+
+/// An account is in `many` if it has more ranges than are packed together, and otherwise in `few`.
+#[derive(Default)]
+pub(super) struct Shard {
+    few: Buckets,
+    many: HashMap<AccountKey, Pages>,
+}
+
+/// A shard as the log holds it.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::rules) struct SavedShard {
+    /// The usual accounts: everything below an offset, and perhaps one range above it.
+    compact: Vec<(AccountKey, Offset, Range)>,
+    scattered: Vec<(AccountKey, Vec<Range>)>,
+}
+
+impl SavedShard {
+    pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {
+        self.compact.iter().map(|(key, ..)| *key).chain(self.scattered.iter().map(|(key, _)| *key))
+    }
+
+    pub(super) fn for_each(&self, mut take: impl FnMut(AccountKey, &[Range])) {
+        self.compact.iter().for_each(|&(key, solid, island)| take(key, &[Range::below(solid), island]));
+        self.scattered.iter().for_each(|(key, ranges)| take(*key, ranges));
+    }
+}
+
+impl Shard {
+    pub(super) fn accounts(&self) -> usize {
+        self.few.len() + self.many.len()
+    }
+
+    pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
+        self.few.searched(key)
+    }
+
+    pub(super) fn make_room_for(&mut self, accounts: usize) {
+        self.few.make_room_for(accounts);
+    }
+
+    /// Whether a payment with this range and floor may be stamped.
+    pub(super) fn check(
+        &self,
+        key: AccountKey,
+        floor: Offset,
+        range: Range,
+        stock: &Stock,
+    ) -> Result<(), Refusal> {
+        match self.many.get(&key) {
+            Some(pages) if pages.overlaps(&range) => Err(Refusal::Overlaps),
+            Some(pages) => stock.check(pages, floor, range),
+            None if self.few_ranges(key).any(|held| held.overlaps(&range)) => Err(Refusal::Overlaps),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds points to an account, whether or not it has some of them.
+    pub(super) fn add(&mut self, key: AccountKey, added: &[Range], stock: &mut Stock) {
+        let Some(pages) = self.many.get_mut(&key) else {
+            let mut ranges = Vec::with_capacity(MAX_PACKED + added.len());
+            ranges.extend(self.few_ranges(key));
+            ranges.extend_from_slice(added);
+            return self.put(key, &ranges.into(), stock);
+        };
+        let before = pages.holes();
+        if added.len() <= MAX_PACKED {
+            added.iter().for_each(|&range| pages.insert(range));
+        } else {
+            *pages = Pages::new(&pages.ranges().chain(added.iter().copied()).collect::<Vec<_>>().into());
+        }
+        if pages.len() > MAX_PACKED {
+            stock.note(before, pages.holes());
+        } else {
+            let ranges: Vec<_> = pages.ranges().collect();
+            self.many.remove(&key);
+            stock.note(before, 0);
+            self.put(key, &ranges.into(), stock);
+        }
+    }
+
+    pub(super) fn save(&self) -> SavedShard {
+        let mut saved = SavedShard { compact: Vec::with_capacity(self.few.len()), scattered: Vec::new() };
+        for (key, packed) in self.few.iter() {
+            let mut ranges = unpack(packed).peekable();
+            let solid = ranges.next_if(|first| first.start == Offset(0)).unwrap_or(NO_RANGE).end;
+            let island = ranges.next().unwrap_or(NO_RANGE);
+            match ranges.next() {
+                None => saved.compact.push((key, solid, island)),
+                Some(_) => saved.scattered.push((key, unpack(packed).collect())),
+            }
+        }
+        saved.scattered.extend(self.many.iter().map(|(&key, pages)| (key, pages.ranges().collect())));
+        saved
+    }
+
+    fn few_ranges(&self, key: AccountKey) -> impl Iterator<Item = Range> {
+        unpack(self.few.get(key).unwrap_or_default())
+    }
+
+    /// Sets the ranges of an account that is not in `many`.
+    fn put(&mut self, key: AccountKey, set: &RangeSet, stock: &mut Stock) {
+        if set.ranges().len() <= MAX_PACKED {
+            let mut packed = Vec::with_capacity(8 * set.ranges().len());
+            pack(set.ranges(), &mut packed);
+            self.few.insert(key, &packed);
+        } else {
+            let pages = Pages::new(set);
+            stock.note(0, pages.holes());
+            self.few.remove(key);
+            self.many.insert(key, pages);
+        }
+    }
+}
