@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Network, Payment, ValidatorIndex};
-use tallyline_validator::rules::Pace;
+use tallyline_validator::rules::{HoleLimits, Pace};
 
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
@@ -42,6 +42,8 @@ pub(crate) struct Setting {
     /// If set, faults hit these validators alone. With the liars they are at most β, so P4 holds throughout.
     pub only_victims: Option<Vec<ValidatorIndex>>,
     pub gateways: usize,
+    /// Whether one payer meets the limit on holes.
+    pub has_busy_payer: bool,
     pub heals_at: Duration,
     pub latency: Duration,
     pub loss_percent: u64,
@@ -58,7 +60,7 @@ impl Scenario {
         let mut dice = Dice::new(seed);
         let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
         let sample = Sample::new(seed, validators.unwrap_or(usual).into());
-        let setting = Setting::new(&mut dice, &sample.network);
+        let setting = Setting::new(&mut dice, &sample.network, seed % 16 == 15);
         Self {
             payments: traffic::plan(&mut dice, &sample, &setting),
             faults: fault::plan(&mut dice, &setting),
@@ -76,7 +78,7 @@ impl Scenario {
 }
 
 impl Setting {
-    fn new(dice: &mut Dice, network: &Network) -> Self {
+    fn new(dice: &mut Dice, network: &Network, has_busy_payer: bool) -> Self {
         let mut faulty = dice.shuffled(network.validators().map(|(index, _)| index));
         faulty.truncate(network.quorum().byzantine());
         let mut liars = faulty.len();
@@ -94,6 +96,7 @@ impl Setting {
             amnesiacs: others.iter().copied().filter(|_| dice.percent(20)).collect(),
             only_victims: mild.then_some(others),
             gateways: 1 + dice.index(3),
+            has_busy_payer,
             heals_at: WARM_UP + ms(200) + length,
             latency: dice.pick(&[ms(1), ms(10), ms(40)]),
             loss_percent: if mild { 0 } else { dice.pick(&[0, 0, 1, 5]) },
@@ -106,6 +109,7 @@ impl Setting {
                 checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
                 shard_bits: dice.pick(&[0, 2]),
                 replay_threads: 0,
+                holes: HoleLimits { own: 32, most: 35, stock: 2 },
             },
             segment_bytes: dice.pick(&[300, 2000, 1 << 20]),
             retention: retention.filter(|_| !mild),

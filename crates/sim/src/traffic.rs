@@ -10,15 +10,24 @@ use crate::scenario::{RECOVERY, Setting, WARM_UP};
 
 const HONEST_PAYERS: usize = 3;
 const CHEATS: [u64; 2] = [10, 11];
+const BUSY_PAYER: u64 = 12;
 const PAYEE: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// It must be confirmed.
     Honest,
+    /// It must be confirmed too, but may have to wait until its payer has filled holes.
+    Riddled,
     /// Valid, but it may overlap another, lie under a floor, or be dated too far ahead.
     Doubtful,
     Invalid,
+}
+
+impl Kind {
+    pub fn must_confirm(self) -> bool {
+        matches!(self, Self::Honest | Self::Riddled)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +63,9 @@ pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> Vec<P
         }
     }
     planner.honest(setting.heals_at + RECOVERY, false);
+    if setting.has_busy_payer {
+        planner.riddled(setting);
+    }
     planner.planned.sort_by_key(|planned| planned.due);
     planner.planned
 }
@@ -71,6 +83,23 @@ impl Planner<'_> {
             terms.sign(&self.sample.network, &self.sample.wallet(payer as u64)),
             by_rogue,
         );
+    }
+
+    /// Makes more holes than validators allow: every other payment is early, and the rest follow one by one.
+    fn riddled(&mut self, setting: &Setting) {
+        let start = WARM_UP + self.dice.up_to(setting.heals_at - WARM_UP - ms(50));
+        for offset in 0..2 * (setting.pace.holes.most as u64 + 4) {
+            let due =
+                start + self.dice.up_to(if offset % 2 == 1 { ms(20) } else { setting.heals_at - start });
+            let mut terms = self.sample.terms(BUSY_PAYER, PAYEE, offset, 1);
+            terms.issued_at = Sample::EPOCH + due;
+            self.add(
+                due,
+                Kind::Riddled,
+                terms.sign(&self.sample.network, &self.sample.wallet(BUSY_PAYER)),
+                false,
+            );
+        }
     }
 
     fn doubtful(&mut self, due: Duration) {

@@ -21,6 +21,7 @@ fn small_networks_keep_every_promise_and_meet_every_kind_of_trouble() {
         "fork",
         "historical confirmations",
         "overlapping_votes",
+        "refusals for holes",
         "restarts from a checkpoint",
         "stops for a failed disk",
         "stops for another copy",

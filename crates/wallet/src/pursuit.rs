@@ -17,7 +17,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MAX_INQUIRIES: usize = 8;
 /// Holes are looked for no more often than this, however many payments are refused for them.
-const REFILL_PAUSE: Duration = Duration::from_millis(250);
+pub const REFILL_PAUSE: Duration = Duration::from_millis(250);
 
 /// Something for the shell to do.
 #[derive(Debug)]

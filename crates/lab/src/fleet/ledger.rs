@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Confirmation, Payment, PaymentId, Timestamp};
+use tallyline_protocol::{Confirmation, Payment, PaymentId, RangeSet, Timestamp};
 
 use super::inquiries::{self, Inquiries};
+use super::refills::Refills;
 use super::{Habits, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
@@ -30,6 +31,8 @@ pub enum Way {
     Cheat(usize),
     /// Alone over HTTP, by this gateway first.
     Standalone(usize),
+    /// With the rest, to fill a hole. It has its receipt, so nobody waits for it.
+    Refill,
     /// Not at all: the archives are asked for its receipt.
     Archives,
 }
@@ -54,6 +57,7 @@ pub struct Ledger {
     /// The second payments of double spends that are held back. Nobody waits for them.
     rivals: VecDeque<Signed>,
     inquiries: Inquiries,
+    refills: Refills,
     withdrawals: Vec<PaymentId>,
     sampler: Sampler,
     last_sent: Timestamp,
@@ -74,6 +78,7 @@ impl Ledger {
             later: VecDeque::new(),
             rivals: VecDeque::new(),
             inquiries: Inquiries::default(),
+            refills: Refills::default(),
             withdrawals: Vec::new(),
             sampler: Sampler::new(habits.sample),
             last_sent: Timestamp::ZERO,
@@ -150,6 +155,14 @@ impl Ledger {
         if is_first {
             self.count_confirmed(at, &signed, standalone);
         }
+    }
+
+    /// Validators refuse a payment until these holes of its payer's are filled.
+    pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &RangeSet) {
+        let Some(flight) = self.flights.get(&id) else { return };
+        let payments = self.refills.fill(now, flight.signed.payer, holes);
+        self.paid.tally.refills += payments.len() as u64;
+        self.sends.extend(payments.into_iter().map(|payment| (payment, Way::Refill)));
     }
 
     /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
@@ -252,6 +265,7 @@ impl Ledger {
     fn count_confirmed(&mut self, at: Timestamp, signed: &Signed, standalone: bool) {
         let (kind, due) = (signed.kind, signed.due());
         self.paid.end = self.paid.end.max(at);
+        self.refills.handle_confirmed(signed);
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {
             self.paid.tally.honest_confirmed += 1;

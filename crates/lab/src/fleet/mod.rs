@@ -10,13 +10,14 @@ mod inquiries;
 mod ledger;
 mod news;
 mod presign;
+mod refills;
 mod standalone;
 #[cfg(test)]
 mod tests;
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -30,7 +31,7 @@ use crate::payee::Goal;
 use crate::report::Paid;
 use crate::workload::Shard;
 use ledger::{Ledger, Way};
-use news::{News, Rivals, stamp_deliveries};
+use news::{Holes, News, REFILL, Rivals, stamp_deliveries};
 pub use presign::Presigned;
 use standalone::Standalone;
 
@@ -41,6 +42,7 @@ const IDLE_TICK: Duration = Duration::from_millis(20);
 const TURN: usize = 16_384;
 /// The courier takes no receipts while it takes submissions, so it gets only so many at once.
 const SLICE: usize = 256;
+const MAX_COMPLAINTS: usize = 256;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// With a fixed start, so much time is kept for signing, even if some gateways have not answered.
 const SIGNING_TIME: Duration = Duration::from_millis(1500);
@@ -66,6 +68,7 @@ pub struct Fleet {
     standalone: Standalone,
     /// Bounded by the submissions in flight, each of which has one outcome.
     news: Receiver<Vec<News>>,
+    complaints: Receiver<Holes>,
     ledger: Ledger,
     rivals: Rivals,
 }
@@ -82,9 +85,11 @@ impl Fleet {
         let prefer = shard.gateways(gateways);
         let options = CourierOptions { prefer: prefer.clone(), seed: shard.index, ..Default::default() };
         let ((sender, news), rivals) = (channel(), Rivals::default());
+        let (complain, complaints) = sync_channel(MAX_COMPLAINTS);
         let [courier, cheats] = [options.clone(), options].map(|options| {
             let (courier, deliveries) = Courier::start(network.clone(), Route::gateways(network), options);
-            tokio::spawn(stamp_deliveries(network.clone(), deliveries, sender.clone(), rivals.clone()));
+            let senders = (sender.clone(), complain.clone());
+            tokio::spawn(stamp_deliveries(network.clone(), deliveries, senders, rivals.clone()));
             courier
         });
         let spare = start.map_or(Duration::MAX, |start| start.since(clock::now() + SIGNING_TIME));
@@ -96,7 +101,7 @@ impl Fleet {
         }
         let standalone = Standalone::start(network.clone(), sender)?;
         let ledger = Ledger::new(gateways, prefer, habits);
-        Ok(Self { shard, courier, cheats, standalone, news, ledger, rivals })
+        Ok(Self { shard, courier, cheats, standalone, news, complaints, ledger, rivals })
     }
 
     /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
@@ -121,6 +126,9 @@ impl Fleet {
             let now = clock::now();
             load.take_due(now, TURN, |signed| self.ledger.handle_due(now, signed));
             self.ledger.handle_timeout(now);
+            for (id, holes) in self.complaints.try_iter().take(MAX_COMPLAINTS) {
+                self.ledger.handle_holes(now, id, &holes);
+            }
             self.send();
             let has_more_news = self.take_news() >= TURN;
             self.ledger.poll_events().for_each(|event| history.record(event));
@@ -150,6 +158,7 @@ impl Fleet {
         for (payment, way) in self.ledger.poll_sends() {
             match way {
                 Way::Courier(via) => honest.push(Submission { payment, tag: 0, via }),
+                Way::Refill => honest.push(Submission { payment, tag: REFILL, via: None }),
                 Way::Cheat(via) => dishonest.push(Submission { payment, tag: 0, via: Some(via) }),
                 Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
                 Way::Archives => self.standalone.inquire(payment),

@@ -4,12 +4,18 @@ use crate::clock;
 use crate::workload::Kind;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Receipt, Timestamp};
-use tallyline_wallet::{Deliveries, Outcome};
+use std::sync::mpsc::{Sender, SyncSender};
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, RangeSet, Receipt, Timestamp};
+use tallyline_wallet::{Deliveries, Delivery, Outcome};
 
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
+
+/// The tag of a submission whose outcome is no news.
+pub(super) const REFILL: u64 = 1;
+
+/// A payment that was refused, and the holes that validators want filled first.
+pub(super) type Holes = (PaymentId, RangeSet);
 
 /// The outcome of one submission, stamped with the time as soon as it was verified.
 #[derive(Clone, Copy, Debug)]
@@ -36,13 +42,19 @@ pub(super) type Rivals = Arc<Mutex<Vec<Receipt>>>;
 pub(super) async fn stamp_deliveries(
     network: Arc<Network>,
     mut deliveries: Deliveries,
-    sender: Sender<Vec<News>>,
+    (sender, complaints): (Sender<Vec<News>>, SyncSender<Holes>),
     rivals: Rivals,
 ) {
     let mut measured = false;
     while let Some(batch) = deliveries.next().await {
         let at = clock::now();
-        let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
+        for delivery in &batch {
+            if let Outcome::Holes(holes) = &delivery.outcome {
+                let _told_again_if_full = complaints.try_send((delivery.id, holes.clone().into()));
+            }
+        }
+        let is_news = |delivery: &Delivery| delivery.outcome.is_final() && delivery.tag != REFILL;
+        let news = batch.into_iter().filter(is_news).map(|delivery| {
             let Outcome::Confirmed(confirmed) = delivery.outcome else {
                 return News::new(delivery.id, at, None);
             };

@@ -108,7 +108,11 @@ fn orders_a_second(signers: &mut [Signer], each: u64) -> f64 {
     signers.par_iter_mut().for_each(|signer| {
         for payer in 0..each {
             let row = Row { at_us: 0, payer, payee: payer / 4, amount: 1, kind: Kind::Pay, gateway: None };
-            signer.sign(&Order { row, number: 0, offset: 0, limit: 1 }, Timestamp::ZERO, &mut Vec::new());
+            signer.sign(
+                &Order { row, number: 0, offset: 0, limit: 1, earlier: 0 },
+                Timestamp::ZERO,
+                &mut Vec::new(),
+            );
         }
     });
     (each * signers.len() as u64) as f64 / began.elapsed().as_secs_f64()

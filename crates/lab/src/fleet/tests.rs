@@ -17,7 +17,7 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
         sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0).verify(&sample.network).ok();
     let id = payment.id(&sample.network);
     let news = News { id, at: at(confirmed_ms), confirmation, receipt_bytes: None, from_archives: false };
-    (Signed { payment, id, payer, kind, rival: false, gateway: Some(4) }, news)
+    (Signed { payment, id, payer, earlier: 5000, kind, rival: false, gateway: Some(4) }, news)
 }
 
 fn habits(standalone_share: f64) -> Habits {
@@ -68,6 +68,25 @@ fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
     assert!(!ledger.is_settled(at(1_000_000)));
     let report = report(ledger);
     assert_eq!((report.payer.p50_ms, report.over_1s, report.is_success()), (None, 1, false));
+}
+
+#[test]
+fn a_busy_payer_told_of_holes_sends_its_own_confirmed_payments_again_but_not_often() {
+    let mut ledger = Ledger::new(2, vec![0], habits(0.0));
+    let [(old, receipt), (others, others_receipt), (refused, _)] =
+        [1, 2, 3].map(|n| payment(n, Kind::Pay, 10));
+    [old, others, Signed { payer: 1, ..refused }].iter().for_each(|signed| ledger.handle_due(at(0), signed));
+    [receipt, others_receipt].into_iter().for_each(|news| ledger.handle_news(news));
+    ways(&mut ledger);
+    let mut sends_at = |ms, holes| {
+        ledger.handle_holes(at(ms), refused.id, &Vec::into(holes));
+        ledger.poll_sends().collect::<Vec<_>>()
+    };
+    let hole = old.payment.terms.range();
+    assert_eq!(sends_at(20, vec![hole]), [(old.payment, Way::Refill)]);
+    assert_eq!(sends_at(30, vec![hole]), []);
+    assert_eq!(sends_at(1000, vec![]), []);
+    assert_eq!(report(ledger).tally.refills, 1);
 }
 
 #[test]

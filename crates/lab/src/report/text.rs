@@ -20,6 +20,9 @@ impl Display for Report {
         }
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
+        if tally.refills > 0 {
+            writeln!(f, "refills       {} payments", tally.refills)?;
+        }
         if tally.from_archives > 0 {
             writeln!(f, "from archives {} receipts", tally.from_archives)?;
         }

@@ -21,12 +21,15 @@ pub struct Order {
     pub offset: u64,
     /// The payer's allowance.
     pub limit: u64,
+    /// How many rows its payer had before it.
+    pub earlier: u64,
 }
 
 #[derive(Clone, Copy)]
 struct Line {
     limit: u64,
     spent: u64,
+    rows: u64,
 }
 
 pub struct Lines {
@@ -37,12 +40,12 @@ pub struct Lines {
 impl Lines {
     /// Every payer has plenty.
     pub fn ample() -> Self {
-        Self { unseen: Line { limit: AMPLE_LIMIT, spent: 0 }, by_payer: HashMap::default() }
+        Self { unseen: Line { limit: AMPLE_LIMIT, spent: 0, rows: 0 }, by_payer: HashMap::default() }
     }
 
     /// Every payer has only what [`Self::fund`] gives it.
     pub fn exact() -> Self {
-        Self { unseen: Line { limit: 0, spent: 0 }, by_payer: HashMap::default() }
+        Self { unseen: Line { limit: 0, spent: 0, rows: 0 }, by_payer: HashMap::default() }
     }
 
     /// Funds a row, unless it is an overdraft.
@@ -68,7 +71,8 @@ impl Lines {
                     line.spent - row.amount
                 }
             };
-            Order { row, number, offset, limit: line.limit }
+            line.rows += 1;
+            Order { row, number, offset, limit: line.limit, earlier: line.rows - 1 }
         })
     }
 }

@@ -23,6 +23,8 @@ pub struct Signed {
     pub id: PaymentId,
     /// Its payer's number.
     pub payer: u64,
+    /// How many rows that payer had before it.
+    pub earlier: u64,
     /// The kind of row that it came from.
     pub kind: Kind,
     /// Whether it is the second payment of a double spend.
@@ -83,6 +85,7 @@ impl Signer {
                 payment,
                 id,
                 payer: row.payer,
+                earlier: order.earlier,
                 kind: row.kind,
                 rival,
                 gateway: row.gateway,

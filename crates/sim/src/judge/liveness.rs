@@ -64,12 +64,12 @@ impl Judge {
     fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
         let is_served =
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
-        if kind == Kind::Honest && !by_rogue && !is_served {
+        if kind.must_confirm() && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.
         let must_confirm =
-            (kind == Kind::Honest && self.votes.honest(&id) > 0) || self.votes.is_honest_quorum(&id);
+            (kind.must_confirm() && self.votes.honest(&id) > 0) || self.votes.is_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
     }

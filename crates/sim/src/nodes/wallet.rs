@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_protocol::RangeSet;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
-use tallyline_wallet::{Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission};
+use tallyline_wallet::{Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, REFILL_PAUSE, Submission};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -24,6 +25,7 @@ pub(super) struct Wallet {
     routes: usize,
     /// Indexes into the scenario's payments, by when to submit them.
     due: BTreeSet<(Duration, usize)>,
+    refills_from: Duration,
 }
 
 impl Wallet {
@@ -41,7 +43,7 @@ impl Wallet {
             .collect();
         let options = CourierOptions { seed: context.dice().roll(0..=9), ..CourierOptions::default() };
         let courier = Dispatcher::new(scenario.network.clone(), routes, options);
-        Self { courier, peers: Dialer::new(context, peers), routes, due }
+        Self { courier, peers: Dialer::new(context, peers), routes, due, refills_from: Duration::ZERO }
     }
 
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
@@ -79,11 +81,28 @@ impl Wallet {
                 context.judge().require(kind == Kind::Invalid, Promise::Liveness, detail);
             }
             // It is only a hint, and the archive knows better.
-            Outcome::Overlaps if kind == Kind::Honest && !context.judge().is_settled(&id) => {
+            Outcome::Overlaps if kind.must_confirm() && !context.judge().is_settled(&id) => {
                 self.due.retain(|&(_, index)| index != tag as usize);
                 self.due.insert((context.now + ms(500), tag as usize));
             }
-            Outcome::Overlaps | Outcome::Holes(_) => {}
+            Outcome::Overlaps => {}
+            Outcome::Holes(holes) => self.refill(context, &holes.into()),
+        }
+    }
+
+    /// Only one payer ever has so many holes, though a liar may say so of any.
+    fn refill(&mut self, context: &mut Context, holes: &RangeSet) {
+        context.judge().count("refusals for holes");
+        if context.now < self.refills_from {
+            return;
+        }
+        self.refills_from = context.now + REFILL_PAUSE;
+        for (index, planned) in context.scenario.clone().payments.iter().enumerate() {
+            let fills = planned.kind == Kind::Riddled && holes.overlaps(&planned.payment.terms.range());
+            if fills && context.judge().is_settled(&planned.id) {
+                context.judge().count("payments sent again to fill a hole");
+                self.due.insert((context.now, index));
+            }
         }
     }
 

@@ -1,0 +1,52 @@
+//! Sending confirmed payments again to validators that have too many holes, as the product's wallet does.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment, RangeSet, Timestamp};
+use tallyline_validator::rules::HoleLimits;
+use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE};
+
+use crate::workload::Signed;
+
+/// The payments of some forty wallets with full memories.
+const MAX_KEPT: usize = 4_000_000;
+
+#[derive(Default)]
+struct Memory {
+    confirmed: VecDeque<Payment>,
+    refills_from: Timestamp,
+}
+
+/// What the busy payers remember.
+#[derive(Default)]
+pub struct Refills {
+    payers: HashMap<u64, Memory>,
+    kept: usize,
+}
+
+impl Refills {
+    /// A refusal names the highest of thousands of holes, so a payer's first payments are never asked for.
+    pub fn handle_confirmed(&mut self, signed: &Signed) {
+        if signed.earlier < HoleLimits::default().own as u64 {
+            return;
+        }
+        let confirmed = &mut self.payers.entry(signed.payer).or_default().confirmed;
+        confirmed.push_back(signed.payment);
+        if confirmed.len() > MAX_SETTLED || self.kept == MAX_KEPT {
+            confirmed.pop_front();
+        } else {
+            self.kept += 1;
+        }
+    }
+
+    /// What a payer sends on being told of these holes.
+    pub fn fill(&mut self, now: Timestamp, payer: u64, holes: &RangeSet) -> Vec<Payment> {
+        let Some(memory) = self.payers.get_mut(&payer).filter(|memory| now >= memory.refills_from) else {
+            return Vec::new();
+        };
+        memory.refills_from = now + REFILL_PAUSE;
+        let fills = |payment: &&Payment| holes.overlaps(&payment.terms.range());
+        memory.confirmed.iter().filter(fills).take(MAX_BUNDLE_PAYMENTS).copied().collect()
+    }
+}
