@@ -28,6 +28,8 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Duplicates](duplicates.md): answering a payment that comes again with its first votes.
 - [Overload](gateway-overload.md): what is shed and when; stragglers and forgers.
 - [Rationing](rationing.md): why a relay collapsed under a quota, and how it now keeps to one.
+- [Who waits in an overload](retry-order.md): how much of a long wait is the backlog, and how much the order of retries.
+- [Room for holes](holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour.
 - [Sparing slow validators](sparing-slow-validators.md): sharing the one vote that a quorum can do without.
 - [Recovering from a stall](recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it.
 

@@ -31,7 +31,8 @@ for a replay of about 1.5 GB at 14 million accounts. Small tables are spread ove
 ## Details that mattered
 
 - **One hole is the normal case.** After an outage nearly every account has one. A `Vec` for each would have taken
-  the table past 1.5 GiB, so an entry holds a solid prefix and one island inline, in 40 bytes.
+  the table past 1.5 GiB, so an entry held a solid prefix and one island inline, in 40 bytes. Several holes turned out
+  to be normal too, and ranges are now [packed](holes.md).
 - **Accounts are keyed by a salted hash.** Without the salt a bank could open accounts that all fall in one shard,
   until that shard's slice no longer fits in an entry.
 - **Equal shards were a mistake.** They were meant to spread the cost of growing. But a good hash fills them all at the same

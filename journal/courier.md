@@ -14,8 +14,8 @@ load, and from one client an overloaded network looks just like a bad gateway.
 contested payment condemns nobody. Slow and busy routes are avoided only while at least half are prompt; otherwise
 all traffic would stampede onto whichever recovered first. An avoided route gets two copies a second as probes, and no
 real payment pays for the experiment. Hedges go only to prompt routes, and two prompt receipts pay for one. Retries
-wait for a window on each route, which halves on "busy". Those that may have been stamped go first, and the rest
-newest first, which brings latency back soonest after an outage. [Why that order](sparing-slow-validators.md#retries-that-starved).
+wait for a window on each route, which halves on "busy". Those that may have been stamped go first, [lest their votes be forgotten](sparing-slow-validators.md#retries-that-starved).
+Then come those that can still make their second, which brings latency back soonest after an outage, and then [the oldest](retry-order.md).
 Retries queue by the route that they shun. With one queue, of which only the first 64 were looked at, those that needed a full route
 shut out those that an idle one would have taken.
 

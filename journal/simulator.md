@@ -83,5 +83,5 @@ which is not always the worst.
 
 The shells: sockets, TLS, threads and bounded queues are replaced by simpler drivers, which could drift from the real
 ones. The archive's storage, the bank and the wallet's purse are not run; a reader stands in for the archive. Runs have a
-few dozen payments, so overload, quotas and the limit on holes are never reached. A validator that loses both disks counts
+few dozen payments, so overload and quotas are never reached. One seed in 16 has a payer who meets a lowered limit on holes. A validator that loses both disks counts
 as a liar, and whether the backstop stops it in time is not judged.

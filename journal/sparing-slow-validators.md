@@ -67,10 +67,9 @@ The first kind had nothing unanswered, so it seemed to keep up. It is now distru
 waited 200 ms longer than their queue, unless the relay is overloaded: without that exception, three validators at 55% confirmed 84,000 a second
 and not 92,000. Sparing still lets liars add some 500 ms while honest validators are late. With those at 300 ms the slowest payment took about 950 ms.
 
-**Turns make many holes, and this is not fixed.** A payer who is in every bundle of a gateway leaves a new hole in a slow validator 10 times a second
-in the first case of the table of options, 25 times in the second, and up to 40 in the third. Floors lag by an hour, so after 100 to 400 s of such sparing
-that validator has its 4,096 holes and refuses the payer. If a quorum then lacks it, the payer waits while its wallet sends old payments again, for 16
-holes of each validator every 250 ms. The holes were counted in virtual time. The wait was not measured.
+**Turns make many holes.** In virtual time, a payer who is in every bundle of a gateway leaves a new hole in a slow validator 10 times a second
+in the first case of the table of options, 25 times in the second, and up to 40 in the third. Floors lag by an hour, so after 100 to 400 s that validator
+had the 4,096 that were allowed, and refused the payer. [It now has room for them](holes.md).
 
 **The test's scale.** It first ran at 6,000 a second, and failed: p99 is 390 and 957 ms there, against a limit of 300. The cause is that a batch of 384
 payments takes so small a validator 85 to 160 ms. With batches a twentieth of the size too, that run gives 189 and 202 ms. The test as it stands gives 166 and 154 ms,

@@ -25,5 +25,5 @@ up one range and not the account. The state is usually one merged range for each
 
 - A second signature in every payment: see [allowances.md](allowances.md).
 - Missed payments leave holes, which a validator must not close by its own choice, since that would strand honest money.
-  So payments carry a floor, and an account may have 4,096 holes at most.
+  So payments carry a floor, and an account's holes are [limited](holes.md).
 - Money whose vote has split comes back only by a [refund](refund-rule.md), and some splits stay contested for good.

@@ -9,7 +9,7 @@ use tallyline_protocol::PublicKey;
 use tallyline_service::{HttpConfig, NodeConfig};
 use tallyline_store::Options;
 
-use crate::rules::{Pace, Quotas};
+use crate::rules::{HoleLimits, Pace, Quotas};
 
 /// Everything that a validator needs to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub struct Tuning {
     pub seals_in_flight: usize,
     /// How many recent payments are answered with their original vote when they come again.
     pub recent_payments: usize,
+    /// How many holes one account may have, from 32 up to the default.
+    pub most_holes: usize,
     /// The payments a second that all clients without a listed link key may submit together.
     pub stranger_payments_per_s: u32,
     /// With less room than this on the disk, the validator stops stamping.
@@ -90,6 +92,7 @@ impl Default for Tuning {
             heartbeat_ms: pace.heartbeat.as_millis() as u64,
             seals_in_flight: pace.seals_in_flight,
             recent_payments: pace.recent_payments,
+            most_holes: pace.holes.most,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
             reserve_mib: 256,
             segment_kib: Options::default().segment_bytes >> 10,
@@ -107,6 +110,7 @@ impl Tuning {
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
             replay_threads: self.verify_threads,
+            holes: HoleLimits::at_most(self.most_holes),
             ..Pace::default()
         }
     }

@@ -30,6 +30,14 @@ impl Default for HoleLimits {
     }
 }
 
+impl HoleLimits {
+    /// The defaults, but for an account having no more than this.
+    pub fn at_most(most: usize) -> Self {
+        let default = Self::default();
+        Self { own: default.own.min(most), most: default.most.min(most), ..default }
+    }
+}
+
 /// What all accounts have borrowed.
 pub(super) struct Stock {
     limits: HoleLimits,

@@ -1,0 +1,53 @@
+# Room for holes
+
+## The problem
+
+A validator that misses payments, as a straggler or because gateways [spare it](sparing-slow-validators.md), has holes in their payers'
+ranges until a floor closes them an hour later. An account could have 4,096. Two things had never been measured, and both were worse than guessed.
+All figures here are one run each, on a heavily shared machine.
+
+**The wait.** Six validators ran as real processes, and the product's wallet paid 4,000 a second through two gateways. One of those could not reach
+the last validator, which so got 30 holes a second. Then that gateway and another validator were killed (`end_to_end/holes.rs`).
+The guess was a few rounds of refilling. In fact **none of the next 20,000 payments was confirmed within 60 s**, after 150 s of holes or after 240.
+A refusal named the lowest holes, and a purse has only its last 100,000 payments at hand. Nothing would have helped but the floor, or the dead validator.
+
+**The memory.** At the peak each of 14 million accounts pays about 30 times an hour. A validator that misses a third of that has 97 million holes,
+seven in every account, and each account with two or more cost a vector. The table alone went from 1,114 MiB to 2,564 in 25 minutes, and to 5.0 GiB in the hour.
+Missing a tenth, it reached 2.7 GiB. (The hour's figures are a sixteenth of the network, multiplied.) No limit for each account could have stopped that.
+
+## Options
+
+| | What is wrong with it |
+|---|---|
+| The validator closes its oldest hole | Safe for P8, but a gateway that delivers every other payment could then strand the rest for good. |
+| Refill ahead of need | The validator missed those payments because it was too slow. A wallet does not know what was missed either: a receipt shows only the first α. Not built. |
+| A floor that passes confirmed payments after two minutes | It kept the old table at 1.05 GiB, with a third missed. Written, and dropped: see below. |
+| The same, once an archive has confirmed them | Safe enough, but at the peak it is a query for nearly every payment. Not built. |
+| One budget of holes, and none for each account | A few million payments would use it up for ever, and every honest payer whose payments arrive out of order would be refused. |
+| **Make holes cheap, and lend them to the few accounts that need many** | A checkpoint grows with them. |
+
+**Why a floor waits an hour, even for a confirmed payment.** A receipt may hold votes that liars put in no log. A reader, and so the payee's bank, then
+confirms it by sending it to the honest validators that missed it, and a floor makes those refuse for ever. Sparing makes that likelier, since
+no more than a quorum is asked. Two minutes would not cover an archive's restart or its backlog. That would have traded a payer's time for a payee's
+money, and the first design here did just that until it was pointed out. The floor is unchanged.
+
+## What was built
+
+- **Ranges are packed** as distances, about five bytes a hole. Accounts lie end to end in buckets of four to eight, so nothing is spent on empty slots.
+  An account with over 32 ranges has pages of them, and a payment unpacks two or three. The checkpoint's form is the same, so old logs are read.
+- **Every account has 4,096 holes of its own, and may borrow up to 524,288** from a stock of 4 million. That is an hour of 145 new holes a second, where 10 to 40
+  were seen. It is no higher because an account's ranges must fit in one entry of the log.
+- **A refusal names the highest holes**, which the wallet still has. The lab's fleet and the simulator's wallet now refill too.
+
+@RESULTS@
+
+The first version took about 1.5 µs a payment, three times the old table's, waiting for one cache line after another. Touching a whole bundle's buckets before
+claiming any brought that to 0.26 µs.
+
+## Limits
+
+- Memory is bounded for each account and by the stock, as before by the account alone: not by a constant. Whoever has many accounts can make 4,096 holes in each, at a payment a hole.
+- Nine accounts and four million payments can empty the stock for good. Busy payers are then back at 4,096, and refill.
+- Refilling fails if the validator has been refusing for so long that even its highest holes are over 100,000 payments old. The wallet does not search its log for them.
+- Holes lengthen the checkpoint, and so a restart. With an hour's holes it is @CYCLE@ times as long, and the 10 s for a restart is unlikely to hold. That was not run.
+- The fleet signs ahead and never raises a floor. That differs from a wallet only in runs of over an hour.
