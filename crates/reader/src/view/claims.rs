@@ -75,6 +75,18 @@ impl Claims {
         }
     }
 
+    /// The payer's payments that start in `range`, lowest first, if it has several.
+    pub(super) fn starting_in(&self, payer: &Account, range: Range) -> impl Iterator<Item = EntryKey> {
+        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at as usize].0 == *payer);
+        let claims = match self.by_payer.find(payer, is_payers) {
+            Some(Line::Many(at)) if !range.is_empty() => {
+                Some(self.busy[at as usize].1.disjoint.range(range.start..range.end))
+            }
+            _ => None,
+        };
+        claims.into_iter().flatten().map(|(_, &(_, key))| key)
+    }
+
     pub(super) fn warm(&self, payers: impl Iterator<Item = Account>) {
         self.by_payer.warm(payers);
     }

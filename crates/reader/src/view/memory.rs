@@ -78,6 +78,10 @@ impl Memory {
         self.by_id.find(id, |key| self[key].id == *id)
     }
 
+    pub(super) fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }

@@ -26,6 +26,7 @@ mod proofs;
 mod query;
 mod ranking;
 mod recall;
+mod refill;
 mod report;
 mod resend;
 mod review;
@@ -109,7 +110,7 @@ impl View {
                 self.report.handle_gap(seal.header.validator, seal.header.gap, true);
             }
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
-            Followed::Answer(validator, answer) => self.take_answer(validator, &answer),
+            Followed::Answer(validator, answer) => self.take_answer(validator, &answer, now),
             // The hole shows in the sequence numbers.
             Followed::Pruned(..) => {}
         }

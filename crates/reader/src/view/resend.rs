@@ -13,6 +13,7 @@ use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Timestamp, ValidatorInde
 use super::View;
 use super::entry::Reply;
 use super::memory::{EntryKey, TallyKey};
+use super::refill::Refills;
 use crate::budget::Budget;
 
 /// The waits between tries, in tenths of [`crate::Options::resend_after`]. The last is repeated.
@@ -25,6 +26,7 @@ pub(super) struct Resending {
     /// At most one for each remembered bundle, and those of forgotten ones until they come due.
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
     budget: Budget,
+    pub(super) refills: Refills,
     sent: HashMap<BundleRoot, Vec<PaymentId>>,
     sent_order: VecDeque<BundleRoot>,
     pub(super) ready: VecDeque<(Bundle, Vec<ValidatorIndex>)>,
@@ -33,11 +35,17 @@ pub(super) struct Resending {
 impl Resending {
     pub(super) fn new(payments_per_s: u64) -> Self {
         let (timers, sent, sent_order, ready) = Default::default();
-        Self { timers, budget: Budget::new(payments_per_s, 1), sent, sent_order, ready }
+        Self {
+            timers,
+            budget: Budget::new(payments_per_s, 1),
+            refills: Refills::default(),
+            sent,
+            sent_order,
+            ready,
+        }
     }
 
-    fn send(&mut self, bundle: Bundle, validators: Vec<ValidatorIndex>) {
-        self.budget.spend(bundle.ids().len());
+    pub(super) fn send(&mut self, bundle: Bundle, validators: Vec<ValidatorIndex>) {
         if self.sent.insert(bundle.root(), bundle.ids().to_vec()).is_none() {
             self.sent_order.push_back(bundle.root());
         }
@@ -82,13 +90,15 @@ impl View {
     }
 
     /// Notes which payments a validator need not be asked about again. Its votes come in its log.
-    pub(super) fn take_answer(&mut self, validator: ValidatorIndex, answer: &Answer) {
+    pub(super) fn take_answer(&mut self, validator: ValidatorIndex, answer: &Answer, now: Timestamp) {
         let Some(ids) = self.resending.sent.get(&answer.bundle) else { return };
         let mut replies: Vec<_> =
             ids.iter().map(|id| (self.memory.entry_of(id), Some(Reply::Voted))).collect();
         for (position, refusal) in &answer.refusals {
-            if let Some((_, reply)) = replies.get_mut(usize::from(*position)) {
-                *reply = (*refusal == Refusal::Overlaps).then_some(Reply::RuledOut);
+            let Some((key, reply)) = replies.get_mut(usize::from(*position)) else { continue };
+            *reply = (*refusal == Refusal::Overlaps).then_some(Reply::RuledOut);
+            if let (Some(key), Refusal::TooManyHoles(holes)) = (key, refusal) {
+                self.refill(validator, *key, holes, now);
             }
         }
         for (key, reply) in replies {
@@ -126,6 +136,7 @@ impl View {
         }
         let bundle = Bundle::new(&self.network, stuck.iter().map(|seen| *seen.payment()).collect());
         let validators = (0..).map(ValidatorIndex).zip(to_ask).filter_map(|(at, ask)| ask.then_some(at));
+        self.resending.budget.spend(bundle.ids().len());
         self.resending.send(bundle, validators.collect());
         true
     }

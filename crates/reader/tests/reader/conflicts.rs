@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, PaymentId, Signature, ValidatorIndex};
+use tallyline_protocol::{Bundle, Offset, PaymentId, Range, Signature, ValidatorIndex};
 use tallyline_reader::{Event, Followed};
 
 use crate::stage::{Stage, at, stamp};
@@ -62,6 +62,31 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     stage.seal([9, 10], at(30), &[stamp(&resent, &[])]);
     assert_eq!(stage.story(stuck[0]), ["pending", "confirmed"]);
     assert_eq!(resends(&mut stage, 30), []);
+}
+
+#[test]
+fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_but_not_without_end() {
+    let mut stage = Stage::new();
+    let pay = |stage: &Stage, payer, offsets: std::ops::Range<u64>| -> Vec<_> {
+        offsets.map(|offset| stage.sample.payment(payer, 2, offset, 1)).collect()
+    };
+    let confirmed = stage.bundle(&[pay(&stage, 1, 0..300), pay(&stage, 3, 0..5)].concat());
+    let stuck = stage.bundle(&pay(&stage, 1, 400..401));
+    stage.seal(0..9, at(1), &[stamp(&confirmed, &[])]);
+    stage.seal(0..7, at(2), &[stamp(&stuck, &[])]);
+    assert_eq!(resends(&mut stage, 1).len(), 1);
+    let mut refuse = |validator, holes: &[(u64, u64)]| {
+        let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
+        let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
+        let answer = Answer { bundle: stuck.root(), vote: None, earlier: vec![], refusals };
+        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
+        stage.view.poll_resend().map(|(bundle, to)| (bundle.ids().to_vec(), to))
+    };
+    let filling = |ids: &[PaymentId], to| Some((ids.to_vec(), vec![ValidatorIndex(to)]));
+    assert_eq!(refuse(9, &[(2, 4), (2, 3), (9, 8), (350, 500)]), filling(&confirmed.ids()[2..4], 9));
+    assert_eq!(refuse(10, &[(0, 300)]), filling(&confirmed.ids()[..256], 10));
+    refuse(10, &[(0, 300)]);
+    assert_eq!(refuse(10, &[(0, 300)]), None);
 }
 
 #[test]
