@@ -23,6 +23,6 @@ pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Misfit, Paid, Purse, State};
-pub use pursuit::REFILL_PAUSE;
+pub use pursuit::{MAX_REFILL, REFILL_PAUSE};
 pub use till::{Events, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

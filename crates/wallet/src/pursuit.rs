@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment, PaymentId, RangeSet, Timestamp};
+use tallyline_protocol::{Payment, PaymentId, RangeSet, Timestamp};
 
-use crate::Purse;
+use crate::{Purse, State};
 
 /// How long the courier gets before the archives are asked as well.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -18,6 +18,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MAX_INQUIRIES: usize = 8;
 /// Holes are looked for no more often than this, however many payments are refused for them.
 pub const REFILL_PAUSE: Duration = Duration::from_millis(250);
+/// The most payments sent at once to fill them.
+pub const MAX_REFILL: usize = 4096;
 
 /// Something for the shell to do.
 #[derive(Debug)]
@@ -86,13 +88,18 @@ impl Pursuit {
         self.send(purse, id);
     }
 
-    /// The confirmed payments to send again, for validators that have these holes. Open ones are being sent anyway.
+    /// What to send to validators that have these holes: payments that are confirmed, or that the courier has already.
     pub fn fill(&mut self, now: Timestamp, purse: &Purse, holes: &RangeSet) -> Vec<Payment> {
         if now < self.refills_from {
             return Vec::new();
         }
         self.refills_from = now + REFILL_PAUSE;
-        purse.confirmed_in(holes).into_iter().take(MAX_BUNDLE_PAYMENTS).collect()
+        let is_sent = |id| self.chases.get(id).is_some_and(|chase| chase.with_courier);
+        let sent = purse
+            .held_in(holes)
+            .into_iter()
+            .filter(|held| held.state == State::Confirmed || is_sent(&held.id));
+        sent.map(|held| held.payment).take(MAX_REFILL).collect()
     }
 
     /// All that is to be done by `now`.

@@ -31,8 +31,6 @@ pub enum Way {
     Cheat(usize),
     /// Alone over HTTP, by this gateway first.
     Standalone(usize),
-    /// With the rest, to fill a hole. It has its receipt, so nobody waits for it.
-    Refill,
     /// Not at all: the archives are asked for its receipt.
     Archives,
 }
@@ -124,6 +122,7 @@ impl Ledger {
         if kind.is_honest() && !standalone {
             self.inquiries.handle_sent(now, id);
         }
+        self.refills.handle_sent(signed);
         self.count_due(signed, standalone);
     }
 
@@ -157,12 +156,14 @@ impl Ledger {
         }
     }
 
-    /// Validators refuse a payment until these holes of its payer's are filled.
-    pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &RangeSet) {
-        let Some(flight) = self.flights.get(&id) else { return };
-        let payments = self.refills.fill(now, flight.signed.payer, holes);
+    /// Validators refuse a payment until these holes of its payer's are filled. Returns what to send them.
+    pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &RangeSet) -> Vec<Payment> {
+        let payments = self
+            .flights
+            .get(&id)
+            .map_or(Vec::new(), |flight| self.refills.fill(now, flight.signed.payer, holes));
         self.paid.tally.refills += payments.len() as u64;
-        self.sends.extend(payments.into_iter().map(|payment| (payment, Way::Refill)));
+        payments
     }
 
     /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
@@ -265,7 +266,6 @@ impl Ledger {
     fn count_confirmed(&mut self, at: Timestamp, signed: &Signed, standalone: bool) {
         let (kind, due) = (signed.kind, signed.due());
         self.paid.end = self.paid.end.max(at);
-        self.refills.handle_confirmed(signed);
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {
             self.paid.tally.honest_confirmed += 1;

@@ -31,7 +31,7 @@ use crate::payee::Goal;
 use crate::report::Paid;
 use crate::workload::Shard;
 use ledger::{Ledger, Way};
-use news::{Holes, News, REFILL, Rivals, stamp_deliveries};
+use news::{Holes, News, Rivals, stamp_deliveries};
 pub use presign::Presigned;
 use standalone::Standalone;
 
@@ -126,8 +126,8 @@ impl Fleet {
             let now = clock::now();
             load.take_due(now, TURN, |signed| self.ledger.handle_due(now, signed));
             self.ledger.handle_timeout(now);
-            for (id, holes) in self.complaints.try_iter().take(MAX_COMPLAINTS) {
-                self.ledger.handle_holes(now, id, &holes);
+            for (id, route, holes) in self.complaints.try_iter().take(MAX_COMPLAINTS) {
+                self.courier.refill(route, self.ledger.handle_holes(now, id, &holes));
             }
             self.send();
             let has_more_news = self.take_news() >= TURN;
@@ -158,7 +158,6 @@ impl Fleet {
         for (payment, way) in self.ledger.poll_sends() {
             match way {
                 Way::Courier(via) => honest.push(Submission { payment, tag: 0, via }),
-                Way::Refill => honest.push(Submission { payment, tag: REFILL, via: None }),
                 Way::Cheat(via) => dishonest.push(Submission { payment, tag: 0, via: Some(via) }),
                 Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
                 Way::Archives => self.standalone.inquire(payment),

@@ -6,16 +6,13 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
 use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, RangeSet, Receipt, Timestamp};
-use tallyline_wallet::{Deliveries, Delivery, Outcome};
+use tallyline_wallet::{Deliveries, Outcome};
 
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
 
-/// The tag of a submission whose outcome is no news.
-pub(super) const REFILL: u64 = 1;
-
-/// A payment that was refused, and the holes that validators want filled first.
-pub(super) type Holes = (PaymentId, RangeSet);
+/// A payment that was refused, the route that said so, and the holes that validators want filled first.
+pub(super) type Holes = (PaymentId, usize, RangeSet);
 
 /// The outcome of one submission, stamped with the time as soon as it was verified.
 #[derive(Clone, Copy, Debug)]
@@ -49,12 +46,11 @@ pub(super) async fn stamp_deliveries(
     while let Some(batch) = deliveries.next().await {
         let at = clock::now();
         for delivery in &batch {
-            if let Outcome::Holes(holes) = &delivery.outcome {
-                let _told_again_if_full = complaints.try_send((delivery.id, holes.clone().into()));
+            if let Outcome::Holes { route, holes } = &delivery.outcome {
+                let _told_again_if_full = complaints.try_send((delivery.id, *route, holes.clone().into()));
             }
         }
-        let is_news = |delivery: &Delivery| delivery.outcome.is_final() && delivery.tag != REFILL;
-        let news = batch.into_iter().filter(is_news).map(|delivery| {
+        let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {
             let Outcome::Confirmed(confirmed) = delivery.outcome else {
                 return News::new(delivery.id, at, None);
             };

@@ -1,11 +1,11 @@
-//! Sending confirmed payments again to validators that have too many holes, as the product's wallet does.
+//! Sending payments again to validators that have too many holes, as the product's wallet does.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment, RangeSet, Timestamp};
+use tallyline_protocol::{Payment, RangeSet, Timestamp};
 use tallyline_validator::rules::HoleLimits;
-use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE};
+use tallyline_wallet::{MAX_REFILL, MAX_SETTLED, REFILL_PAUSE};
 
 use crate::workload::Signed;
 
@@ -14,7 +14,8 @@ const MAX_KEPT: usize = 4_000_000;
 
 #[derive(Default)]
 struct Memory {
-    confirmed: VecDeque<Payment>,
+    /// Lowest first.
+    sent: VecDeque<Payment>,
     refills_from: Timestamp,
 }
 
@@ -27,14 +28,14 @@ pub struct Refills {
 
 impl Refills {
     /// A refusal names the highest of thousands of holes, so a payer's first payments are never asked for.
-    pub fn handle_confirmed(&mut self, signed: &Signed) {
-        if signed.earlier < HoleLimits::default().own as u64 {
+    pub fn handle_sent(&mut self, signed: &Signed) {
+        if !signed.kind.is_honest() || signed.earlier < HoleLimits::default().own as u64 {
             return;
         }
-        let confirmed = &mut self.payers.entry(signed.payer).or_default().confirmed;
-        confirmed.push_back(signed.payment);
-        if confirmed.len() > MAX_SETTLED || self.kept == MAX_KEPT {
-            confirmed.pop_front();
+        let sent = &mut self.payers.entry(signed.payer).or_default().sent;
+        sent.push_back(signed.payment);
+        if sent.len() > MAX_SETTLED || self.kept == MAX_KEPT {
+            sent.pop_front();
         } else {
             self.kept += 1;
         }
@@ -47,6 +48,6 @@ impl Refills {
         };
         memory.refills_from = now + REFILL_PAUSE;
         let fills = |payment: &&Payment| holes.overlaps(&payment.terms.range());
-        memory.confirmed.iter().filter(fills).take(MAX_BUNDLE_PAYMENTS).copied().collect()
+        memory.sent.iter().filter(fills).take(MAX_REFILL).copied().collect()
     }
 }

@@ -71,22 +71,20 @@ fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
 }
 
 #[test]
-fn a_busy_payer_told_of_holes_sends_its_own_confirmed_payments_again_but_not_often() {
+fn a_busy_payer_told_of_holes_sends_its_own_payments_again_but_not_often() {
     let mut ledger = Ledger::new(2, vec![0], habits(0.0));
-    let [(old, receipt), (others, others_receipt), (refused, _)] =
-        [1, 2, 3].map(|n| payment(n, Kind::Pay, 10));
-    [old, others, Signed { payer: 1, ..refused }].iter().for_each(|signed| ledger.handle_due(at(0), signed));
-    [receipt, others_receipt].into_iter().for_each(|news| ledger.handle_news(news));
-    ways(&mut ledger);
-    let mut sends_at = |ms, holes| {
-        ledger.handle_holes(at(ms), refused.id, &Vec::into(holes));
-        ledger.poll_sends().collect::<Vec<_>>()
-    };
-    let hole = old.payment.terms.range();
-    assert_eq!(sends_at(20, vec![hole]), [(old.payment, Way::Refill)]);
+    let [(confirmed, receipt), (others, _), (refused, _)] =
+        [1, 2, 3].map(|payer| payment(payer, Kind::Pay, 10));
+    [confirmed, others, Signed { payer: 1, ..refused }]
+        .iter()
+        .for_each(|signed| ledger.handle_due(at(0), signed));
+    ledger.handle_news(receipt);
+    let mut sends_at = |ms, holes: Vec<_>| ledger.handle_holes(at(ms), refused.id, &holes.into());
+    let hole = confirmed.payment.terms.range();
+    assert_eq!(sends_at(20, vec![hole]), [confirmed.payment, refused.payment]);
     assert_eq!(sends_at(30, vec![hole]), []);
     assert_eq!(sends_at(1000, vec![]), []);
-    assert_eq!(report(ledger).tally.refills, 1);
+    assert_eq!(report(ledger).tally.refills, 2);
 }
 
 #[test]

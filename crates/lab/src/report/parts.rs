@@ -73,7 +73,7 @@ pub struct Tally {
     pub standalone: u64,
     /// Those whose receipt came from an archive.
     pub from_archives: u64,
-    /// Confirmed payments sent again to fill holes.
+    /// Payments sent again to fill holes.
     #[serde(default)]
     pub refills: u64,
     /// Times that gateways refused an honest payment, or a copy of one, for good.

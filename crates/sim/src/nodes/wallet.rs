@@ -86,24 +86,23 @@ impl Wallet {
                 self.due.insert((context.now + ms(500), tag as usize));
             }
             Outcome::Overlaps => {}
-            Outcome::Holes(holes) => self.refill(context, &holes.into()),
+            Outcome::Holes { route, holes } => self.refill(context, route, &holes.into()),
         }
     }
 
     /// Only one payer ever has so many holes, though a liar may say so of any.
-    fn refill(&mut self, context: &mut Context, holes: &RangeSet) {
+    fn refill(&mut self, context: &mut Context, route: usize, holes: &RangeSet) {
         context.judge().count("refusals for holes");
         if context.now < self.refills_from {
             return;
         }
         self.refills_from = context.now + REFILL_PAUSE;
-        for (index, planned) in context.scenario.clone().payments.iter().enumerate() {
-            let fills = planned.kind == Kind::Riddled && holes.overlaps(&planned.payment.terms.range());
-            if fills && context.judge().is_settled(&planned.id) {
-                context.judge().count("payments sent again to fill a hole");
-                self.due.insert((context.now, index));
-            }
-        }
+        let sent =
+            context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
+        let mut payments: Vec<_> =
+            sent.map(|it| it.payment).filter(|it| holes.overlaps(&it.terms.range())).collect();
+        payments.sort_by_key(|payment| payment.terms.offset);
+        self.courier.handle_refill(route, payments);
     }
 
     fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {

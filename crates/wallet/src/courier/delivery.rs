@@ -73,14 +73,19 @@ pub enum Outcome {
     /// Gateways say that its range is taken. That proves nothing, since a long-confirmed payment gets the
     /// same answer: an archive can tell.
     Overlaps,
-    /// Validators want the payments in these ranges sent again first. The courier goes on trying.
-    Holes(Vec<Range>),
+    /// Validators want the payments in these ranges [sent again](super::Courier::refill) first. The courier goes on trying.
+    Holes {
+        /// The route that says so.
+        route: usize,
+        /// The ranges.
+        holes: Vec<Range>,
+    },
 }
 
 impl Outcome {
     /// Whether the courier has finished with the payment.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Holes(_))
+        !matches!(self, Self::Holes { .. })
     }
 }
 

@@ -94,6 +94,13 @@ impl Dispatcher {
         }
     }
 
+    /// Sends payments once, in this order and by this route, whether or not they are in flight.
+    pub fn handle_refill(&mut self, route: usize, payments: Vec<Payment>) {
+        if self.routes.is_connected(route) {
+            self.outgoing[route].extend(payments);
+        }
+    }
+
     /// Stops sending a payment, and returns how many submissions will now get no outcome. Copies that have
     /// left may still confirm it.
     pub fn handle_withdrawal(&mut self, id: PaymentId) -> usize {
@@ -264,7 +271,7 @@ impl Dispatcher {
                 self.deliveries.push(Delivery {
                     tag: self.flights[&id].tag,
                     id,
-                    outcome: Outcome::Holes(holes),
+                    outcome: Outcome::Holes { route, holes },
                 });
             }
         }

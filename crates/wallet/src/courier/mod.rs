@@ -106,6 +106,14 @@ impl Courier {
         Ok(())
     }
 
+    /// Sends the payments in a validator's holes, by the route that told of them. They get no outcome of their own.
+    ///
+    /// Give them lowest first, and include those still in flight. A validator at its limit takes only a payment that
+    /// adjoins one it has, so retries in any other order hardly advance.
+    pub fn refill(&self, route: usize, payments: Vec<Payment>) {
+        self.shared.decide(|dispatcher, _| dispatcher.handle_refill(route, payments));
+    }
+
     /// Stops sending a payment, which then gets no outcome. Copies that have left may still confirm it.
     pub fn withdraw(&self, id: PaymentId) {
         let submissions = self.shared.dispatcher.lock().handle_withdrawal(id);

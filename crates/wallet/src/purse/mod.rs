@@ -164,13 +164,12 @@ impl Purse {
         (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
     }
 
-    /// The confirmed payments in these holes of a validator's, lowest first.
-    pub fn confirmed_in(&self, holes: &RangeSet) -> Vec<Payment> {
-        let fills =
-            |held: &&Held| held.state == State::Confirmed && holes.overlaps(&held.payment.terms.range());
-        let mut payments: Vec<_> = self.held.values().filter(fills).map(|held| held.payment).collect();
-        payments.sort_by_key(|payment| payment.terms.offset);
-        payments
+    /// The remembered payments in these holes of a validator's, lowest first.
+    pub fn held_in(&self, holes: &RangeSet) -> Vec<&Held> {
+        let mut found: Vec<_> =
+            self.held.values().filter(|held| holes.overlaps(&held.payment.terms.range())).collect();
+        found.sort_by_key(|held| held.payment.terms.offset);
+        found
     }
 
     fn record(&mut self, entry: Entry, fate: Option<Fate>) {

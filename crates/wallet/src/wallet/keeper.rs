@@ -140,7 +140,7 @@ impl Keeper {
                     let paid = Paid { receipt, confirmation: confirmed.confirmation() };
                     self.shared.purse.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
                 }
-                Outcome::Holes(holes) => self.refill(&holes.into()),
+                Outcome::Holes { route, holes } => self.refill(route, &holes.into()),
                 Outcome::Invalid(_) | Outcome::Overlaps => self.pursuit.handle_returned(self.uptime(), id),
             }
         }
@@ -156,10 +156,10 @@ impl Keeper {
         self.pursuit.handle_inquired(self.uptime(), &purse, id);
     }
 
-    fn refill(&mut self, holes: &RangeSet) {
+    fn refill(&mut self, route: usize, holes: &RangeSet) {
         let payments = self.pursuit.fill(self.uptime(), &self.shared.purse.lock(), holes);
         if !payments.is_empty() {
-            let _asked_again_if_full = self.courier.submit(payments.into_iter().map(Submission::from));
+            self.courier.refill(route, payments);
         }
     }
 
