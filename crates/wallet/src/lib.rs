@@ -12,6 +12,7 @@ mod identity;
 mod inquiry;
 mod purse;
 mod pursuit;
+mod refill;
 mod till;
 mod wallet;
 
@@ -23,6 +24,6 @@ pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Misfit, Paid, Purse, State};
-pub use pursuit::{MAX_REFILL, REFILL_PAUSE};
+pub use refill::{REFILL_PAUSE, to_refill};
 pub use till::{Events, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

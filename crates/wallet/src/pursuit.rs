@@ -9,17 +9,13 @@ use std::time::Duration;
 
 use tallyline_protocol::{Payment, PaymentId, RangeSet, Timestamp};
 
-use crate::{Purse, State};
+use crate::{Purse, REFILL_PAUSE, State, to_refill};
 
 /// How long the courier gets before the archives are asked as well.
 const HEAD_START: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MAX_INQUIRIES: usize = 8;
-/// Holes are looked for no more often than this, however many payments are refused for them.
-pub const REFILL_PAUSE: Duration = Duration::from_millis(250);
-/// The most payments sent at once to fill them.
-pub const MAX_REFILL: usize = 4096;
 
 /// Something for the shell to do.
 #[derive(Debug)]
@@ -95,11 +91,8 @@ impl Pursuit {
         }
         self.refills_from = now + REFILL_PAUSE;
         let is_sent = |id| self.chases.get(id).is_some_and(|chase| chase.with_courier);
-        let sent = purse
-            .held_in(holes)
-            .into_iter()
-            .filter(|held| held.state == State::Confirmed || is_sent(&held.id));
-        sent.map(|held| held.payment).take(MAX_REFILL).collect()
+        let sent = purse.all_held().filter(|held| held.state == State::Confirmed || is_sent(&held.id));
+        to_refill(holes, sent.map(|held| &held.payment))
     }
 
     /// All that is to be done by `now`.

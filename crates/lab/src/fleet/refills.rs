@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, RangeSet, Timestamp};
 use tallyline_validator::rules::HoleLimits;
-use tallyline_wallet::{MAX_REFILL, MAX_SETTLED, REFILL_PAUSE};
+use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE, to_refill};
 
 use crate::workload::Signed;
 
@@ -47,7 +47,6 @@ impl Refills {
             return Vec::new();
         };
         memory.refills_from = now + REFILL_PAUSE;
-        let fills = |payment: &&Payment| holes.overlaps(&payment.terms.range());
-        memory.sent.iter().filter(fills).take(MAX_REFILL).copied().collect()
+        to_refill(holes, &memory.sent)
     }
 }

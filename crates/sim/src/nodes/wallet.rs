@@ -7,7 +7,9 @@ use std::time::Duration;
 use tallyline_protocol::RangeSet;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
-use tallyline_wallet::{Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, REFILL_PAUSE, Submission};
+use tallyline_wallet::{
+    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, REFILL_PAUSE, Submission, to_refill,
+};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -99,10 +101,7 @@ impl Wallet {
         self.refills_from = context.now + REFILL_PAUSE;
         let sent =
             context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
-        let mut payments: Vec<_> =
-            sent.map(|it| it.payment).filter(|it| holes.overlaps(&it.terms.range())).collect();
-        payments.sort_by_key(|payment| payment.terms.offset);
-        self.courier.handle_refill(route, payments);
+        self.courier.handle_refill(route, to_refill(holes, sent.map(|it| &it.payment)));
     }
 
     fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {

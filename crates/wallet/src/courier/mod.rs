@@ -107,9 +107,7 @@ impl Courier {
     }
 
     /// Sends the payments in a validator's holes, by the route that told of them. They get no outcome of their own.
-    ///
-    /// Give them lowest first, and include those still in flight. A validator at its limit takes only a payment that
-    /// adjoins one it has, so retries in any other order hardly advance.
+    /// [`crate::to_refill`] chooses them.
     pub fn refill(&self, route: usize, payments: Vec<Payment>) {
         self.shared.decide(|dispatcher, _| dispatcher.handle_refill(route, payments));
     }

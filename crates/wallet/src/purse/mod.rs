@@ -164,12 +164,9 @@ impl Purse {
         (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
     }
 
-    /// The remembered payments in these holes of a validator's, lowest first.
-    pub fn held_in(&self, holes: &RangeSet) -> Vec<&Held> {
-        let mut found: Vec<_> =
-            self.held.values().filter(|held| holes.overlaps(&held.payment.terms.range())).collect();
-        found.sort_by_key(|held| held.payment.terms.offset);
-        found
+    /// Every payment remembered, in no useful order.
+    pub(crate) fn all_held(&self) -> impl Iterator<Item = &Held> {
+        self.held.values()
     }
 
     fn record(&mut self, entry: Entry, fate: Option<Fate>) {
