@@ -37,11 +37,36 @@ money, and the first design here did just that until it was pointed out. The flo
   An account with over 32 ranges has pages of them, and a payment unpacks two or three. The checkpoint's form is the same, so old logs are read.
 - **Every account has 4,096 holes of its own, and may borrow up to 524,288** from a stock of 4 million. That is an hour of 145 new holes a second, where 10 to 40
   were seen. It is no higher because an account's ranges must fit in one entry of the log.
-- **A refusal names the highest holes**, which the wallet still has. The lab's fleet and the simulator's wallet now refill too.
+- **A refusal names the highest holes**, which the wallet still has. The lab's fleet and the simulator's wallet now refill by the same rule.
 
-@RESULTS@
+| | Before | After |
+|---|---|---|
+| The next 20,000 payments, after 240 s of holes | None in 60 s | All; no refusal; slowest 543 ms, at a load average of 130 |
+| The same after 150 s, with nothing to borrow | None in 60 s | All; 38,144 refusals; slowest 101 ms |
+| The table, 14 million accounts, no holes | 1,135 MiB | 397 MiB |
+| The table, missing a third of the peak | 5.0 GiB after the hour | 970 MiB after the hour, 992 ten minutes later; none refused, 2.3 million borrowed |
 
-The first version took about 1.5 µs a payment, three times the old table's, waiting for one cache line after another. Touching a whole bundle's buckets before
+The table was measured alone (`ranges/footprint.rs`). The rest of a validator was some 330 MiB at most, so the whole should stay near 1.3 GiB. No process was run for that hour.
+
+## Refilling
+
+Refilling now matters only when the stock is empty. To try it, the lab set `most_holes = 32` and kept pausing one of six validators under a payer of 2,400 a second, and then killed another.
+It took three tries, since a validator at its limit takes only a payment that adjoins one it has.
+
+| | 30 s after the load |
+|---|---|
+| Confirmed payments only, each with its own retries | 11,868 still waiting. Refused payments came back in any order and made the highest holes themselves, which nothing filled. |
+| Those in flight too, in order and by one route | 7,957 still waiting, behind the old holes. |
+| **The same, highest hole first** | All confirmed, the slowest in 3.2 s. |
+
+With the usual limit that run's slowest payment took 172 ms.
+
+**The simulator found a second victim.** One seed in 16 now has a payer who meets the limit. In seed 16207 a payment was confirmed on hidden votes, and the validator that readers needed refused it
+for holes. Its payer had a receipt, and no reason to fill them. Readers now fill holes too, from the payments that they remember.
+
+## Cost
+
+The first version of the table took about 1.5 µs a payment, three times the old table's, waiting for one cache line after another. Touching a whole bundle's buckets before
 claiming any brought that to 0.26 µs.
 
 ## Limits
@@ -49,5 +74,8 @@ claiming any brought that to 0.26 µs.
 - Memory is bounded for each account and by the stock, as before by the account alone: not by a constant. Whoever has many accounts can make 4,096 holes in each, at a payment a hole.
 - Nine accounts and four million payments can empty the stock for good. Busy payers are then back at 4,096, and refill.
 - Refilling fails if the validator has been refusing for so long that even its highest holes are over 100,000 payments old. The wallet does not search its log for them.
-- Holes lengthen the checkpoint, and so a restart. With an hour's holes it is @CYCLE@ times as long, and the 10 s for a restart is unlikely to hold. That was not run.
+- At the limit, P4 can still be missed, as above. Payees then wait far longer: only one validator stamps a refill, and readers ration such bodies. In that run two readers fell 7 s behind, and ended without some 13,500 payments each; the archive took 24 s more.
+- A liar can name a hole that is not there, and so use up a wallet's refills. Not tried.
+- An archive re-sends stuck payments, but does not fill holes as a reader does. The TypeScript wallet refills only confirmed payments.
+- Holes lengthen the checkpoint, and so a restart. With an hour's holes it is 1,087 MB and not 308, and took 33 s to load on a very busy machine, against 2 or 3. The 10 s for a restart will not hold then.
 - The fleet signs ahead and never raises a floor. That differs from a wallet only in runs of over an hour.
