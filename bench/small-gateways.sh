@@ -25,7 +25,7 @@ mkfifo "$dir/ready"
     --save "$dir/saved/host.json" >"$dir/ready" &
 host=$!
 exec 3<"$dir/ready"
-read -r _ <&3
+read -r -t 30 _ <&3
 
 "$lab" watch --network "$dir/net/network.toml" --save "$dir/saved/watch.json" >/dev/null 2>&1 &
 watch=$! loads=()

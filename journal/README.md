@@ -22,7 +22,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Gateways
 
 - [Bundle timing](bundle-timing.md): adapting to load, against fixed intervals.
-- [Many small gateways](small-gateways.md): sharing one budget of bundles.
+- [Many small gateways](small-gateways.md): sharing one budget of bundles, and why 150 of them still missed.
 - [A crowded gateway](crowded-gateway.md): moving load off it before anything is late.
 - [Counting votes](counting-votes.md): a million votes a second, checked once and late.
 - [Duplicates](duplicates.md): answering a payment that comes again with its first votes.

@@ -44,6 +44,23 @@ In those marked †, its host was short of CPU.
 Optimising the whole program at link time took off another 5%: 11.9, 11.8 and 12.0 became 11.3 in all three. The build is much slower, so that is the
 `dist` profile and not `release`.
 
+## Waiting for memory, and a build for IFMA
+
+The range table's 5% is nearly all cache misses, one after another, since hashing the next account kept the processor from looking ahead. Now a bundle's accounts
+are hashed first and then fetched together, and the table takes 1.7%. It is on the one thread that also makes seals. An earlier try, below, saw no gain, which at this size
+only shows with both kinds in one run. The signature library chooses IFMA at run time, and so cannot inline across its own calls; `.cargo/ifma.toml` lets it.
+
+Four validators, one of each kind, at 120,000 a second from 16 gateways, in three runs on a shared machine. In µs a payment:
+
+| | The whole validator | The thread that seals |
+|---|---|---|
+| Before (`1271b2e`) | 13.0, 12.7, 13.6 | 3.4, 3.3, 3.6 |
+| Fetched together | 12.8, 12.6, 13.4 | 3.0, 2.9, 3.1 |
+| And the `dist` profile | 12.2, 12.2, 12.7 | 2.9, 2.8, 3.0 |
+| And built for IFMA | 11.7, 11.5, 12.4 | 2.9, 2.8, 3.0 |
+
+That is little. Over half of what is left is inside the signature library, and the signature on each stamp is about 2%.
+
 ## What was tried and left
 
 | | |
