@@ -167,6 +167,12 @@ def one_forgets(rig: Rig) -> None:
     faults.note_what_is_pruned(rig, 1)
 
 
+def start_intolerant(rig: Rig) -> None:
+    """By default an account may have half a million holes, which is more than Python can make in time."""
+    rig.start_devnet(FEW)
+    rig.reconfigure(rig.named("validator"), "tuning", {"most_holes": 5000})
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -239,7 +245,7 @@ SCENARIOS = {
     "wallets": Scenario(26, failing_gateways, start_few, extras=("wallets",)),
     "sdk": Scenario(26, failing_gateways, start_few, extras=("sdk",)),
     "one-forgets": Scenario(18, one_forgets, start_one_forgetful),
-    "holes": Scenario(9, one_crash, start_few, extras=("holes",)),
+    "holes": Scenario(9, one_crash, start_intolerant, extras=("holes",)),
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }
 

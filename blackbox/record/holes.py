@@ -1,6 +1,6 @@
 """One account skips every other point of its line until it is refused, and then does as a wallet should.
 
-That is tens of thousands of payments, so it comes after the last cut, and only the few answers that matter are kept.
+That is thousands of payments, so it comes after the last cut, and only the few answers that matter are kept.
 """
 
 import asyncio
