@@ -32,5 +32,5 @@ node that watches its free space would not notice it.
 - `wallet reclaim` refuses until `wallet restore` has run, if the wallet has seen a payment that it did not make.
 - A deposit of 2⁶⁴ − 1 was counted as malformed. A bank takes it, and the limit stops at 2⁶⁴ − 1, so it is no longer the sum of the totals.
 
-**Two misses were the system's**, both of direct payments under floods: see [the promises](../docs/promises.md#misses-under-floods). Limits go by address, so under the flood of idle links the
-attacker and the wallet were one client. That one delay is now excused, and a wallet at another address is timed instead.
+**Two misses were the system's**, both of direct payments under floods: see [the promises](../docs/promises.md#misses-under-floods). The first was excused for a
+while, since the attacker shared the wallet's address. Then the system was mended, and the excuse was taken out again.

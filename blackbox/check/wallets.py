@@ -164,19 +164,12 @@ def timed(h: History) -> Iterator[tuple[dict, int]]:
             yield command, own[0]["elapsed_ms"] * 1000 if own else command["at"] - command["asked"]
 
 
-def _is_crowded_out(h: History, command: dict) -> bool:
-    """By an attacker at its own address who holds every seat for strangers. P4 excludes that route, and no other."""
-    idle = [flood for flood in h.events["flood"] if flood["kind"] == "idle"]
-    met = any(flood["start"] < command["at"] and command["asked"] < flood["end"] for flood in idle)
-    return met and "--direct" in command["arguments"] and not command.get("afar")
-
-
 @check("P4", SLOW)
 def a_wallets_payment_takes_a_second_at_most(h: History):
     """The whole command, through gateways that hang, die or lie, or with none."""
     excused = outages(h)
     for command, took in timed(h):
         due = command["at"] - took
-        if command["at"] > deadline_for(due, excused) and not (_is_crowded_out(h, command) and command["code"] == 0):
+        if command["at"] > deadline_for(due, excused):
             how = command.get("trick") or ("direct" if "--direct" in command["arguments"] else "by gateway")
             yield f"`pay` ({how}) took {took // 1000} ms to exit with {command['code']} {circumstances(h, due)}"

@@ -182,18 +182,7 @@ def a_flood_meets_no_other_address(h):
     flood(h, "idle")["afar"] = False
 
 
-@caught_by(TIMED := "a_wallets_payment_takes_a_second_at_most")
-def idle_links_hold_up_another_address(h):
-    flood(h, "idle")["at"] += 60 * SECOND
-
-
-@caught_by(TIMED)
-def idle_links_shut_out_their_own_address(h):
+@caught_by("a_wallets_payment_takes_a_second_at_most")
+def idle_links_hold_up_their_own_address(h):
     command = flood(h, "idle")
-    command.update(afar=False, code=1, at=command["at"] + 60 * SECOND)
-
-
-@caught_by(TIMED)
-def another_flood_holds_up_its_own_address(h):
-    command = flood(h, "deaf")
     command.update(afar=False, at=command["at"] + 60 * SECOND)
