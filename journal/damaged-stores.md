@@ -53,6 +53,11 @@ header cut off every later write, and only then was the folder refused. It is no
 wrong too. A folder in the earlier layout was called damaged. A damaged purse said to empty its folder, which holds the key. And a
 bank with a damaged mirror said to empty its data folder, which held the only whole copy of its orders.
 
+It also killed a writer at random, with a checkpoint every few writes and each life under 0.4 s. Within 80 lives the tables
+were spoilt for good, **on a sound disk**. fjall holds writes back when merges lag, but not ingestion, and its list of files counts a level's runs in one
+byte: there were 268. At the real sizes that takes 4 GiB of a bank's writes with no merge finished. An archive, which merges at the lowest
+priority, and the audit's tables were open to it too. Now whoever finds 64 runs merges them itself before it ingests (`store::make_room_to_ingest`).
+
 **Left.** A whole folder put back from an old copy is consistent, so a till cannot notice it. A block is checked only when it is
 read or merged. Power cuts are tested through the real programs, but none of those runs is long enough to reach a checkpoint; a
 checkpoint cut short is tested by putting files back. Books and tills in the earlier layout are refused, not converted. fjall does not say why a

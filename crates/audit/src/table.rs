@@ -12,7 +12,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
-use tallyline_store::{create_folder_durably, find_damage, sync_folders};
+use tallyline_store::{create_folder_durably, find_damage, make_room_to_ingest, sync_folders};
 use tempfile::TempDir;
 
 use crate::error::Error;
@@ -100,7 +100,8 @@ impl Table {
             };
         }
         let store = self.store.take().map_or_else(|| self.create(), Ok)?;
-        let (keyspace, _) = self.store.insert(store);
+        let (keyspace, database) = self.store.insert(store);
+        make_room_to_ingest(database, keyspace)?;
         if !self.memory.is_empty() {
             let held = std::mem::take(&mut self.memory).into_iter();
             ingest(keyspace, held.map(|(key, value)| Ok((key, Some(value)))))?;

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use tallyline_store::drill::{Snapshot, scratch};
-use tallyline_store::{Batch, Layout, MAX_PAYLOAD_BYTES, Tables, TablesError, find_damage};
+use tallyline_store::{
+    Batch, Layout, MAX_PAYLOAD_BYTES, Tables, TablesError, find_damage, make_room_to_ingest,
+};
 
 /// A checkpoint comes every few writes.
 const LAYOUT: Layout = Layout { names: &["left", "right"], cache_bytes: 1 << 20, log_bytes: 200 };
@@ -194,6 +196,31 @@ fn a_batch_longer_than_a_record_is_still_all_or_nothing() {
     for number in 0..2 {
         let tables = Tables::open(&folder, layout).unwrap();
         check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
+    }
+}
+
+/// With no worker, as when it is starved or the process keeps dying before a merge ends.
+#[test]
+fn ingestion_that_outruns_merging_spoils_a_keyspace_unless_room_is_made() {
+    for makes_room in [true, false] {
+        let scratch = scratch();
+        let open = || {
+            let database = fjall::Database::builder(scratch.path()).worker_threads_unchecked(0).open()?;
+            database.keyspace("sums", Default::default).map(|sums| (sums, database))
+        };
+        let (sums, database) = open().unwrap();
+        for sum in 0..300u16 {
+            if makes_room {
+                make_room_to_ingest(&database, &sums).unwrap();
+            }
+            let mut ingestion = sums.start_ingestion().unwrap();
+            ingestion.write("account", sum.to_le_bytes()).and_then(|()| ingestion.finish()).unwrap();
+        }
+        drop((sums, database));
+        assert_eq!(find_damage(scratch.path()).unwrap().is_none(), makes_room);
+        if makes_room {
+            assert_eq!(open().unwrap().0.get("account").unwrap().unwrap(), 299u16.to_le_bytes());
+        }
     }
 }
 

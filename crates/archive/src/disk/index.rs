@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use fjall::{Database, PersistMode};
+use fjall::Database;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, SealHeader, Sequence,
@@ -38,7 +38,6 @@ pub(crate) struct Index {
     pub outcomes: Table<1, Vec<BankIndex>>,
     /// The bundles that have ever been open when the docket had no room for them.
     pub parked: Table<1, ()>,
-    database: Database,
 }
 
 pub(crate) fn account_tag(account: &Account) -> u64 {
@@ -67,7 +66,6 @@ impl Index {
             incoming: Table::open(&database, "incoming", false)?,
             outcomes: Table::open(&database, "outcomes", false)?,
             parked: Table::open(&database, "parked", false)?,
-            database,
         };
         // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
         Ok(sync_folders(folder).map(|()| index)?)
@@ -172,8 +170,6 @@ impl Index {
 
     /// See [`Layered::ingest`]. Returns each table's last key.
     pub fn ingest(&self) -> Result<Vec<Vec<u8>>> {
-        // Only this tells of a merge that met damage. Files would pile up unmerged for ever.
-        self.database.persist(PersistMode::Buffer)?;
         self.tables().into_iter().map(|table| table.ingest().and_then(|()| table.last_key())).collect()
     }
 

@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
+use tallyline_store::make_room_to_ingest;
 
 use super::layer::Layer;
 use super::snapshot::Snapshot;
@@ -28,6 +29,7 @@ impl<T: Clone + Serialize + DeserializeOwned> Value for T {}
 pub(crate) struct Table<const N: usize, V> {
     layers: RwLock<Layers<N, V>>,
     keyspace: Keyspace,
+    database: Database,
 }
 
 struct Layers<const N: usize, V> {
@@ -70,6 +72,7 @@ impl<const N: usize, V: Value> Table<N, V> {
         Ok(Self {
             layers: RwLock::new(Layers { open: Layer::new(), frozen: Arc::new(Layer::new()), disk }),
             keyspace,
+            database: database.clone(),
         })
     }
 
@@ -151,6 +154,7 @@ impl<const N: usize, V: Value> Layered for Table<N, V> {
     fn ingest(&self) -> Result<()> {
         let frozen = self.layers.read().frozen.clone();
         if frozen.len() > 0 {
+            make_room_to_ingest(&self.database, &self.keyspace)?;
             let mut ingestion = self.keyspace.start_ingestion()?;
             for (key, value) in frozen.sorted() {
                 ingestion.write(key.map(u64::to_be_bytes).as_flattened(), &*encode_value(value))?;

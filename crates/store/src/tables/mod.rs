@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, Slice};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::batch::Batch;
@@ -26,7 +26,7 @@ pub use self::error::TablesError;
 use crate::engine::JOURNAL;
 use crate::recovery::reaches_its_note;
 use crate::segment::MAX_RECORDS;
-use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, sync_folders};
+use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, make_room_to_ingest, sync_folders};
 
 type Result<T> = std::result::Result<T, TablesError>;
 /// The rows of one table that have changed since the last checkpoint. `None` hides an older value.
@@ -114,10 +114,9 @@ impl Tables {
     }
 
     fn checkpoint(&self, log: &mut Log) -> Result<()> {
-        // Only this tells of a merge that met damage. Files would pile up unmerged for ever.
-        self.database.persist(PersistMode::Buffer)?;
         let recent = self.recent.read();
         for (keyspace, rows) in self.keyspaces.iter().zip(&*recent).filter(|(_, rows)| !rows.is_empty()) {
+            make_room_to_ingest(&self.database, keyspace)?;
             let mut ingestion = keyspace.start_ingestion()?;
             for (key, value) in rows {
                 match value {
