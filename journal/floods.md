@@ -97,6 +97,15 @@ twelve cores with no flood. In every miss the wallets themselves sent at least 3
 had lost over a third of its cores. Payees fared worse than payers when cores were short: up to 5 s where payers stayed under 1.
 The older build also lacks other changes of the same day.
 
+## Forgers and a wallet that goes straight to the validators
+
+The check from outside timed `pay --direct` under `forged-bundles`: 1.0 to 1.8 s as the flood began, from any address. Each forged bundle puts the strangers' shared
+budget into debt for five times its size, and the wallet waited for that debt, and then for 32 forgers' turns.
+
+A budget for each address would multiply the CPU that strangers can take. Serving the smallest bundle first would leave the debt. Neither was built. While there are forgers,
+small bundles now have an express batch that goes ahead of the debt but is charged to it, and addresses with no forgery go first. The same trial then gave 43 to 108 ms
+in 50 payments, half of them from the attacker's address, on a shared machine. `an_honest_stranger_gets_past_forgers…` also tries forgers who pick their size to suit.
+
 ## What remains
 
 - Strangers' links are bounded to one thread of a validator, but that thread has the same priority as the rest. Readers are
@@ -106,7 +115,7 @@ The older build also lacks other changes of the same day.
   address. The wallet waited for a seat to have been quiet for 2 s. With 300 ms, 31 payments took 45 to 198 ms. That beats this flood, but not one that sends a frame now and then, and nothing else
   tells the two clients apart. So P4 now states the limit. Payments through gateways were not delayed.
 - More than 256 addresses, each with a busy link, still keep other strangers from a validator. Listed keys get in.
-- Strangers share one budget for signatures, so forgers slow wallets that go straight to validators. Not measured.
+- Strangers share one budget for signatures. Forgers still slow a stranger whose bundles hold over 128 payments, and, if theirs are as small as its own, one at their address.
 - A gateway's credit is by link. Replays less than 500 ms old count as new, and so does a receipt with a postdated vote.
   An attacker with money can buy credit, or simply overload the gateway and take a share for each of its links.
 - HTTP has only its limit for each address. Replays from many addresses were not tried.

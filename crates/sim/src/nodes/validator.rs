@@ -199,7 +199,9 @@ impl Validator {
             ToValidator::Submit(root, body) => {
                 context.judge().submitted(root, &body);
                 let (client, sender) = (Client(link.0), Sender::Listed(link.0 as usize));
-                self.intake.handle_submission(Submission { client, sender, root, body }, uptime(context));
+                let address = u128::from(client.0).to_be_bytes().into();
+                self.intake
+                    .handle_submission(Submission { client, sender, address, root, body }, uptime(context));
             }
             ToValidator::Follow(start) => {
                 let from = self.find(start)?;

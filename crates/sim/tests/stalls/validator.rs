@@ -63,7 +63,8 @@ impl Validator {
         let (client, sender) = from;
         match request {
             ToValidator::Submit(root, body) => {
-                self.intake.handle_submission(Submission { client, sender, root, body }, now);
+                let address = [0; 4].into();
+                self.intake.handle_submission(Submission { client, sender, address, root, body }, now);
             }
             ToValidator::GetBodies(wanted) => {
                 self.outputs.extend(wanted.into_iter().map(|(_, root)| {

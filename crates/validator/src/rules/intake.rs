@@ -9,6 +9,7 @@
 //! without, so a long backlog from one means that the quorum is waiting for it, and it would only be sent again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Network, ValidBundle};
 
 use super::Client;
+use super::suspects::Suspects;
 
 /// How many payments fill a batch, by how many batches are being checked. A full one does not wait.
 const FULL_BATCH: [usize; 4] = [384, 768, 1536, 2000];
@@ -32,6 +34,9 @@ const FORGERY_COST: usize = 4;
 /// Strangers have a small budget, so what they queue beyond these would only go stale.
 const STRANGERS_PATIENCE: Duration = Duration::from_millis(400);
 const STRANGERS_WAITING: usize = 65_536;
+
+/// The most payments in an express batch, and so in a bundle that may go in one.
+const EXPRESS_BATCH: usize = 128;
 
 /// How much unused budget may be saved up.
 const BURST: Duration = Duration::from_millis(250);
@@ -52,6 +57,8 @@ pub struct Submission {
     pub client: Client,
     /// Whose quota it counts against.
     pub sender: Sender,
+    /// Where it came from, which tells a forger's other links from an honest stranger's.
+    pub address: IpAddr,
     /// The root that it is said to have.
     pub root: BundleRoot,
     /// Its payments.
@@ -97,6 +104,7 @@ pub struct Intake {
     /// For each listed sender and, under `None`, all strangers: the uptime up to which the budget is spent.
     spent_until: BTreeMap<Option<usize>, Duration>,
     refused_until: BTreeMap<Sender, Duration>,
+    suspects: Suspects,
     last_batch_at: Option<Duration>,
     checking: usize,
     strangers_next: bool,
@@ -149,6 +157,7 @@ impl Intake {
             strangers: Lane::default(),
             spent_until: BTreeMap::new(),
             refused_until: BTreeMap::new(),
+            suspects: Suspects::default(),
             last_batch_at: None,
             checking: 0,
             strangers_next: false,
@@ -191,8 +200,10 @@ impl Intake {
         let lane = if let Sender::Listed(_) = sender { &mut self.listed } else { &mut self.strangers };
         self.shed.extend(std::iter::from_fn(|| lane.pop(sender)));
         if let Sender::Stranger(_) = sender {
-            let own = batch.iter().filter(|sent| sent.sender == sender).map(Submission::cost).sum::<usize>();
-            self.charge_strangers(FORGERY_COST * own, uptime);
+            for sent in batch.iter().filter(|sent| sent.sender == sender) {
+                self.charge_strangers(FORGERY_COST * sent.cost(), uptime);
+                self.suspects.note_forgery(sent.address, uptime);
+            }
         }
     }
 
@@ -218,7 +229,7 @@ impl Intake {
             return None;
         }
         let batch = if for_strangers {
-            self.strangers.take_batch(FULL_BATCH[0])
+            self.take_from_strangers(uptime)
         } else {
             self.listed.take_batch(FULL_BATCH[self.checking])
         };
@@ -235,6 +246,7 @@ impl Intake {
     pub fn handle_time(&mut self, uptime: Duration) {
         self.listed.shed_older(uptime.saturating_sub(self.quotas.patience), &mut self.shed);
         self.strangers.shed_older(uptime.saturating_sub(STRANGERS_PATIENCE), &mut self.shed);
+        self.suspects.forget(uptime);
     }
 
     /// A bundle that will not be checked. Its sender is told to retry later.
@@ -246,7 +258,33 @@ impl Intake {
         let paced = self.last_batch_at.filter(|_| self.listed.cost < FULL_BATCH[self.checking]);
         let interval = self.quotas.batch_interval * (1 << self.checking);
         let listed = paced.map_or(Duration::ZERO, |last| last + interval);
-        ((self.listed.cost > 0).then_some(listed), (self.strangers.cost > 0).then(|| self.ready_at(None)))
+        let in_turn = (self.strangers.cost > 0).then(|| self.ready_at(None));
+        ((self.listed.cost > 0).then_some(listed), in_turn.into_iter().chain(self.express_at()).min())
+    }
+
+    fn express_at(&self) -> Option<Duration> {
+        self.suspects.express_at().filter(|_| self.next_for_express(EXPRESS_BATCH).is_some())
+    }
+
+    /// Of the strangers whose next bundle fits in `room`, the least suspect, and of those the one that asks least.
+    fn next_for_express(&self, room: usize) -> Option<Sender> {
+        let ranks = self.strangers.queues.iter().filter_map(|(&sender, queue)| {
+            let (arrived, sent) = queue.bundles.front().filter(|(_, sent)| sent.cost() <= room)?;
+            Some((self.suspects.contains(sent.address), queue.cost, arrived, sender))
+        });
+        ranks.min().map(|(.., sender)| sender)
+    }
+
+    fn take_from_strangers(&mut self, uptime: Duration) -> Vec<Submission> {
+        if self.express_at().is_none_or(|at| uptime < at) {
+            return self.strangers.take_batch(FULL_BATCH[0]);
+        }
+        let (mut batch, mut cost) = (Vec::new(), 0);
+        while let Some(sender) = self.next_for_express(EXPRESS_BATCH - cost) {
+            batch.extend(self.strangers.pop(sender).inspect(|sent| cost += sent.cost()));
+        }
+        self.suspects.note_express(self.strangers_time((1 + FORGERY_COST) * cost), uptime);
+        batch
     }
 
     fn ready_at(&self, budget: Option<usize>) -> Duration {
@@ -259,11 +297,12 @@ impl Intake {
     }
 
     fn charge_strangers(&mut self, payments: usize, uptime: Duration) {
-        self.spend(
-            None,
-            Duration::from_secs(payments as u64) / self.quotas.stranger_payments_per_s.max(1),
-            uptime,
-        );
+        self.spend(None, self.strangers_time(payments), uptime);
+    }
+
+    /// How long the strangers' budget takes to pay for this many payments.
+    fn strangers_time(&self, payments: usize) -> Duration {
+        Duration::from_secs(payments as u64) / self.quotas.stranger_payments_per_s.max(1)
     }
 }
 

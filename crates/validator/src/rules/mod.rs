@@ -19,6 +19,7 @@ mod retention;
 mod rival;
 mod shown;
 mod stamper;
+mod suspects;
 mod timekeeper;
 
 use std::sync::Arc;

@@ -1,10 +1,11 @@
 //! Clients' links. Each has a bounded queue of its own, so one that never reads holds up only itself.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_chain::Entry;
-use tallyline_link::{Link, Outbox, Receiver, Toll, outbox};
+use tallyline_link::{Link, Outbox, Receiver, Toll, outbox, source};
 use tallyline_protocol::wire::{self, FromValidator, MAX_BODY_REQUESTS, Start, ToValidator};
 use tallyline_protocol::{BundleRoot, PublicKey, Sequence, Utterance};
 use tokio::sync::{mpsc, watch};
@@ -41,6 +42,7 @@ struct Connection {
     shared: Shared,
     client: Client,
     sender: Sender,
+    address: IpAddr,
     peer: Option<PublicKey>,
     outbox: Outbox,
 }
@@ -51,7 +53,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: 
     let (mut receiver, mut writer) = link.split();
     let (outbox, drain) =
         outbox(if let Sender::Listed(_) = sender { OUTBOX_BYTES } else { STRANGER_OUTBOX_BYTES });
-    let connection = Connection { shared, client, sender, peer, outbox };
+    let connection = Connection { shared, client, sender, address: source(address.ip()), peer, outbox };
     let mut joined = false;
     let converse = async {
         connection.greet(&mut receiver).await?;
@@ -96,8 +98,9 @@ impl Connection {
                 let frame = receiver.frame().await?;
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
                     ToValidator::Submit(root, body) => {
-                        let Self { client, sender, .. } = *self;
-                        self.tell(Event::Submitted(Submission { client, sender, root, body })).await?;
+                        let Self { client, sender, address, .. } = *self;
+                        self.tell(Event::Submitted(Submission { client, sender, address, root, body }))
+                            .await?;
                     }
                     ToValidator::Follow(start) => {
                         follow.send_replace(Some(start));

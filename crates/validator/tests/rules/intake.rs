@@ -10,7 +10,13 @@ const MS: Duration = Duration::from_millis(1);
 
 fn submission(sample: &Sample, sender: Sender, payments: Vec<tallyline_protocol::Payment>) -> Submission {
     let bundle = Bundle::new(&sample.network, payments);
-    Submission { client: Client(0), sender, root: bundle.root(), body: bundle.body().clone() }
+    Submission {
+        client: Client(0),
+        sender,
+        address: [0; 4].into(),
+        root: bundle.root(),
+        body: bundle.body().clone(),
+    }
 }
 
 fn of_size(sender: Sender, payments: usize) -> Submission {
@@ -70,6 +76,49 @@ fn strangers_share_one_budget_however_many_links_they_open() {
         checked += 100 * intake.poll_batch(MS * tick).map_or(0, |batch| batch.len());
     }
     assert!((9000..=11_000).contains(&checked), "{checked} payments were checked in ten seconds");
+}
+
+/// 256 links of one address pour in forged bundles of a size for 5 s, and a wallet sends a payment every 100 ms.
+/// Returns the wallet's longest wait in milliseconds, and how many forgeries were checked.
+fn beside_forgers(size: usize, wallets_address: [u8; 4]) -> (u128, usize) {
+    let mut intake = Intake::new(Quotas::default());
+    let (forged, wallet) = (of_size(Sender::Listed(0), size), Sender::Stranger(Client(1000)));
+    let honest = Submission { address: wallets_address.into(), ..of_size(wallet, 1) };
+    let (mut sent_at, mut longest, mut forgeries) = (None, 0, 0);
+    for tick in 0..5000 {
+        let now = MS * tick;
+        for link in (0..32).map(|link| u64::from(32 * tick + link) % 256) {
+            intake.handle_submission(
+                Submission { sender: Sender::Stranger(Client(link)), ..forged.clone() },
+                now,
+            );
+        }
+        if tick % 100 == 10 && sent_at.is_none() {
+            sent_at = Some(now);
+            intake.handle_submission(honest.clone(), now);
+        }
+        let batch = intake.poll_batch(now).unwrap_or_default();
+        for sent in &batch {
+            if sent.sender == wallet {
+                sent_at = None;
+            } else {
+                forgeries += size;
+                intake.handle_bad_bundle(sent.sender, &batch, now);
+            }
+        }
+        longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);
+        while intake.poll_shed().is_some() {}
+    }
+    (longest, forgeries)
+}
+
+#[test]
+fn an_honest_stranger_gets_past_forgers_who_get_no_more_than_the_budget() {
+    for (size, address) in [(256, [0; 4]), (1024, [0; 4]), (16, [1; 4]), (128, [1; 4])] {
+        let (longest_ms, forgeries) = beside_forgers(size, address);
+        assert!(longest_ms < 100, "{longest_ms} ms beside bundles of {size}");
+        assert!(forgeries < 23_000, "{forgeries} forgeries in bundles of {size}");
+    }
 }
 
 #[test]
