@@ -18,6 +18,11 @@ The scenario's crowd alone, with real processes on a shared machine, one run eac
 | Newest first | 40.6 s | 39.6 s | 10.1 s | 12,559 | 21.6 s |
 | **As built** | 22.7 s | 22.5 s | 10.1 s | 11,713 | 21.7 s |
 
+**The whole scenario is marginal, in either order.** On a machine with a load average of 50 to 80, the backlog drained at about 500 a second, and at times at 200 to 250. Where the crowd
+was all served, the slowest took 31 to 35 s, against 54 s before. But in two runs of five, and one of two in the old order, some 2,000 were still waiting when the crowd gave up after 60 s, which fails
+the check. The likely cause is the retry window: 64 payments a route, at 250 ms each, is 256 a second, and a retry shuns one of the two routes. With a least window of 128 the crowd was served by 53 s in four runs of four,
+but at a load average of 159 those failed other checks, and in virtual time four gateways said `Busy` twice as often. So that is not kept, and **this is not mended**.
+
 **Tried and dropped.** A payment that is shed again pauses for up to 1.6 s, and loses its turn. Skipping that pause while 256 others wait took the slowest from 40 to 29 s with four gateways, in virtual time. It did
 nothing for two or sixteen, and after a 10 s outage gateways had to say `Busy` 482,000 times and not 188,000.
 
