@@ -60,5 +60,5 @@ priority, and the audit's tables were open to it too. Now whoever finds 64 runs 
 
 **Left.** A whole folder put back from an old copy is consistent, so a till cannot notice it. A block is checked only when it is
 read or merged. Power cuts are tested through the real programs, but none of those runs is long enough to reach a checkpoint; a
-checkpoint cut short is tested by putting files back. Books and tills in the earlier layout are refused, not converted. fjall does not say why a
+small writer that has one every few writes is cut 60 times instead. Books and tills in the earlier layout are refused, not converted. fjall does not say why a
 merge failed, so one that fails on a full disk is taken for damage, and costs an archive a rebuild.

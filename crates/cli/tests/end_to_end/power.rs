@@ -85,7 +85,8 @@ impl Power {
         finish(sync).expect(0);
     }
 
-    fn command<'a>(&self, argv: impl IntoIterator<Item = &'a str>) -> Command {
+    /// `argv`, on this power.
+    pub fn command<'a>(&self, argv: impl IntoIterator<Item = &'a str>) -> Command {
         let mut command = Command::new("env");
         command.args(&self.argv(argv)[1..]);
         command

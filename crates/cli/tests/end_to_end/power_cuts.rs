@@ -1,5 +1,7 @@
 //! What a wallet, a till or a bank has acted on or reported is still there after its machine loses power.
 
+use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::sample::Sample;
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, call};
+use tallyline_store::{Batch, Layout, Tables};
 
 use crate::power::Power;
 use crate::program::{Background, PATIENCE, TALLYLINE, finish};
@@ -107,4 +110,54 @@ fn a_bank_keeps_every_deposit_that_it_answered_and_credits_each_payment_once() {
         rig.restart(Role::Bank, 1..2);
     }
     rig.assert_spendable("bob", START + 8 * 107);
+}
+
+/// A bank's or a till's first checkpoint comes after 16 MiB. So this test runs itself as a writer whose tables have one
+/// every few writes, and merge all the while.
+#[test]
+fn tables_keep_every_write_through_cuts_in_checkpoints_and_merges() {
+    const NAME: &str = "power_cuts::tables_keep_every_write_through_cuts_in_checkpoints_and_merges";
+    if let Some(folder) = std::env::var_os("TABLES") {
+        write_for_ever(folder.as_ref());
+    }
+    let (folder, this) = (tempfile::tempdir().unwrap(), std::env::current_exe().unwrap());
+    let (power, mut reported) = (Power::on(&[folder.path()]), 0);
+    for life in 0..60 {
+        let mut command = power.command([this.to_str().unwrap(), NAME, "--exact", "--nocapture"]);
+        command.env("TABLES", folder.path().join("tables")).stdout(Stdio::piped());
+        let mut writer = Background(command.spawn().unwrap());
+        let lines = BufReader::new(writer.0.stdout.take().unwrap()).lines();
+        let mut counts = lines.filter_map(|line| line.unwrap().split_once("holds ")?.1.parse::<u64>().ok());
+        let found = counts.next().expect("the tables open, and agree with each other");
+        assert!(found >= reported, "life {life} found {found} of {reported} writes");
+        reported = counts.nth(life as usize % 13).expect("the writer goes on");
+        std::thread::sleep(Duration::from_micros(life * 100));
+        drop(writer);
+        reported = counts.last().unwrap_or(reported);
+        power.cut();
+    }
+}
+
+/// Write `n` adds one to a sum, names itself, removes the name before last, and counts itself.
+fn write_for_ever(folder: &Path) -> ! {
+    const SUMS: u64 = 7;
+    let layout = Layout { names: &["sums", "names", "count"], cache_bytes: 1 << 20, log_bytes: 300 };
+    let tables = Tables::open(folder, layout).unwrap();
+    let read = |table, key: u64| {
+        let value = tables.get(table, key.to_be_bytes()).unwrap();
+        value.map_or(0, |value| u64::from_le_bytes(value[..].try_into().unwrap()))
+    };
+    let mut count = read(2, 0);
+    assert_eq!((0..SUMS).map(|sum| read(0, sum)).sum::<u64>(), count);
+    assert!((0..count + 9).filter(|&name| read(1, name) == 1).eq(count.saturating_sub(2)..count));
+    loop {
+        println!("holds {count}");
+        let mut batch = Batch::default();
+        batch.insert(0, (count % SUMS).to_be_bytes(), (read(0, count % SUMS) + 1).to_le_bytes());
+        batch.insert(1, count.to_be_bytes(), 1u64.to_le_bytes());
+        batch.remove(1, count.wrapping_sub(2).to_be_bytes());
+        count += 1;
+        batch.insert(2, 0u64.to_be_bytes(), count.to_le_bytes());
+        tables.write(&batch).unwrap();
+    }
 }
