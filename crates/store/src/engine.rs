@@ -17,7 +17,8 @@ use std::path::{Path, PathBuf};
 
 use lsm_tree::checksum::ChecksummedWriter;
 
-pub(crate) const JOURNAL: &str = "0.jnl";
+/// What ends each batch in a journal.
+const BATCH_END: &[u8] = b"FJL\x03";
 
 /// A footer is a table of contents, and then its checksum, its place and its length.
 const TRAILER_BYTES: u64 = 38;
@@ -41,6 +42,19 @@ pub fn is_damage(error: &fjall::Error) -> bool {
     }
 }
 
+/// Whether fjall has journaled a batch in `folder`, as it did for our earlier versions. Damage does not make one.
+pub(crate) fn has_journaled(folder: &Path) -> io::Result<bool> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "jnl")
+            && fs::read(path)?.windows(BATCH_END.len()).any(|bytes| bytes == BATCH_END)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn is_damage_io(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData)
 }
@@ -59,7 +73,7 @@ fn check_database(folder: &Path) -> Blamed<()> {
     for name in ["version", "lock", "keyspaces/0"] {
         blame(folder.join(name), |path| fs::metadata(path))?;
     }
-    blame(folder.join(JOURNAL), check_blank)?;
+    blame(folder.join("0.jnl"), check_blank)?;
     let list =
         |path: &Path| fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
     blame(folder.join("keyspaces"), list)?

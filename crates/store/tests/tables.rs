@@ -133,6 +133,7 @@ fn a_folder_in_the_earlier_layout_is_told_from_a_damaged_one_and_left_alone() {
     drop(database);
     history(&damaged);
     std::fs::remove_dir_all(damaged.join("log")).unwrap();
+    std::fs::write(damaged.join("0.jnl"), [1]).unwrap();
 
     let before = Snapshot::take(scratch.path());
     let refusals = [earlier, damaged].map(|folder| Tables::open(&folder, LAYOUT).err().unwrap());

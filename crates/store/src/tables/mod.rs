@@ -23,7 +23,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::batch::Batch;
 pub use self::error::TablesError;
-use crate::engine::JOURNAL;
+use crate::engine::has_journaled;
 use crate::recovery::reaches_its_note;
 use crate::segment::MAX_RECORDS;
 use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, make_room_to_ingest, sync_folders};
@@ -139,8 +139,7 @@ impl Tables {
 fn check(folder: &Path) -> Result<RealDisk> {
     let cut_short = || TablesError::Damaged("the log of its latest writes is cut short or gone".into());
     if !folder.join(LOG).try_exists()? {
-        let has_journaled = find_damage(folder)? == Some(folder.join(JOURNAL));
-        return Err(if has_journaled { TablesError::EarlierLayout } else { cut_short() });
+        return Err(if has_journaled(folder)? { TablesError::EarlierLayout } else { cut_short() });
     }
     let disk = RealDisk::open(folder.join(LOG))?;
     if !reaches_its_note(&disk)? {
