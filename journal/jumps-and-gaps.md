@@ -36,8 +36,12 @@ That left the gap in a seal that the reader never received. To show it, six vali
 The stretch is walked backwards from the seal that follows it, along the hash links. That needs no signature checks, and an archive can neither add
 a gap nor leave one out. Walking forwards would not know where to start in a log that began late. Only gaps are recalled, not votes.
 
+At first the reader went round the archives, and apart from that round the stretches. The two could fall into step: with one of two archives down, a liar's stretch
+that nobody held left an honest one asking only the dead archive until it gave up. Now each stretch keeps to an archive that answers in full, and otherwise tries the next.
+
 **Archives had the same silence.** One that was told to skip lost history showed `whole_since` for each validator, but its account histories, feeds,
 positions and `unknown_payment` said only `caught_up_to`, and its status gave a past-perfect time with no condition. All of them now carry a `horizon`.
 
 **Limits.** If no archive has the stretch, or none answers for a minute, it stays `skipped`, and the lab still counts an outage in it against P6. A log has
-at most eight stretches waiting. An archive that skips does not recall. The run of 150 was not repeated.
+at most eight stretches waiting. An archive that skips does not recall, and one liar's log can put its `horizon` as far ahead as the liar likes.
+That promises less, never more, but `whole_since` is then the only useful figure. The run of 150 was not repeated.

@@ -25,7 +25,8 @@ At first nothing was given back, to save a count for each root. That was wrong: 
 could owe for 32 ordinary bundles, which is megabytes, and then could not afford one that really was its alone. It came to light when a
 reader ended a run (11 validators, 100,000 a second, two liars, a disturbed machine) 5.7 s behind in one honest log, and without seven
 payments that needed that log's votes. The debt was inferred from the code and reproduced in virtual time, not seen in that run.
-Now the last 4,096 charges are remembered, and each is given back when β + 1 validators have stamped its bundle. The same run
+Now each validator's last 256 charges are remembered, and each is given back when β + 1 validators have stamped its bundle. (One list for all
+let liars push the others' charges out with small invented bundles.) The same run
 then passed, but on a quieter machine, so that shows little.
 
 ## Two connections to each validator

@@ -37,6 +37,6 @@ pub use follow::{Followed, Follower, Progress};
 pub use line::Line;
 pub use options::{Begin, Options};
 pub use shell::{ArchiveSeals, Links, Reader};
-pub use view::{Death, State, Status, View};
+pub use view::{Death, Recollection, State, Status, View};
 
 pub use self::core::Core;

@@ -4,13 +4,14 @@
 //! debt, it could not afford the next bundle that really is its alone, and its log would stand still for many
 //! seconds. So the charge is given back once more than β validators have shown a stamp, which liars cannot bring about.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use tallyline_protocol::{BundleRoot, ValidatorIndex};
 
-/// Every bundle of two seconds at the peak. An older charge stands.
-const MAX_CHARGES: usize = 4096;
+/// For each validator, so that liars' charges cannot push out the others'. Beyond it, the oldest stands. At the peak,
+/// a budget is spent after half as many.
+const MAX_CHARGES: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Charge {
@@ -22,18 +23,20 @@ pub(super) struct Charge {
 #[derive(Debug, Default)]
 pub(super) struct Charges {
     open: HashMap<BundleRoot, Charge>,
-    /// Oldest first. It may still list charges that were given back.
-    order: VecDeque<BundleRoot>,
+    /// Each validator's, oldest first.
+    order: BTreeMap<ValidatorIndex, VecDeque<BundleRoot>>,
 }
 
 impl Charges {
     pub(super) fn insert(&mut self, root: BundleRoot, charge: Charge) {
-        if self.order.len() == MAX_CHARGES
-            && let Some(oldest) = self.order.pop_front()
+        self.remove(&root);
+        let order = self.order.entry(charge.source).or_default();
+        if order.len() == MAX_CHARGES
+            && let Some(oldest) = order.pop_front()
         {
             self.open.remove(&oldest);
         }
-        self.order.push_back(root);
+        order.push_back(root);
         self.open.insert(root, charge);
     }
 
@@ -46,6 +49,12 @@ impl Charges {
     ) -> Option<Charge> {
         let stampers = &mut self.open.get_mut(root)?.stampers;
         stampers.extend((!stampers.contains(&stamper)).then_some(stamper));
-        (stampers.len() > byzantine).then(|| self.open.remove(root))?
+        (stampers.len() > byzantine).then(|| self.remove(root))?
+    }
+
+    fn remove(&mut self, root: &BundleRoot) -> Option<Charge> {
+        let charge = self.open.remove(root)?;
+        self.order.entry(charge.source).or_default().retain(|other| other != root);
+        Some(charge)
     }
 }

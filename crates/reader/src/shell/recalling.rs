@@ -1,4 +1,4 @@
-//! Fetching pages of skipped logs, from each archive in turn and one at a time.
+//! Fetching pages of skipped logs, one at a time.
 
 use std::time::Duration;
 
@@ -8,12 +8,11 @@ use tallyline_protocol::{SealHeader, SecretKey, ServiceInfo, Timestamp};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::View;
+use crate::{Recollection, View};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) struct Recalling {
-    /// The next to be asked is first.
     archives: Vec<ServiceInfo>,
     identity: Option<SecretKey>,
     asked: JoinSet<Option<Vec<SealHeader>>>,
@@ -30,10 +29,10 @@ impl Recalling {
             view.handle_recalled(&page);
         }
         if self.asked.is_empty()
-            && let Some((validator, from)) = view.poll_recall(now)
-            && let Some(archive) = self.archives.first().cloned()
+            && let Some(Recollection { validator, from, turn }) = view.poll_recall(now)
+            && !self.archives.is_empty()
         {
-            self.archives.rotate_left(1);
+            let archive = self.archives[turn % self.archives.len()].clone();
             let page = fetch(archive, self.identity.clone(), ToArchive::Records(validator, from));
             self.asked.spawn(async { timeout(PATIENCE, page).await.ok()?.ok() });
         }

@@ -47,6 +47,7 @@ use self::packing::Spared;
 pub use self::proofs::Death;
 pub use self::query::{State, Status};
 use self::recall::Recall;
+pub use self::recall::Recollection;
 use self::report::Report;
 use self::resend::Resending;
 use self::review::Reviews;

@@ -4,6 +4,9 @@
 //! is walked backwards from the verified seal that follows it, and each header must hash to the link in the one after.
 //! So an archive can neither invent a gap nor leave one out. It can keep silent, and then the stretch stays as it was
 //! reported: skipped, with nothing claimed about it.
+//!
+//! Each stretch keeps to an archive for as long as that gives all that it is asked for, and otherwise tries the next.
+//! So one archive that has the stretch is enough, whatever the others do, and whatever other stretches there are.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +24,17 @@ const MAX_TRIES: u32 = 240;
 /// For each validator, so that a liar's jumps cannot crowd out the others'.
 const MAX_STRETCHES: usize = 8;
 
+/// A page of a log to ask an archive for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recollection {
+    /// Whose log.
+    pub validator: ValidatorIndex,
+    /// Where the page begins.
+    pub from: Sequence,
+    /// Which archive to ask, counting round and round them.
+    pub turn: usize,
+}
+
 #[derive(Debug)]
 pub(super) struct Recall {
     /// For each validator, the sequence number after the last seal shown.
@@ -36,6 +50,9 @@ struct Stretch {
     first: Sequence,
     /// If it reaches back to the start of the log, only the part above this horizon matters.
     horizon: Option<Timestamp>,
+    /// Where the last page that was asked for begins, and whose turn that was.
+    asked_from: Sequence,
+    turn: usize,
     step: u64,
     tries: u32,
     due: Timestamp,
@@ -52,7 +69,17 @@ impl Recall {
         let own = self.stretches.iter().filter(|stretch| stretch.after.validator == after.validator);
         if first < after.sequence && own.count() < MAX_STRETCHES {
             let (horizon, step, due) = (None, MAX_STEP, Timestamp::ZERO);
-            self.stretches.push_back(Stretch { after, first, horizon, step, tries: 0, due });
+            let (asked_from, turn) = (after.sequence, after.validator.as_usize());
+            self.stretches.push_back(Stretch {
+                after,
+                first,
+                horizon,
+                asked_from,
+                turn,
+                step,
+                tries: 0,
+                due,
+            });
         }
     }
 }
@@ -67,7 +94,7 @@ impl Stretch {
 
 impl View {
     /// Where to ask an archive for a page of a log, for [`Self::handle_recalled`]. No answer is owed.
-    pub fn poll_recall(&mut self, now: Timestamp) -> Option<(ValidatorIndex, Sequence)> {
+    pub fn poll_recall(&mut self, now: Timestamp) -> Option<Recollection> {
         // The horizon says where the reader began only once enough logs have.
         if self.heads.reachable() == Timestamp::ZERO {
             return None;
@@ -79,12 +106,14 @@ impl View {
         stretches.retain(|stretch| !stretch.is_over());
         let mut stretch = stretches.remove(stretches.iter().position(|stretch| stretch.due <= now)?)?;
         let from = Sequence(stretch.after.sequence.0.saturating_sub(stretch.step)).max(stretch.first);
+        stretch.turn += usize::from(stretch.after.sequence > stretch.asked_from);
+        stretch.asked_from = from;
         // If this brings nothing, the page may have been too short to reach the known seal.
         (stretch.step, stretch.tries, stretch.due) =
             (stretch.step.div_ceil(2), stretch.tries + 1, now + RETRY_AFTER);
-        let validator = stretch.after.validator;
+        let recollection = Recollection { validator: stretch.after.validator, from, turn: stretch.turn };
         stretches.push_back(stretch);
-        Some((validator, from))
+        Some(recollection)
     }
 
     /// Takes the headers of a page of a log, which may be forged, and reports the skipped gaps that they prove.

@@ -61,7 +61,12 @@ impl Rig {
     }
 
     fn stamp(&mut self, payer: u64) -> Stamp {
-        let bundle = Bundle::new(&self.sample.network, vec![self.sample.payment(payer, 0, 0, 10)]);
+        self.large_stamp(payer..payer + 1)
+    }
+
+    fn large_stamp(&mut self, payers: std::ops::Range<u64>) -> Stamp {
+        let payments = payers.map(|payer| self.sample.payment(payer, 0, 0, 10)).collect();
+        let bundle = Bundle::new(&self.sample.network, payments);
         self.bodies.insert(bundle.root(), bundle.body().clone());
         stamp(&bundle, &[])
     }
@@ -289,6 +294,26 @@ fn a_validator_that_was_merely_first_to_show_its_stamps_is_not_left_in_debt() {
     rig.seal([0], at(2), &retry);
     rig.run(ms(100));
     assert_eq!(rig.taken(0), [0, 1]);
+}
+
+#[test]
+fn liars_cannot_make_the_reader_forget_what_it_owes_an_honest_validator() {
+    let mut rig = live(&Options { lone_bytes_per_s: 100_000, ..Options::default() });
+    let usual: Vec<_> = (0..8).map(|bundle| rig.large_stamp(1000 * bundle..1000 * (bundle + 1))).collect();
+    rig.seal([2], at(1), &usual);
+    rig.run(ms(50));
+    for batch in 0..140 {
+        let invented: Vec<_> = (0..30).map(|payer| rig.stamp(10_000 + 30 * batch + payer)).collect();
+        rig.seal([batch as u16 % 2], at(1), &invented);
+        rig.run(ms(20));
+    }
+    assert_eq!(rig.bodies_asked(), 8 + 4200);
+    rig.seal(3..VALIDATORS, at(1), &usual);
+    rig.run(ms(50));
+    let retry = [rig.stamp(9000)];
+    rig.seal([2], at(2), &retry);
+    rig.run(ms(100));
+    assert_eq!(rig.taken(2), [0, 1]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::{Gap, SealHeader, Sequence, Timestamp, ValidatorIndex};
-use tallyline_reader::Line;
+use tallyline_reader::{Event, Line, Recollection};
 
 use crate::stage::{Stage, VALIDATORS, at};
 
@@ -33,7 +33,8 @@ fn stage(shown: [u64; 2], declaring: &[u64]) -> (Stage, Vec<SealHeader>) {
 /// Answers from `log` with pages of `size` for as long as the view asks, and returns the gaps reported.
 fn recall(stage: &mut Stage, log: &[SealHeader], size: usize) -> Vec<(Timestamp, Timestamp)> {
     while stage.view.is_recalling() {
-        if let Some((validator, Sequence(from))) = stage.view.poll_recall(stage.now) {
+        if let Some(Recollection { validator, from: Sequence(from), .. }) = stage.view.poll_recall(stage.now)
+        {
             assert_eq!(validator, FROZEN);
             stage.view.handle_recalled(log[from as usize..].chunks(size).next().unwrap());
         }
@@ -75,4 +76,40 @@ fn an_archive_can_neither_invent_a_gap_nor_hide_one() {
 fn what_no_archive_has_is_given_up_and_stays_skipped() {
     let (mut stage, log) = stage([0, 20], &[5]);
     assert_eq!(recall(&mut stage, &[log[0]; 20], 2048), []);
+}
+
+/// How many questions the archives get before the gap in a long stretch is shown, if it is. Only the last has the
+/// stretch, and the others show `trickle` seals at a time. With `liar`, another log has a stretch that nobody holds.
+fn questions_until_shown(archives: usize, trickle: usize, liar: bool) -> Option<usize> {
+    let (mut stage, log) = stage([0, 3000], &[1]);
+    if liar {
+        let record = (0..3).map(|_| stage.sign(0, at(1), Vec::new())).last().unwrap();
+        stage.show(record);
+    }
+    let (mut questions, mut known) = (0, 3000);
+    while stage.view.is_recalling() {
+        if let Some(Recollection { validator, from, turn }) = stage.view.poll_recall(stage.now) {
+            questions += 1;
+            if validator == FROZEN {
+                let from = from.0 as usize;
+                let from = if turn % archives == archives - 1 { from } else { from.max(known - trickle) };
+                stage.view.handle_recalled(&log[from..known]);
+                known = from;
+            }
+        }
+        stage.turn(Duration::from_millis(250));
+        if stage.events.iter().any(|event| matches!(event, Event::Gap(FROZEN, _))) {
+            return Some(questions);
+        }
+    }
+    None
+}
+
+#[test]
+fn one_archive_with_the_stretch_is_enough_whatever_the_others_and_a_liars_log_do() {
+    for (archives, trickle, liar) in [(2, 0, true), (2, 0, false), (3, 0, true), (4, 0, false), (4, 1, true)]
+    {
+        let questions = questions_until_shown(archives, trickle, liar);
+        assert!(questions.is_some_and(|count| count < 30), "{archives}, {trickle}, {liar}: {questions:?}");
+    }
 }
