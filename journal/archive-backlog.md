@@ -50,7 +50,7 @@ with lost copies, hedges, exact quorums, two liars who show nothing, and wrong c
 | Fault | In the test, of 360 payments after 10 s | Now |
 |---|---|---|
 | A validator had "missed" a payment if its head was 1 s past the first vote. A clock 2 s fast made that true at once, and a slow one put it off for as long as it was slow. | 341 announced, with clocks an hour out | Waits are on the archive's own steady clock. |
-| A re-send that found the queue full waited for its bundle's next examination, up to 50 s later, while the queue went idle. | 209 announced, with a queue of one | It is owed, and goes when there is room. |
+| A re-send that found the queue full waited for its bundle's next examination, up to 50 s later, while the queue went idle. | 209 announced, with a queue of one | It is owed, and goes when there is room, but never ahead of a split quorum. |
 
 Either could have left a hidden vote unreplaced until the payer's floor ruled the payment out. Neither is likely to explain the two runs, which had no liars.
 [Charges for lone bundles](reader-following.md) could also hold up one log for many seconds, in an archive as in a reader.

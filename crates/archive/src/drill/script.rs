@@ -75,7 +75,7 @@ pub fn feed(writer: &mut Writer, script: &Script, most: usize) -> Result<()> {
 
 pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     for _ in 0..most {
-        let Some(due) = writer.poll_due(now)? else { break };
+        let Some(due) = writer.poll_due(now, false)? else { break };
         writer.examine(due)?;
     }
     Ok(())

@@ -51,10 +51,16 @@ struct Examination<'a> {
 
 impl Writer {
     /// Split quorums come first, so that no backlog of bundles that only need closing can hold up a payment.
-    pub fn poll_due(&mut self, now: Duration) -> Result<Option<Due>> {
+    /// Owed re-sends are next, if there is room to send them.
+    pub fn poll_due(&mut self, now: Duration, has_room: bool) -> Result<Option<Due>> {
         while let Some((bundle, ripe)) = self.indexer.splits.poll_ripe() {
             if self.holdings.index.tally(bundle, |tally| ripe.iter().any(|index| tally.is_open(index)))? {
                 return Ok(Some(Due { bundle, only: Some(ripe), waited: Duration::ZERO }));
+            }
+        }
+        while has_room && let Some(bundle) = self.resending.poll_owed() {
+            if self.holdings.index.tally(bundle, |tally| tally.open().next().is_some())? {
+                return Ok(Some(Due::whole(bundle, Duration::MAX)));
             }
         }
         Ok(self.poll_docket(now)?.map(|bundle| Due::whole(bundle, self.indexer.docket.waited(bundle, now))))
@@ -64,12 +70,7 @@ impl Writer {
     /// room. Otherwise it is owed, and goes as soon as there is: the docket's backoff would leave the outbox idle.
     pub fn examine_next(&mut self, now: Duration, outbox: &mpsc::Sender<Resend>) -> Result<bool> {
         let room = outbox.try_reserve().ok();
-        let owed = room.as_ref().and_then(|_| self.resending.poll_owed());
-        let Some(due) =
-            owed.map_or_else(|| self.poll_due(now), |it| Ok(Some(Due::whole(it, Duration::MAX))))?
-        else {
-            return Ok(false);
-        };
+        let Some(due) = self.poll_due(now, room.is_some())? else { return Ok(false) };
         let bundle = due.bundle;
         match (self.examine(due)?, room) {
             (Some(resend), Some(room)) => room.send(resend),

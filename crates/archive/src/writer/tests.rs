@@ -138,7 +138,7 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
 
     let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
     seal(&mut writer, 0, 10, None);
-    let parked = writer.poll_due(Duration::from_secs(10)).unwrap().unwrap();
+    let parked = writer.poll_due(Duration::from_secs(10), false).unwrap().unwrap();
     assert_eq!(writer.examine(parked).unwrap().unwrap().bundle.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
     [12, 70]
@@ -151,13 +151,24 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
 
 /// Gives the writer a validator's first record, at time zero.
 fn stamp_first(writer: &mut Writer, sample: &Sample, validator: u16, bundles: &[&Arc<Bundle>]) {
+    stamp_after(writer, sample, (validator, None), bundles);
+}
+
+fn stamp_after(
+    writer: &mut Writer,
+    sample: &Sample,
+    (validator, last): (u16, Option<&Record>),
+    bundles: &[&Arc<Bundle>],
+) -> Record {
     let stamps =
         bundles.iter().map(|it| Stamp { bundle: it.root(), exclusions: Default::default() }).collect();
-    let record = sample.record(validator, None, Sample::EPOCH, stamps).verify(&sample.network).unwrap();
+    let signed = sample.record(validator, last, Sample::EPOCH, stamps);
+    let record = signed.clone().verify(&sample.network).unwrap();
     let bundles = bundles.iter().map(|&bundle| Followed::Bundle(bundle.clone()));
     writer
         .take(&Vec::from_iter(bundles.chain([Followed::Record(Arc::new(record))])), Duration::ZERO)
         .unwrap();
+    signed
 }
 
 #[test]
@@ -171,12 +182,12 @@ fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination
         ))
     });
     for validator in 0..5 {
-        assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
+        assert_eq!(writer.poll_due(Duration::ZERO, false).unwrap(), None);
         stamp_first(&mut writer, &sample, validator, &[&halves[usize::from(validator % 2)]]);
     }
     examine(&mut writer, Duration::ZERO, 1).unwrap();
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
-    assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
+    assert_eq!(writer.poll_due(Duration::ZERO, false).unwrap(), None);
 }
 
 #[test]
@@ -222,4 +233,32 @@ fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
     let mut bank = Bank::default();
     bank.read(&writer);
     assert_eq!((bank.confirmed.len(), writer.holdings.summary.read().confirmed, was_taken), (1, 1, false));
+}
+
+#[test]
+fn owed_resends_hold_up_no_confirmation() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let bundle = |payers: &[u64]| {
+        let payments = payers.iter().map(|&payer| sample.payment(payer, 1, 0, 1)).collect();
+        Arc::new(Bundle::new(&sample.network, payments))
+    };
+    let stuck: Vec<_> = (10..30).map(|payer| bundle(&[payer])).collect();
+    let stuck: Vec<_> = stuck.iter().collect();
+    let first = |it| stamp_after(&mut writer, &sample, (it, None), if it < 4 { &stuck } else { &[] });
+    let logs: Vec<_> = (0..5).map(first).collect();
+    let ((outbox, mut resends), now) = (tokio::sync::mpsc::channel(1), Duration::from_secs(1));
+    while writer.examine_next(now, &outbox).unwrap() {}
+    resends.try_recv().unwrap();
+
+    // The quorum comes back: the stuck get their votes, and a hedged payment gets a quorum over two bundles.
+    let halves = [bundle(&[0, 2]), bundle(&[0, 3])];
+    for (validator, last) in (0..).zip(&logs) {
+        let late = if validator == 4 { &stuck[..] } else { &[] };
+        let bundles = [late, &[&halves[usize::from(validator % 2)]]].concat();
+        stamp_after(&mut writer, &sample, (validator, Some(last)), &bundles);
+    }
+    assert!(writer.examine_next(Duration::ZERO, &outbox).unwrap());
+    assert_eq!(writer.holdings.summary.read().confirmed, 21);
+    assert!(!writer.examine_next(Duration::ZERO, &outbox).unwrap(), "a decided bundle is still owed");
 }
