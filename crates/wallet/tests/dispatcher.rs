@@ -237,29 +237,34 @@ fn hedged_off_a_stopped_route(bench: &mut Bench) -> [u64; 2] {
     })
 }
 
-fn after_a_needless_hedge() -> Bench {
+/// Both routes are prompt again afterwards.
+fn after_a_needless_hedge(took_ms: u64) -> Bench {
     let mut bench = Bench::new(2);
     let hedged = bench.pay(0);
-    bench.pass(400);
+    bench.pass(took_ms);
     bench.confirm(0, hedged);
     let prompt = bench.pay(0);
     bench.pass(240);
-    bench.confirm(0, prompt);
+    (0..2).for_each(|route| bench.confirm(route, prompt));
     bench
 }
 
 #[test]
 fn after_a_needless_hedge_only_scouts_go_early_but_nobody_waits_over_half_a_second() {
-    let [early, in_all] = hedged_off_a_stopped_route(&mut after_a_needless_hedge());
-    assert!((1..10).contains(&early), "{early}");
-    assert_eq!(in_all, 1000);
+    for took_ms in [400, 1500] {
+        let [early, in_all] = hedged_off_a_stopped_route(&mut after_a_needless_hedge(took_ms));
+        assert!((1..10).contains(&early), "{took_ms}: {early}");
+        assert_eq!(in_all, 1000, "{took_ms}");
+    }
 }
 
 #[test]
 fn a_needless_hedge_is_forgotten() {
-    let mut bench = after_a_needless_hedge();
-    bench.pass(6000);
-    assert_eq!(hedged_off_a_stopped_route(&mut bench), [1000, 1000]);
+    for took_ms in [400, 1500] {
+        let mut bench = after_a_needless_hedge(took_ms);
+        bench.pass(6000);
+        assert_eq!(hedged_off_a_stopped_route(&mut bench), [1000, 1000], "{took_ms}");
+    }
 }
 
 #[test]
