@@ -63,6 +63,8 @@ With the usual limit that run's slowest payment took 172 ms.
 
 **The simulator found a second victim.** One seed in 16 now has a payer who meets the limit. In seed 16207 a payment was confirmed on hidden votes, and the validator that readers needed refused it
 for holes. Its payer had a receipt, and no reason to fill them. Readers now fill holes too, from the payments that they remember.
+At first only the payments sent were rationed, but each can cost the decoding of a whole bundle, so now that is too. And a refill's answer is no longer awaited,
+since liars could use those to push out the re-sends whose answers matter.
 
 ## Cost
 

@@ -45,7 +45,8 @@ impl Resending {
         }
     }
 
-    pub(super) fn send(&mut self, bundle: Bundle, validators: Vec<ValidatorIndex>) {
+    fn send(&mut self, bundle: Bundle, validators: Vec<ValidatorIndex>) {
+        self.budget.spend(bundle.ids().len());
         if self.sent.insert(bundle.root(), bundle.ids().to_vec()).is_none() {
             self.sent_order.push_back(bundle.root());
         }
@@ -136,7 +137,6 @@ impl View {
         }
         let bundle = Bundle::new(&self.network, stuck.iter().map(|seen| *seen.payment()).collect());
         let validators = (0..).map(ValidatorIndex).zip(to_ask).filter_map(|(at, ask)| ask.then_some(at));
-        self.resending.budget.spend(bundle.ids().len());
         self.resending.send(bundle, validators.collect());
         true
     }

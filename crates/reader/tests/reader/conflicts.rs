@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, Offset, PaymentId, Range, Signature, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, Offset, PaymentId, Range, Signature, ValidatorIndex};
 use tallyline_reader::{Event, Followed};
 
 use crate::stage::{Stage, at, stamp};
@@ -87,6 +87,48 @@ fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_but_no
     assert_eq!(refuse(10, &[(0, 300)]), filling(&confirmed.ids()[..256], 10));
     refuse(10, &[(0, 300)]);
     assert_eq!(refuse(10, &[(0, 300)]), None);
+}
+
+/// One payer has `count` confirmed payments in bundles of 1,000, and then one that is stuck and has been re-sent.
+fn stuck_after(count: u64) -> (Stage, BundleRoot) {
+    let mut stage = Stage::new();
+    let payments: Vec<_> = (0..=count).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
+    for (at_s, payments) in (1..).zip(payments.chunks(1000)) {
+        let bundle = stage.bundle(payments);
+        stage.seal(if payments.len() > 1 { 2..11 } else { 2..9 }, at(at_s), &[stamp(&bundle, &[])]);
+    }
+    let [(_, ids, _)] = &resends(&mut stage, 1)[..] else { panic!("one is stuck") };
+    assert_eq!(ids.len(), 1);
+    let stuck = Bundle::new(&stage.sample.network, payments[count as usize..].to_vec()).root();
+    (stage, stuck)
+}
+
+/// How many payments a validator is sent when it names these points as holes.
+fn refilled(stage: &mut Stage, stuck: BundleRoot, validator: u16, points: &[u64]) -> usize {
+    let holes = points.iter().map(|&at| Range { start: Offset(at), end: Offset(at + 1) }).collect();
+    let refusals = vec![(0, Refusal::TooManyHoles(holes))];
+    let answer = Answer { bundle: stuck, vote: None, earlier: vec![], refusals };
+    stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
+    stage.view.poll_resend().map_or(0, |(bundle, _)| bundle.ids().len())
+}
+
+#[test]
+fn a_liar_cannot_have_a_large_bundle_decoded_for_every_payment_that_it_may_ask_for() {
+    let (mut stage, stuck) = stuck_after(16_000);
+    let one_in_each = |round: u64| (0..16).map(|bundle| 1000 * bundle + round).collect::<Vec<_>>();
+    let decoded: usize = (0..16).map(|round| refilled(&mut stage, stuck, 0, &one_in_each(round))).sum();
+    assert!((1..10).contains(&decoded), "{decoded}");
+}
+
+#[test]
+fn refills_for_liars_do_not_make_the_reader_deaf_to_an_honest_validator() {
+    let (mut stage, stuck) = stuck_after(5000);
+    // With no turns nothing is forgotten, so two liars can do at leisure what 29 would do at once.
+    for point in 0..5000 {
+        stage.now = stage.now + Duration::from_millis(300);
+        assert_eq!(refilled(&mut stage, stuck, point as u16 % 2, &[point]), 1, "{point}");
+    }
+    assert_eq!(refilled(&mut stage, stuck, 10, &[0]), 1);
 }
 
 #[test]
