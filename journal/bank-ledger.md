@@ -27,6 +27,15 @@ and waited 10 s for the rest. At first one was enough, and a check from outside 
 early. An old limit is safe to sign, but tells a customer that money is missing. The price is that a bank which restarts while every archive is
 down gives no allowances, and wallets go on with those they hold.
 
+**An archive that has lost history** ends its feed like any other, and at first that counted. A test with the whole archive away
+for two seconds showed a rebuilt bank answering without a credit. Waiting for ever would stop a bank whose history is gone for good, or
+let a liar stop it. So the wait is 10 s for an archive that is down and 10 minutes for one that answers (neither was tuned), and after
+it every account shows the `horizon`. The books do not record how far they are whole, so a bank with a good disk waits and warns alike.
+
+**A ceiling on deposits.** A deposit of 2⁶⁴ − 1 was taken, after which no credit could raise the limit. Now none may take a limit to
+2⁶³. The check is made when an order is given and never on replay, so the log of orders means what it always did. Credits and refunds
+cannot be refused: 2⁶³ more of them still reach the end of the line, where the limit stays and the 128-bit totals go on counting.
+
 **Measured** on a devnet with two archives, on a machine with a load average of 120 on 32 cores; 20 probes each.
 
 | From the payer's receipt to the payee's raised allowance | Median | Worst |

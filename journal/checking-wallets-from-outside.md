@@ -30,7 +30,8 @@ node that watches its free space would not notice it.
 - A late reader was expected to say `skipped` when every validator had pruned. It raises its horizon instead, which `promises.md` did not say.
   `one-forgets` now covers the other case.
 - `wallet reclaim` refuses until `wallet restore` has run, if the wallet has seen a payment that it did not make.
-- A deposit of 2⁶⁴ − 1 was counted as malformed. A bank takes it, and the limit stops at 2⁶⁴ − 1, so it is no longer the sum of the totals.
+- A deposit of 2⁶⁴ − 1 was counted as malformed. It is well formed, but the bank was wrong to take it, and now
+  [refuses it](bank-ledger.md).
 
 **Two misses were the system's**, both of direct payments under floods: see [the promises](../docs/promises.md#misses-under-floods). The first was excused for a
 while, since the attacker shared the wallet's address. Then the system was mended, and the excuse was taken out again.

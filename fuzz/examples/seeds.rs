@@ -125,7 +125,15 @@ fn write_wallet() {
     let (payment, id) = (bundle.payments()[0], bundle.ids()[0]);
     let Allowance { limit, signature } = payment.terms.allowance;
     let account = sample.account(0);
-    let standing = Standing { account, deposited: 1, received: 2, refunded: 3, limit: limit.0, signature };
+    let standing = Standing {
+        account,
+        deposited: 1,
+        received: 2,
+        refunded: 3,
+        limit: limit.0,
+        signature,
+        horizon: None,
+    };
     let status = |index: usize| {
         json!({
             "id": bundle.ids()[index], "state": "confirmed", "payment": Base64(encode(&bundle.payments()[index])),

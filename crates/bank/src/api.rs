@@ -18,6 +18,7 @@ use utoipa::{Modify, OpenApi};
 
 use crate::Error;
 use crate::bank::Bank;
+use crate::feed::Follower;
 use crate::ledger::{Order, Refused};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -26,6 +27,7 @@ const MAX_AT_DISK: usize = 8;
 
 struct Api {
     bank: Arc<Bank>,
+    follower: Follower,
     /// Hashes are compared, so that the time taken says nothing about the token.
     token_hash: [u8; 32],
     monitor: Monitor,
@@ -51,9 +53,15 @@ impl Modify for OperatorToken {
 }
 
 /// The routes. A failure of the disk is sent to `failures`, whose owner stops the bank.
-pub fn router(bank: Arc<Bank>, token: &str, monitor: Monitor, failures: mpsc::Sender<Error>) -> Router {
+pub fn router(
+    bank: Arc<Bank>,
+    follower: Follower,
+    token: &str,
+    monitor: Monitor,
+    failures: mpsc::Sender<Error>,
+) -> Router {
     let (token_hash, at_disk) = (Sha256::digest(token).into(), Arc::new(Semaphore::new(MAX_AT_DISK)));
-    let api = Arc::new(Api { bank, token_hash, monitor, at_disk, failures });
+    let api = Arc::new(Api { bank, follower, token_hash, monitor, at_disk, failures });
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(standing)))
@@ -112,7 +120,7 @@ async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Resul
     responses(
         (status = 200, description = "The deposit has been made, now or earlier", body = Standing),
         (status = "default",
-            description = "`malformed`, `unauthorized`, `unknown_account`, `deposit_conflict` or `catching_up`",
+            description = "`malformed`, `unauthorized`, `unknown_account`, `deposit_conflict`, `deposit_too_large` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -164,11 +172,16 @@ impl Api {
             Err(refused @ Refused::Conflict(_)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
             }
+            Err(refused @ Refused::TooLarge(_)) => {
+                Err(Problem::new(StatusCode::CONFLICT, "deposit_too_large", Retry::No, refused))
+            }
         }
     }
 
     async fn standing(&self, key: PublicKey) -> Result<Json<Standing>, Problem> {
-        let standing = self.at_disk(move |bank| bank.standing(key)).await?;
+        // Read first, since the books can only gain on it.
+        let horizon = self.follower.horizon();
+        let standing = self.at_disk(move |bank| bank.standing(key, horizon)).await?;
         standing.map(Json).ok_or_else(|| Problem::not_found("unknown_account", Refused::NotOpen))
     }
 

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, Allowance, BankIndex, Network, PublicKey, SecretKey};
+use tallyline_protocol::{Account, Allowance, BankIndex, Network, PublicKey, SecretKey, Timestamp};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::Standing;
 use tallyline_service::{ConfigError, NodeKeys, load_network};
@@ -82,13 +82,13 @@ impl Bank {
     }
 
     /// An open account's totals, and an allowance for them.
-    pub fn standing(&self, key: PublicKey) -> Result<Option<Standing>, Error> {
+    pub fn standing(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<Standing>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
         Ok(totals.open.then(|| {
             let Allowance { limit, signature } =
                 Allowance::issue(&self.network, &self.key, &account, totals.limit());
             let (deposited, received, refunded) = (totals.deposited, totals.received, totals.refunded);
-            Standing { account, deposited, received, refunded, limit: limit.0, signature }
+            Standing { account, deposited, received, refunded, limit: limit.0, signature, horizon }
         }))
     }
 
@@ -100,7 +100,7 @@ impl Bank {
         while done < orders.count() {
             let (mut ledger, end) = (self.ledger(), orders.count().min(done + REPLAY_BATCH));
             for earlier in done..end {
-                let outcome = ledger.handle_order(&orders.read(earlier)?)?;
+                let outcome = ledger.replay_order(&orders.read(earlier)?)?;
                 outcome
                     .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted"))?;
             }

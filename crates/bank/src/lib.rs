@@ -56,7 +56,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         archives.iter().map(|archive| follower.clone().run(archive.clone())).collect();
 
     let (failures, mut failed) = mpsc::channel(1);
-    let routes = api::router(bank.clone(), &token, monitor.clone(), failures).merge(monitor.router());
+    let routes = api::router(bank.clone(), follower.clone(), &token, monitor.clone(), failures)
+        .merge(monitor.router());
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),
         Some(error) = failed.recv() => Err(error),

@@ -116,11 +116,13 @@ fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
     let mut ledger = Ledger::new(&sample.network, BankIndex(0), &books);
     let deposit = |name: &str, amount| Order::Deposit(key, name.to_owned(), Amount(amount));
     assert_eq!(ledger.handle_order(&deposit("a", 5)), Ok(Err(Refused::NotOpen)));
-    for order in
-        [Order::Open(key), deposit("a", 5), Order::Open(key), deposit("a", 5), deposit("b", u64::MAX)]
-    {
+    for order in [Order::Open(key), deposit("a", 5), Order::Open(key), deposit("a", 5)] {
         assert_eq!(ledger.handle_order(&order), Ok(Ok(())));
     }
+    let large = deposit("b", u64::MAX);
+    assert_eq!(ledger.handle_order(&large), Ok(Err(Refused::TooLarge(Amount((1 << 63) - 6)))));
+    // One that was accepted before there was a ceiling stands, and may be repeated.
+    assert_eq!([ledger.replay_order(&large), ledger.handle_order(&large)], [Ok(Ok(())); 2]);
     assert_eq!(ledger.handle_order(&deposit("a", 6)), Ok(Err(Refused::Conflict(Amount(5)))));
     let totals = ledger.into_changes().totals[&key];
     assert_eq!(totals, Totals { open: true, deposited: 5 + u128::from(u64::MAX), ..Totals::default() });

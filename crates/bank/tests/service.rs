@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::routing::get;
 use parking_lot::Mutex;
+use tallyline_bank::ledger::Order;
 use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
@@ -17,6 +18,7 @@ use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
+use tallyline_store::{Log, RealDisk};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
@@ -24,7 +26,15 @@ const TOKEN: &str = "a token that is long enough";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// An archive that ignores cursors, and repeats all that it has in every page. The second is the slower.
-type Archive = Arc<Mutex<Vec<Base64>>>;
+type Archive = Arc<Mutex<Holdings>>;
+
+#[derive(Clone, Default)]
+struct Holdings {
+    proofs: Vec<Base64>,
+    horizon: Option<Timestamp>,
+    /// Its answers are no pages.
+    is_broken: bool,
+}
 
 /// Bank 0, where wallet 0 starts with 1,000 and wallet 3 has no account yet.
 struct Rig {
@@ -41,15 +51,15 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let http = format!("http://{}", listener.local_addr().unwrap());
     let feed = async move || {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
-        let (extract, proofs) = (Base64(wire::encode(&Extract::default())), archive.lock().clone());
-        Json(FeedPage {
+        let Holdings { proofs, horizon, is_broken } = archive.lock().clone();
+        Json((!is_broken).then(|| FeedPage {
             cursor: "end".to_owned(),
             more: false,
             caught_up_to: Timestamp::ZERO,
-            horizon: None,
-            extract,
+            horizon,
+            extract: Base64(wire::encode(&Extract::default())),
             proofs,
-        })
+        }))
     };
     let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
     tokio::spawn(async { axum::serve(listener, routes).await });
@@ -143,7 +153,7 @@ impl Rig {
         let bundle =
             Bundle::new(&self.sample.network, vec![self.sample.payment(payer, payee, offset, amount)]);
         let proof = ProofFile::Receipt(Receipt(self.sample.endorsement(&bundle, 0, 0..votes)));
-        self.archives[archive].lock().push(Base64(proof.encode(&self.sample.network)));
+        self.archives[archive].lock().proofs.push(Base64(proof.encode(&self.sample.network)));
     }
 }
 
@@ -297,6 +307,62 @@ async fn an_archive_that_ends_its_feed_early_does_not_make_a_bank_answer_from_an
     let before = rig.until(0, |standing| standing.received > 0).await;
     rig.restart_without(&[&rig.config.data.clone()]).await;
     assert_eq!(rig.standing(0).await.unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole() {
+    let mut rig = Rig::start().await;
+    rig.publish(1, (1, 0, 0, 30), 5);
+    let before = rig.until(0, |standing| standing.received > 0).await;
+    rig.archives[0].lock().horizon = Some(Timestamp(7));
+    rig.archives[1].lock().is_broken = true;
+    rig.stop().await;
+    let whole = rig.archives[1].clone();
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        whole.lock().is_broken = false;
+    });
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.standing(0).await.unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_bank_says_that_credits_may_be_missing_until_an_archive_has_them_all() {
+    let mut rig = Rig::start().await;
+    rig.archives.iter().for_each(|archive| archive.lock().horizon = Some(Timestamp(7)));
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.standing(0).await.unwrap().horizon, Some(Timestamp(7)));
+    rig.publish(1, (1, 0, 0, 30), 5);
+    rig.archives[1].lock().horizon = None;
+    assert_eq!(rig.until(0, |standing| standing.horizon.is_none()).await.limit, 1030);
+}
+
+#[tokio::test]
+async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror() {
+    let (mut rig, ceiling) = (Rig::start().await, (1 << 63) - 1);
+    for amount in [u64::MAX, ceiling - 999] {
+        assert_eq!(code(rig.deposit(0, "cash", amount, TOKEN).await), "deposit_too_large");
+    }
+    rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap();
+    (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
+    let before = rig.until(0, |standing| standing.limit == ceiling + 30).await;
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap(), before);
+    assert_eq!(code(rig.deposit(0, "more", 1, TOKEN).await), "deposit_too_large");
+}
+
+#[tokio::test]
+async fn a_bank_replays_a_deposit_that_an_earlier_version_accepted() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let order = Order::Deposit(rig.sample.account(0).key, "cash".to_owned(), Amount(u64::MAX));
+    let mut mirror =
+        Log::open(Arc::new(RealDisk::open(&rig.config.mirror).unwrap()), Default::default()).unwrap();
+    mirror.append(&wire::encode(&order), &[]).and_then(|_| mirror.sync()).unwrap();
+    drop(mirror);
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    let standing = rig.standing(0).await.unwrap();
+    assert_eq!((standing.deposited, standing.limit), (1000 + u128::from(u64::MAX), u64::MAX));
 }
 
 #[tokio::test]

@@ -76,7 +76,15 @@ async fn serve_routes(routes: Router) -> String {
 async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wallet {
     let (account, allowance) = (sample.account(0), sample.terms(funded, 1, 0, 1).allowance);
     let (limit, signature) = (allowance.limit.0, allowance.signature);
-    let standing = Standing { account, deposited: limit.into(), received: 0, refunded: 0, limit, signature };
+    let standing = Standing {
+        account,
+        deposited: limit.into(),
+        received: 0,
+        refunded: 0,
+        limit,
+        signature,
+        horizon: None,
+    };
     let mut file = sample.network.file().clone();
     file.banks[0].http = Some(serve(serde_json::to_string(&standing).unwrap()).await);
     Wallet::create(folder, account.bank, &sample.wallet(0)).unwrap();

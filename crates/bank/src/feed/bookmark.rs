@@ -1,5 +1,6 @@
 //! Where the bank is in one archive's feed: what it asks for next, and what it makes of each answer.
 
+use tallyline_protocol::Timestamp;
 use tallyline_service::api::archive::{FeedPage, FeedQuery};
 use tallyline_service::api::client::CallError;
 
@@ -13,8 +14,8 @@ pub enum Progress {
     More,
     /// The archive says that there is more, and has not moved the cursor.
     Stalled,
-    /// All that the archive has is taken.
-    Ended,
+    /// All that the archive has is taken. It may lack payments at or below the horizon, if it has one.
+    Ended { horizon: Option<Timestamp> },
     /// The archive is catching up or busy, and may yet have more than the others.
     Refused,
     /// The archive is down, or has sent what proves nothing.
@@ -43,7 +44,7 @@ impl Bookmark {
         match page.more {
             true if before == self.cursor => Progress::Stalled,
             true => Progress::More,
-            false => Progress::Ended,
+            false => Progress::Ended { horizon: page.horizon },
         }
     }
 

@@ -3,37 +3,67 @@
 //! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for every archive that
 //! it can reach. A liar can as well go on for ever, so that wait is bounded. Being wrong is safe: an allowance
 //! that is too low is raised when the honest feed arrives.
+//!
+//! A feed that ends with a horizon admits that it may lack payments, so any other is waited for much longer. That
+//! wait is bounded too, since the history may be gone for good. The bank then states the horizon in its answers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::PublicKey;
+use tallyline_protocol::{PublicKey, Timestamp};
 
-/// How long the other feeds are waited for, once one has ended.
+/// How long the other feeds are waited for once a whole one has ended, and until then how long one that is down.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long an archive that answers is waited for, once a feed has ended with a horizon.
+const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(600);
 
 pub struct CatchUp {
-    awaited: BTreeSet<PublicKey>,
+    /// The archives whose feeds have not ended, and since when each has been down.
+    awaited: BTreeMap<PublicKey, Option<Instant>>,
+    /// The horizon with which each of the others last ended.
+    ended: BTreeMap<PublicKey, Option<Timestamp>>,
     first_end: Option<Instant>,
+    first_whole_end: Option<Instant>,
 }
 
 impl CatchUp {
     pub fn new(archives: impl Iterator<Item = PublicKey>) -> Self {
-        Self { awaited: archives.collect(), first_end: None }
+        let awaited = archives.map(|archive| (archive, None)).collect();
+        Self { awaited, ended: BTreeMap::new(), first_end: None, first_whole_end: None }
     }
 
     /// An archive's feed has been taken to its end.
-    pub fn handle_end(&mut self, archive: &PublicKey, now: Instant) {
+    pub fn handle_end(&mut self, archive: &PublicKey, horizon: Option<Timestamp>, now: Instant) {
         self.awaited.remove(archive);
+        self.ended.insert(*archive, horizon);
         self.first_end.get_or_insert(now);
+        if horizon.is_none() {
+            self.first_whole_end.get_or_insert(now);
+        }
+    }
+
+    /// An archive is up, and may have more.
+    pub fn handle_answer(&mut self, archive: &PublicKey) {
+        self.awaited.entry(*archive).and_modify(|down_since| *down_since = None);
     }
 
     /// An archive is down, or has sent what proves nothing.
-    pub fn handle_failure(&mut self, archive: &PublicKey) {
-        self.awaited.remove(archive);
+    pub fn handle_failure(&mut self, archive: &PublicKey, now: Instant) {
+        self.awaited.entry(*archive).and_modify(|down_since| *down_since = down_since.or(Some(now)));
     }
 
     pub fn is_done(&self, now: Instant) -> bool {
-        self.first_end.is_some_and(|ended| self.awaited.is_empty() || now >= ended + PATIENCE)
+        let all_down_for =
+            |spell| self.awaited.values().all(|down| down.is_some_and(|since| now >= since + spell));
+        match (self.first_whole_end, self.first_end) {
+            (Some(ended), _) => all_down_for(Duration::ZERO) || now >= ended + PATIENCE,
+            (None, Some(ended)) => all_down_for(PATIENCE) || now >= ended + PATIENCE_FOR_HISTORY,
+            (None, None) => false,
+        }
+    }
+
+    /// The lowest horizon of the feeds that have ended, unless one of them is whole.
+    pub fn horizon(&self) -> Option<Timestamp> {
+        self.ended.values().copied().min().flatten()
     }
 }

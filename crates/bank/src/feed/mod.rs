@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_link::Backoff;
-use tallyline_protocol::ServiceInfo;
+use tallyline_protocol::{PublicKey, ServiceInfo, Timestamp};
 use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::{Clock, Monitor, SystemClock};
@@ -41,6 +41,7 @@ pub struct Follower {
     credited: Counter,
     bad_pages: Counter,
     caught_up_to: Gauge,
+    horizon: Gauge,
 }
 
 impl Follower {
@@ -52,6 +53,8 @@ impl Follower {
             bad_pages: monitor.counter("bank_bad_pages", "Pages of an archive's feed that did not verify"),
             caught_up_to: monitor
                 .gauge("bank_caught_up_to_seconds", "The time up to which a feed has been taken"),
+            horizon: monitor
+                .gauge("bank_horizon_seconds", "The time up to which credits may be missing, or 0"),
             bank,
             http,
             monitor,
@@ -64,16 +67,10 @@ impl Follower {
         let mut backoff = Backoff::new();
         loop {
             let progress = self.turn(&archive, &mut bookmark).await?;
-            match progress {
-                Progress::Ended => {
-                    self.note(|catch_up| catch_up.handle_end(&archive.link_key, Instant::now()))
-                }
-                Progress::Failed => self.note(|catch_up| catch_up.handle_failure(&archive.link_key)),
-                Progress::More | Progress::Stalled | Progress::Refused => {}
-            }
+            self.note(&archive.link_key, &progress);
             match progress {
                 Progress::More => backoff.reset(),
-                Progress::Stalled | Progress::Ended => {
+                Progress::Stalled | Progress::Ended { .. } => {
                     backoff.reset();
                     sleep(PAUSE).await;
                 }
@@ -99,11 +96,28 @@ impl Follower {
         Ok(bookmark.handle_page(&page))
     }
 
-    fn note(&self, news: impl FnOnce(&mut CatchUp)) {
+    /// The time at or below which payments may be missing from the books, if no archive has shown a whole history.
+    pub fn horizon(&self) -> Option<Timestamp> {
+        self.catch_up.lock().horizon()
+    }
+
+    fn note(&self, archive: &PublicKey, progress: &Progress) {
         let mut catch_up = self.catch_up.lock();
-        news(&mut catch_up);
-        if catch_up.is_done(Instant::now()) {
+        let (before, now) = (catch_up.horizon(), Instant::now());
+        match *progress {
+            Progress::Ended { horizon } => catch_up.handle_end(archive, horizon, now),
+            Progress::Failed => catch_up.handle_failure(archive, now),
+            Progress::More | Progress::Stalled | Progress::Refused => catch_up.handle_answer(archive),
+        }
+        let horizon = catch_up.horizon();
+        self.horizon.set(horizon.map_or(0, |horizon| horizon.0.div_ceil(1_000_000) as i64));
+        if let (None, Some(horizon)) = (before, horizon) {
+            tracing::warn!(%horizon, "no archive has shown a whole history yet, so credits may be missing");
+        }
+        if catch_up.is_done(now) {
             self.monitor.set_ready();
+        } else if horizon.is_some() && self.monitor.readiness().is_err() {
+            self.monitor.set_not_ready("an archive has lost history, so it is waiting for another's feed");
         }
     }
 

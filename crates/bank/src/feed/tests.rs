@@ -28,7 +28,7 @@ fn requests_are_held_only_once_the_feed_has_ended() {
     assert_eq!(bookmark.handle_page(&page("a", true)), Progress::More);
     assert_eq!(bookmark.handle_page(&page("a", true)), Progress::Stalled);
     assert_eq!(bookmark.query().wait_ms, Some(0));
-    assert_eq!(bookmark.handle_page(&page("b", false)), Progress::Ended);
+    assert_eq!(bookmark.handle_page(&page("b", false)), Progress::Ended { horizon: None });
     assert_eq!(bookmark.handle_page(&page("c", true)), Progress::More);
     assert!(bookmark.query().wait_ms > Some(0));
 }
@@ -48,7 +48,23 @@ fn only_a_cursor_that_the_archive_cannot_read_is_dropped() {
 fn a_feed_that_never_ends_holds_up_readiness_only_for_a_while() {
     let ([honest, endless], now) = ([0, 1].map(|index| key(1, "archive", index).public()), Instant::now());
     let mut catch_up = CatchUp::new([honest, endless].into_iter());
-    catch_up.handle_end(&honest, now);
+    catch_up.handle_end(&honest, None, now);
     assert!(!catch_up.is_done(now));
     assert!(catch_up.is_done(now + Duration::from_secs(60)));
+}
+
+#[test]
+fn after_a_feed_with_a_horizon_an_archive_that_answers_is_waited_for_longer_than_one_that_is_down() {
+    let ([holed, other], start) = ([0, 1].map(|index| key(1, "archive", index).public()), Instant::now());
+    let at = |seconds| start + Duration::from_secs(seconds);
+    let mut catch_up = CatchUp::new([holed, other].into_iter());
+    catch_up.handle_end(&holed, Some(Timestamp(7)), at(0));
+    [0, 9].into_iter().for_each(|second| catch_up.handle_failure(&other, at(second)));
+    assert_eq!([9, 10].map(|second| catch_up.is_done(at(second))), [false, true]);
+    catch_up.handle_answer(&other);
+    assert_eq!([599, 600].map(|second| catch_up.is_done(at(second))), [false, true]);
+    for horizon in [Some(Timestamp(5)), None] {
+        catch_up.handle_end(&other, horizon, at(11));
+        assert_eq!((catch_up.is_done(at(11)), catch_up.horizon()), (true, horizon));
+    }
 }

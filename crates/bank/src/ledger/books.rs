@@ -24,7 +24,11 @@ pub struct Totals {
 impl Totals {
     /// The limit of its allowance.
     pub fn limit(&self) -> Offset {
-        Offset(u64::try_from(self.deposited + self.received + self.refunded).unwrap_or(u64::MAX))
+        Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))
+    }
+
+    pub(super) fn sum(&self) -> u128 {
+        self.deposited + self.received + self.refunded
     }
 }
 

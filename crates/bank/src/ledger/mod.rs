@@ -16,6 +16,9 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::archive::Feed;
 
+/// No deposit takes a limit above this. The line's other half is for credits and refunds, which cannot be refused.
+pub const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
+
 /// Something that the bank's operator asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
@@ -33,6 +36,8 @@ pub enum Refused {
     NotOpen,
     #[error("a deposit of that name was made with another amount, {0}")]
     Conflict(Amount),
+    #[error("the account has room for deposits of only {0} more")]
+    TooLarge(Amount),
 }
 
 /// The books as they will be once [`Ledger::into_changes`] has been written.
@@ -52,6 +57,16 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     /// Carries out an order, unless that was done before.
     pub fn handle_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
+        self.carry_out(order, DEPOSIT_CEILING)
+    }
+
+    /// Carries out an order that was once accepted. No ceiling applies: the sums may differ from what they were then,
+    /// and an earlier version had none.
+    pub fn replay_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
+        self.carry_out(order, u128::MAX)
+    }
+
+    fn carry_out(&mut self, order: &Order, ceiling: u128) -> Result<Result<(), Refused>, B::Error> {
         match order {
             Order::Open(account) if !self.totals(account)?.open => self.totals_mut(account)?.open = true,
             Order::Open(_) => {}
@@ -62,6 +77,10 @@ impl<'a, B: Books> Ledger<'a, B> {
                     Some(made) if made != *amount => return Ok(Err(Refused::Conflict(made))),
                     Some(_) => {}
                     None => {
+                        let room = ceiling.saturating_sub(self.totals(account)?.sum());
+                        if let Some(room) = u64::try_from(room).ok().filter(|&room| room < amount.0) {
+                            return Ok(Err(Refused::TooLarge(Amount(room))));
+                        }
                         self.changes.deposits.insert((*account, name.clone()), *amount);
                         self.totals_mut(account)?.deposited += u128::from(amount.0);
                     }

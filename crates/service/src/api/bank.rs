@@ -4,12 +4,12 @@
 //! |---|---|---|
 //! | `GET /v1/accounts/{account}` | anyone | [`Standing`]; 404 `unknown_account`; 503 `catching_up` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`Standing`] |
-//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`Standing`]; 409 `deposit_conflict` |
+//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`Standing`]; 409 `deposit_conflict`, `deposit_too_large` |
 //!
 //! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature};
+use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature, Timestamp};
 use utoipa::ToSchema;
 
 use super::text;
@@ -41,6 +41,11 @@ pub struct Standing {
     /// The allowance's signature, in hex.
     #[schema(value_type = String)]
     pub signature: Signature,
+    /// If present, every archive that the bank has read to its end has lost history. Credits and refunds for payments
+    /// issued at or before this time may be missing, so the limit may be lower than one that was signed earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
 }
 
 /// Money that the bank has taken in for an account.
