@@ -39,6 +39,21 @@ column: once receipts really take longer than that, hedges come back, and it was
 The last row gained too little for two more rules, and would leave new payments on a frozen gateway for longer. A smaller budget for hedges was not
 tried: needless ones would spend it, and leave none for the gateway that really stops.
 
+## With real processes
+
+Eleven validators, one frozen and two pairs stuttering, and eight gateways. `4ef185d` and `59f98cd` were run alternately, and the second also has [paced seals](seals-in-flight.md).
+The narrow links are those into the four that stutter (`bench/narrow-links.sh`), on a shared machine at 30,000 a second, which needs about 58 Mbit/s. Cells are p99 in ms.
+
+| | Before | After | Hedges before | After |
+|---|---|---|---|---|
+| Wide links, 34,000 a second, on a quiet machine without IFMA | 317, 260, 264 | 261, 259, 253 | 43,000–53,000 | 330–770 |
+| 58 Mbit/s | 285, 291, 586, 303 | 228, 196, 203, 214 | 32,791–38,749 | 101–1,070 |
+| **54 Mbit/s** | 8,225, 7,111, 6,160 | 216, 232, 236 | 14,076–24,666 | 325–1,405 |
+| 50 Mbit/s | 6,455, 6,783, 7,668 | 4,588, 4,456, 4,555 | 8,500–15,000 | 430–4,900 |
+
+The model charges a copy as much as a new payment. That is true of a validator that is short of network, as the starved machines were, but not of one that is short of CPU, which
+[checks no copy twice](validator-cpu.md). So with wide links the hedges went and little else changed. At 50 Mbit/s both are overloaded. The gain is the band between, where there was enough and the hedges spent it.
+
 ## Wrong guesses
 
 With 150 gateways *and* three validators at 75% of the load, the model still collapses: p99 is 3.3 s, against 759 ms with no hedges and 357 ms if traffic
