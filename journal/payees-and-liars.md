@@ -25,7 +25,8 @@ that came 1.25 s after the first vote.
 - A death proof is made when it is asked for, by the asker.
 - The two large tables are touched for a whole bundle before they are changed, so that the cache misses overlap. With a cheaper look at decided disputes,
   that took the serial thread from 0.43 to 0.31 of a core, in one run of each.
-- A payment that lacks no more than β votes is re-sent 350 ms after its first vote. The archive does the same.
+- A payment that lacks no more than β votes was re-sent 350 ms after its first vote, by readers (`0ee5f17`) and archives (`04bb770`). **That was taken out again**, because
+  [it fed an overload](retry-order.md#what-made-it-marginal).
 
 ## Figures
 
@@ -37,8 +38,8 @@ one core with a busy loop, since this machine is about 1.7 times as fast as thos
 | The benchmark: 150 validators, 120,000 a second | 1,323; 5,094; 1,494 | 185; 391; 102 |
 | The lab: 11 validators, 1,000 a second, two withholding and two with 200 ms syncs; worst of three readers | 1,892; 1,982; 786 | 1,016; 709; 1,106 |
 
-The second row is the re-send. It depends on which clients the liars happen to favour, and **it is still about a second**, since the validators that
-must be asked are the slow ones. A reader re-sends at most 2,000 payments a second, so liars who were counted on for most of the peak would outrun it.
+The second row is the re-send, and its "after" had the early one. **So that gain is gone, and such a payee waits up to 2 s, as before.** It depends on which clients the liars
+happen to favour, and on their being counted on, which is rarer now that [gateways spare less](sparing-slow-validators.md). A reader re-sends at most 2,000 payments a second, so liars who were counted on for most of the peak would outrun it.
 Only gateways can cure that, by still giving the spared a bundle that finished with fewer than α + β votes. Nothing was run again on separate machines.
 
 ## Wrong guesses

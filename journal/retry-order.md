@@ -18,13 +18,20 @@ The scenario's crowd alone, with real processes on a shared machine, one run eac
 | Newest first | 40.6 s | 39.6 s | 10.1 s | 12,559 | 21.6 s |
 | **As built** | 22.7 s | 22.5 s | 10.1 s | 11,713 | 21.7 s |
 
-**The whole scenario is marginal, in either order.** On a machine with a load average of 50 to 80, the backlog drained at about 500 a second, and at times at 200 to 250. Where the crowd
-was all served, the slowest took 31 to 35 s, against 54 s before. But in two runs of five, and one of two in the old order, some 2,000 were still waiting when the crowd gave up after 60 s, which fails
-the check. The likely cause is the retry window: 64 payments a route, at 250 ms each, is 256 a second, and a retry shuns one of the two routes. With a least window of 128 the crowd was served by 53 s in four runs of four,
-but at a load average of 159 those failed other checks, and in virtual time four gateways said `Busy` twice as often. So that is not kept, and **this is not mended**.
-
 **Tried and dropped.** A payment that is shed again pauses for up to 1.6 s, and loses its turn. Skipping that pause while 256 others wait took the slowest from 40 to 29 s with four gateways, in virtual time. It did
 nothing for two or sixteen, and after a 10 s outage gateways had to say `Busy` 482,000 times and not 188,000.
 
 **Limits.** The order holds within one courier. In virtual time the slowest went from 40 to 25 s with two couriers and gateways, but only from 42 to 40 s with four, and from 55 to 52 with sixteen.
 There most retries are shed again, and who gets in is chance. Separate wallets have no order at all. A gateway could give one only by believing `issued_at`, which anyone can set early, or by remembering whom it shed.
+
+## What made it marginal
+
+For a while the whole scenario failed in either order: in three runs of seven on a busy machine, and then two of two, thousands of the crowd were still waiting when it gave up after 60 s.
+
+The guess was the retry window, since 64 payments a route at 250 ms each is 256 a second. With a least window of 128 the crowd was served in four runs of four, on a machine too busy to say more.
+Widening the window while a courier has no new payments passed twice, with under 2 s to spare, and then failed on an idle machine. Both were wrong, and neither is kept.
+
+The validators' own counters showed it: they were stamping 300 to 450 a second of their 800, with queues of 500 ms, so something else was spending the quota. Readers had just been made to
+[re-send after 350 ms](payees-and-liars.md) a payment that was near a quorum. In a backlog every payment is that, so each reader sent copies to the very validators that were behind.
+It is the loop of [needless hedges](needless-hedges.md) again. With re-sends back at a second, the crowd was served by 49 and 50 s, and the slowest waited 31 s. The version before both changes took 53 s, and its slowest 52.
+The scenario and its checks were not changed.

@@ -40,8 +40,7 @@ pub struct Options {
     pub check_after: Duration,
     /// How long new votes gather before narrower ranges, deaths and conflicting votes are looked for.
     pub review_after: Duration,
-    /// How long a payment stays pending after its review before it is first re-sent. One that lacks no more than β
-    /// votes waits a tenth of this.
+    /// How long a payment stays pending after its review before it is first re-sent.
     pub resend_after: Duration,
     /// The most payments re-sent in a second. Zero turns re-sending off.
     pub resend_per_s: u64,

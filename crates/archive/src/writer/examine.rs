@@ -239,7 +239,7 @@ impl Examination<'_> {
     fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
         let votes = dossier.first_votes(self.inquiry.quorum).iter().flatten().count();
         let mut silent = (dossier.undecided(opposition, self.inquiry.quorum).into_iter())
-            .filter(|&validator| votes > 0 && self.resending.is_missed_by(validator, votes, self.waited))
+            .filter(|&validator| votes > 0 && self.resending.is_missed_by(validator, self.waited))
             .peekable();
         if silent.peek().is_some() {
             self.stuck.push(dossier.payment);

@@ -12,9 +12,8 @@ use tallyline_protocol::{Bundle, Quorum, ValidatorIndex};
 
 use crate::address::Address;
 
+/// Any sooner, and a copy would only lengthen the queue of a validator that is working through a backlog.
 const MISSED_AFTER: Duration = Duration::from_secs(1);
-/// The same if liars' votes could complete its quorum, so that its payer may hold a receipt already.
-const MISSED_AFTER_IF_NEAR: Duration = Duration::from_millis(350);
 /// A log that has been silent for this long while others spoke is of a validator that would not answer.
 const SILENCE: Duration = Duration::from_secs(1);
 /// Half a minute of the peak. Any more wait for their next turn on the docket.
@@ -27,7 +26,6 @@ pub(crate) struct Resend {
 }
 
 pub(super) struct Resending {
-    quorum: Quorum,
     /// When each log last brought a record, and when any did.
     heard: Vec<Option<Duration>>,
     latest: Duration,
@@ -39,17 +37,16 @@ pub(super) struct Resending {
 impl Resending {
     pub fn new(quorum: Quorum) -> Self {
         let (latest, owed, turns) = Default::default();
-        Self { quorum, heard: vec![None; quorum.validators()], latest, owed, turns }
+        Self { heard: vec![None; quorum.validators()], latest, owed, turns }
     }
 
     pub fn handle_record(&mut self, validator: ValidatorIndex, now: Duration) {
         (self.heard[validator.as_usize()], self.latest) = (Some(now), now);
     }
 
-    /// Whether a payment with so many `votes`, which has `waited` so long, should be sent to `validator`.
-    pub fn is_missed_by(&self, validator: ValidatorIndex, votes: usize, waited: Duration) -> bool {
-        let is_near = votes + self.quorum.byzantine() >= self.quorum.size();
-        waited >= if is_near { MISSED_AFTER_IF_NEAR } else { MISSED_AFTER }
+    /// Whether a payment that has `waited` so long, should be sent to `validator`.
+    pub fn is_missed_by(&self, validator: ValidatorIndex, waited: Duration) -> bool {
+        waited >= MISSED_AFTER
             && self.heard[validator.as_usize()].is_some_and(|heard| heard + SILENCE > self.latest)
     }
 

@@ -16,8 +16,8 @@ use super::memory::{EntryKey, TallyKey};
 use super::refill::Refills;
 use crate::budget::Budget;
 
-/// The waits between tries, in tenths of [`crate::Options::resend_after`]. The last is repeated.
-const WAITS: [u32; 5] = [1, 10, 20, 40, 80];
+/// The wait doubles this many times.
+const MAX_DOUBLINGS: u32 = 3;
 /// How many re-sent bundles are remembered, to make sense of the answers.
 const MAX_SENT: usize = 4096;
 
@@ -63,11 +63,9 @@ impl View {
     pub(super) fn plan_resend(&mut self, key: TallyKey, now: Timestamp) {
         if self.options.resend_per_s > 0
             && self.memory[key].resends.is_none()
-            && let Some(votes) = self.stuck(key).map(|resident| self.memory.votes_at_most(resident)).max()
+            && self.stuck(key).next().is_some()
         {
-            // If hidden votes could complete its quorum, its payer may hold a receipt and its payee be waiting.
-            let is_near = votes + self.network.quorum().byzantine() >= self.network.quorum().size();
-            self.set_resend_timer(key, usize::from(!is_near), now);
+            self.set_resend_timer(key, 0, now);
         }
     }
 
@@ -111,8 +109,8 @@ impl View {
         }
     }
 
-    fn set_resend_timer(&mut self, key: TallyKey, resends: usize, now: Timestamp) {
-        let wait = self.options.resend_after * WAITS[resends.min(WAITS.len() - 1)] / 10;
+    fn set_resend_timer(&mut self, key: TallyKey, resends: u32, now: Timestamp) {
+        let wait = self.options.resend_after * (1 << resends.min(MAX_DOUBLINGS));
         self.memory[key].resends = Some(resends);
         self.resending.timers.push(Reverse((now + wait, self.memory[key].root)));
     }

@@ -55,7 +55,7 @@ pub(super) struct Tally {
     /// Whether any resident has ever had a rival.
     pub(super) has_rivals: bool,
     /// Which of the growing waits its payments are in, if they are to be re-sent.
-    pub(super) resends: Option<usize>,
+    pub(super) resends: Option<u32>,
 }
 
 /// One stamp of a record.

@@ -54,9 +54,8 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     stage.seal([8], at(1), &[stamp(&rival, &[])]);
     let stuck = vec![bundle.ids()[1]];
     let mut sent = resends(&mut stage, 24);
-    // It lacks only what two liars could be hiding, so the first try is at once.
     sent.retain(|(_, ids, _)| ids != rival.ids());
-    assert_eq!(sent, [0, 1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
+    assert_eq!(sent, [1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
 
     let resent = stage.bundle(&bundle.payments()[1..]);
     stage.seal([9, 10], at(30), &[stamp(&resent, &[])]);
@@ -74,7 +73,7 @@ fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_but_no
     let stuck = stage.bundle(&pay(&stage, 1, 400..401));
     stage.seal(0..9, at(1), &[stamp(&confirmed, &[])]);
     stage.seal(0..7, at(2), &[stamp(&stuck, &[])]);
-    assert_eq!(resends(&mut stage, 1).len(), 1);
+    assert_eq!(resends(&mut stage, 2).len(), 1);
     let mut refuse = |validator, holes: &[(u64, u64)]| {
         let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
         let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
@@ -97,7 +96,7 @@ fn stuck_after(count: u64) -> (Stage, BundleRoot) {
         let bundle = stage.bundle(payments);
         stage.seal(if payments.len() > 1 { 2..11 } else { 2..9 }, at(at_s), &[stamp(&bundle, &[])]);
     }
-    let [(_, ids, _)] = &resends(&mut stage, 1)[..] else { panic!("one is stuck") };
+    let [(_, ids, _)] = &resends(&mut stage, 2)[..] else { panic!("one is stuck") };
     assert_eq!(ids.len(), 1);
     let stuck = Bundle::new(&stage.sample.network, payments[count as usize..].to_vec()).root();
     (stage, stuck)
@@ -136,7 +135,7 @@ fn refusals_make_a_payment_contested_only_if_liars_alone_cannot_have_made_them()
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
-    assert_eq!(resends(&mut stage, 1).len(), 1);
+    assert_eq!(resends(&mut stage, 2).len(), 1);
     let mut refuse = |validator, refusal| {
         let answer =
             Answer { bundle: bundle.root(), vote: None, earlier: vec![], refusals: vec![(0, refusal)] };
@@ -189,7 +188,7 @@ fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
     stage.seal([9, 10], at(1), &whole(&old));
     let stuck = bundles(&mut stage, 1);
     stage.seal(0..7, at(20), &whole(&stuck));
-    for _ in 0..2 {
+    for _ in 0..5 {
         let new = whole(&bundles(&mut stage, 24));
         stage.now = stage.now + Duration::from_millis(250);
         stage.seal(0..9, at(20), &new);
