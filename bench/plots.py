@@ -66,7 +66,7 @@ def second_by_second(name, title, marks):
     for at_s, label in marks:
         plot.axvline(at_s, color=GREY, linewidth=0.8)
         plot.annotate(f" {label}", (at_s, 0.97), xycoords=("data", "axes fraction"), va="top", color=GREY)
-    save(plot, name)
+    save(plot, name.replace("/", "-"))
 
 
 def cost_against_validators():
@@ -89,4 +89,6 @@ if __name__ == "__main__":
     marks = [(15, "29 frozen"), (30, "a gateway killed"), (45, "thawed")]
     second_by_second("frozen-4", "Faults at 120,000 a second: the best of five runs", marks)
     second_by_second("frozen-5", "The worst of the five", marks)
+    marks = [(15, "5 frozen"), (30, "a gateway killed"), (45, "thawed")]
+    second_by_second("29-validators/frozen-1", "29 validators, each on its own machine: the worst of three runs", marks)
     cost_against_validators()

@@ -34,4 +34,4 @@ Widening the window while a courier has no new payments passed twice, with under
 The validators' own counters showed it: they were stamping 300 to 450 a second of their 800, with queues of 500 ms, so something else was spending the quota. Readers had just been made to
 [re-send after 350 ms](payees-and-liars.md) a payment that was near a quorum. In a backlog every payment is that, so each reader sent copies to the very validators that were behind.
 It is the loop of [needless hedges](needless-hedges.md) again. With re-sends back at a second, the crowd was served by 49 and 50 s, and the slowest waited 31 s. The version before both changes took 53 s, and its slowest 52.
-The scenario and its checks were not changed.
+In the final check, beside three other scenarios, it took 55 s and the slowest 35, so there are only 5 s to spare. The scenario and its checks were not changed.

@@ -325,3 +325,17 @@ fn wrong_clocks_do_not_make_a_payment_that_is_gathering_its_votes_look_stuck() {
     }
     assert_eq!(confirmed(&writer), 100);
 }
+
+#[test]
+fn a_payment_that_waits_in_a_backlog_for_under_a_second_is_not_resent() {
+    let conditions = Conditions { awake: 11, slowest_bundle: 90, ..Conditions::default() };
+    let sample = Sample::new(1, 11);
+    let mut world = World::new(&sample, conditions, 0);
+    let (mut writer, _folder) = play(&mut world, 0, 0, |_, _| {});
+    for payer in 0..30 {
+        writer.take(&world.step(vec![sample.payment(payer, 999, 0, 1)], 1), world.now()).unwrap();
+        let until = world.tick + 100;
+        assert_eq!(play_on(&mut writer, &mut world, until), 0);
+    }
+    assert_eq!(confirmed(&writer), 30);
+}

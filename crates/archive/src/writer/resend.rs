@@ -44,7 +44,7 @@ impl Resending {
         (self.heard[validator.as_usize()], self.latest) = (Some(now), now);
     }
 
-    /// Whether a payment that has `waited` so long, should be sent to `validator`.
+    /// Whether a payment that has `waited` so long should be sent to `validator`.
     pub fn is_missed_by(&self, validator: ValidatorIndex, waited: Duration) -> bool {
         waited >= MISSED_AFTER
             && self.heard[validator.as_usize()].is_some_and(|heard| heard + SILENCE > self.latest)

@@ -201,7 +201,7 @@ fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
 }
 
 #[test]
-fn a_payment_that_hidden_votes_could_not_confirm_waits_a_second_to_be_resent() {
+fn a_payment_that_is_far_from_a_quorum_waits_a_second_to_be_resent_too() {
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
