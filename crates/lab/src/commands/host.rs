@@ -23,9 +23,9 @@ const START_PATIENCE: Duration = Duration::from_secs(600);
 
 const EXAMPLES: &str = "\
 Examples:
-  tallyline-lab host --dir net --host node7 --save host.json
-  tallyline-lab host --dir net --host node7 --skew 30..59=2000 --skew 60..89=-2000
-  tallyline-lab host --dir net --host node7 --faults faults.json --start-at 1900000000
+  tallyline-lab host --dir net --host near7 --save host.json
+  tallyline-lab host --dir net --host near7 --skew 30..59=2000 --skew 60..89=-2000
+  tallyline-lab host --dir net --host near7 --faults faults.json --start-at 1900000000
 
 Every machine can be given the same options; each takes what concerns its own nodes. Running it again resumes them.
 It prints `ready` once they are. A validator's command line ends in config/validator-N.toml.";

@@ -8,7 +8,7 @@ use tallyline_devnet::{NodeId, Plan, Role};
 
 use crate::usage::Usage;
 
-/// Some machines for one role, written `validator=node0..16:3,slow:1` or `validator=@FILE`.
+/// Some machines for one role, written `validator=near0..16:3,slow:1` or `validator=@FILE`.
 #[derive(Clone, Debug)]
 pub struct Group {
     role: Role,
