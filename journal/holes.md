@@ -71,6 +71,10 @@ since liars could use those to push out the re-sends whose answers matter.
 The first version of the table took about 1.5 µs a payment, three times the old table's, waiting for one cache line after another. Touching a whole bundle's buckets before
 claiming any brought that to 0.26 µs.
 
+With 14 million accounts at the peak, a whole validator took 738 MiB against 1,480, in one run each. **But a restart takes longer, even with no holes**, which was found only afterwards. Under that load it took 9.7 s against 4.1.
+Started alternately on one log with no load, it took about 6.5 s against about 4. A profile shows one thread adding accounts one at a time, and allocating their bucket anew for each. Building a whole shard from its slice at once,
+on the threads that already read ahead, should mend it. That is not done.
+
 ## Limits
 
 - Memory is bounded for each account and by the stock, as before by the account alone: not by a constant. Whoever has many accounts can make 4,096 holes in each, at a payment a hole.
