@@ -20,6 +20,13 @@ pub struct RealDisk {
     folder: fs::File,
 }
 
+impl Drop for RealDisk {
+    /// Closing is not enough: a child that another thread is starting shares the lock until it runs its program.
+    fn drop(&mut self) {
+        let _ = self.folder.unlock();
+    }
+}
+
 impl RealDisk {
     /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
