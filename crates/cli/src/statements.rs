@@ -6,20 +6,19 @@
 //! index/                  the books as of one of them. It can be deleted, and is never used to check
 //! ```
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tallyline_audit::{Books, Error, Progress, Source, Statement, json};
 use tallyline_protocol::Network;
-use tallyline_store::create_folder_durably;
+use tallyline_store::FolderLock;
 
 use crate::exit::Usage;
 
 pub struct Folder {
     path: PathBuf,
     count: u64,
-    _lock: Option<File>,
+    _lock: Option<FolderLock>,
 }
 
 impl Folder {
@@ -42,9 +41,8 @@ impl Folder {
     }
 
     pub fn open_for_writing(path: &Path) -> Result<Self> {
-        let lock = create_folder_durably(path).and_then(|()| File::open(path));
-        let lock = lock.context(path.display().to_string())?;
-        lock.try_lock().context("another settlement is being written to this folder")?;
+        let lock =
+            FolderLock::acquire(path).with_context(|| format!("cannot settle in {}", path.display()))?;
         Ok(Self { _lock: Some(lock), ..Self::open(path)? })
     }
 

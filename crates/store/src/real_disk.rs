@@ -1,6 +1,6 @@
 //! A folder of the operating system's.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, OpenOptions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::{Disk, File};
+use crate::{Disk, File, FolderLock};
 
 const RESERVED_BYTES: u64 = 4 << 20;
 
@@ -16,15 +16,7 @@ const RESERVED_BYTES: u64 = 4 << 20;
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    /// The lock is on the folder itself, so there is no lock file to delete or to copy by mistake.
-    folder: fs::File,
-}
-
-impl Drop for RealDisk {
-    /// Closing is not enough: a child that another thread is starting shares the lock until it runs its program.
-    fn drop(&mut self) {
-        let _ = self.folder.unlock();
-    }
+    folder: FolderLock,
 }
 
 impl RealDisk {
@@ -32,41 +24,13 @@ impl RealDisk {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        let folder = create_folder_durably(&path).and_then(|()| fs::File::open(&path)).map_err(named)?;
-        match folder.try_lock() {
-            Ok(()) => Ok(Self { path, folder }),
-            Err(TryLockError::Error(error)) => Err(error),
-            Err(TryLockError::WouldBlock) => Err(io::Error::new(
-                io::ErrorKind::ResourceBusy,
-                format!("{} is in use by another process", path.display()),
-            )),
-        }
+        Ok(Self { folder: FolderLock::acquire(&path).map_err(named)?, path })
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).create_new(create).open(self.path.join(name))?;
         Ok(Arc::new(RealFile { file, reserved: AtomicU64::new(0) }))
     }
-}
-
-/// Makes a folder and those above it. A synced file is still lost if the name of a folder above it is.
-pub fn create_folder_durably(path: &Path) -> io::Result<()> {
-    let path = &std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_folder_durably(parent)?;
-    fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
-}
-
-/// Makes the names in a folder durable, and those in every folder below it, for a library that leaves some out.
-pub fn sync_folders(path: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            sync_folders(&entry.path())?;
-        }
-    }
-    fs::File::open(path)?.sync_all()
 }
 
 impl Disk for RealDisk {
@@ -94,11 +58,11 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder.sync_all()
+        self.folder.0.sync_all()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::fstatvfs(&self.folder)?;
+        let stats = rustix::fs::fstatvfs(&self.folder.0)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 }

@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tallyline_store::FolderLock;
 
 use self::bodies::Bodies;
 use self::extension::Extension;
@@ -43,7 +44,7 @@ pub struct Export {
     logs: Logs,
     bodies: RwLock<Bodies>,
     /// Held by whoever may extend it. Last, so that the index is closed first.
-    lock: Option<File>,
+    lock: Option<FolderLock>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,9 +73,8 @@ impl Export {
     /// Opens an export for extending, first making an empty one if there is none. Until this is dropped, others
     /// can read it and cannot extend it.
     pub fn open_or_create(network: &Network, folder: &Path) -> Result<Self, Error> {
-        let lock = std::fs::create_dir_all(folder.join("logs")).and_then(|()| File::open(folder));
-        let lock = lock.map_err(Error::file(folder))?;
-        lock.try_lock().map_err(std::io::Error::from).map_err(Error::file(folder))?;
+        let lock = FolderLock::acquire(folder).map_err(Error::file(folder))?;
+        std::fs::create_dir_all(folder.join("logs")).map_err(Error::file(folder))?;
         let manifest = folder.join(MANIFEST);
         if !manifest.try_exists().map_err(Error::file(&manifest))? {
             json::write(&manifest, &Manifest { bodies_bytes: 0, cut: Cut::empty(network) })?;
@@ -85,7 +85,12 @@ impl Export {
         Ok(export)
     }
 
-    fn open_with(network: &Network, folder: &Path, index: Table, lock: Option<File>) -> Result<Self, Error> {
+    fn open_with(
+        network: &Network,
+        folder: &Path,
+        index: Table,
+        lock: Option<FolderLock>,
+    ) -> Result<Self, Error> {
         let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
         manifest.cut.verify(network)?;
         let bodies = RwLock::new(Bodies::open(folder.join("bodies.bin"), manifest.bodies_bytes, index)?);

@@ -1,6 +1,9 @@
 //! Exported folders: made from sources that fail or lie, and then damaged.
 
 use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, State, Wanted};
@@ -211,4 +214,23 @@ fn any_changed_byte_or_shortened_file_is_named() {
         }
         std::fs::write(&path, whole).unwrap();
     }
+}
+
+#[test]
+fn an_export_can_be_extended_again_at_once_while_children_are_being_started() {
+    let (transcript, folder) = (Transcript::new(6), tempdir().unwrap());
+    let done = AtomicBool::new(false);
+    std::thread::scope(|threads| {
+        for _ in 0..4 {
+            threads.spawn(|| {
+                while !done.load(Relaxed) {
+                    Command::new("true").status().unwrap();
+                }
+            });
+        }
+        let reopened =
+            (0..100).try_for_each(|_| Export::open_or_create(transcript.network(), folder.path()).map(drop));
+        done.store(true, Relaxed);
+        reopened.unwrap();
+    });
 }

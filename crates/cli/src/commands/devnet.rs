@@ -1,12 +1,14 @@
 //! `tallyline devnet`: a funded local network in the foreground.
 
-use std::fs::{self, File};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tallyline_devnet::{Devnet, Error, Manifest, Plan, Processes, Role};
 use tallyline_service::Shutdown;
+use tallyline_store::FolderLock;
 
 use crate::exit::Usage;
 
@@ -143,11 +145,13 @@ fn introduce(devnet: &Devnet) {
     eprintln!("Ctrl-C stops it.");
 }
 
-fn lock(dir: &Path) -> Result<File> {
-    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
-    let folder = folder.with_context(|| format!("cannot use {}", dir.display()))?;
-    folder.try_lock().with_context(|| format!("a devnet is already running in {}", dir.display()))?;
-    Ok(folder)
+fn lock(dir: &Path) -> Result<FolderLock> {
+    match FolderLock::acquire(dir) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            bail!("a devnet is already running in {}", dir.display())
+        }
+        locked => locked.with_context(|| format!("cannot use {}", dir.display())),
+    }
 }
 
 /// Scripts take the manifest to mean "ready", and its pids to be ours.
