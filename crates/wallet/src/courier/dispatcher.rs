@@ -14,14 +14,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::Failure;
-use tallyline_protocol::{
-    BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch,
-};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch};
 
 use super::flight::{Attempt, Flight, Wait};
 use super::retries::Retries;
 use super::routes::Routes;
-use super::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
+use super::{Counts, CourierOptions, Delivery, Outcome, Submission};
 
 /// How many prompt receipts pay for one hedge.
 const HEDGE_PRICE: u32 = 2;
@@ -143,21 +141,13 @@ impl Dispatcher {
                 self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + 1);
             }
             if let Some(flight) = flight {
-                // The id leaves out the signature, so this may be a forged copy of the payment that is final.
-                let is_the_copy = |placed: &BatchPlace| placed.place.signature == flight.payment.signature;
-                let is_vouched_for = batch.entries[entry].places.iter().all(is_the_copy);
-                let outcome = match (!is_vouched_for).then(|| flight.payment.verify(&self.network)) {
-                    Some(Err(reason)) => Outcome::Invalid(reason),
-                    _ => Outcome::Confirmed(Confirmed {
-                        payment: flight.payment.clone(),
-                        batch: batch.clone(),
-                        entry,
-                    }),
-                };
+                let outcome = flight.outcome_of(&self.network, batch, entry);
                 self.finish(id, flight, outcome);
             }
         }
-        newest.into_iter().for_each(|sent| self.routes.note_batch(now, route, sent));
+        if let Some(sent) = newest {
+            self.routes.note_batch(now, route, sent);
+        }
         self.send_hedges(now);
         self.send_retries(now);
     }

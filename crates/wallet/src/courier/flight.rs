@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId, Timestamp};
+use tallyline_protocol::{BatchPlace, Network, Payment, PaymentId, Timestamp, VerifiedBatch};
 
 use super::usual::EARLIEST_OVERDUE;
+use super::{Confirmed, Outcome};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
@@ -86,6 +87,18 @@ impl Flight {
     /// Whether a copy may go by `route` as well.
     pub fn has_room_for(&self, route: usize) -> bool {
         self.attempts().count() < self.attempts.len() && self.attempt_on(route).is_none()
+    }
+
+    /// What a receipt for its id amounts to. The id leaves out the signature, so this may be a forged copy of the
+    /// payment that is final.
+    pub fn outcome_of(&self, network: &Network, batch: &Arc<VerifiedBatch>, entry: usize) -> Outcome {
+        let is_the_copy = |placed: &BatchPlace| placed.place.signature == self.payment.signature;
+        if !batch.entries[entry].places.iter().all(is_the_copy)
+            && let Err(reason) = self.payment.verify(network)
+        {
+            return Outcome::Invalid(reason);
+        }
+        Outcome::Confirmed(Confirmed { payment: self.payment.clone(), batch: batch.clone(), entry })
     }
 
     /// Counts a failure and says how long to pause. The first is usually one gateway's trouble, so it costs

@@ -9,6 +9,7 @@ mod crowding;
 mod delivery;
 mod dispatcher;
 mod flight;
+mod health;
 mod retries;
 mod route;
 mod routes;

@@ -17,97 +17,18 @@ use tallyline_protocol::{PaymentId, Timestamp};
 
 use super::CourierOptions;
 use super::caution::Caution;
-use super::crowding::{Crowding, Prospect};
+use super::crowding::Prospect;
+use super::health::{Health, Standing};
 use super::usual::Usual;
 
-/// How long a route is left alone after it says that it is busy.
-const REST: Duration = Duration::from_millis(20);
 /// How many payments in a row take one route, so that they share a frame.
 const RUN: u64 = 64;
-/// The bounds on how many retries may be unanswered on one route.
-const WINDOW: std::ops::RangeInclusive<usize> = 64..=8192;
-/// Payments that may have votes cannot wait for a narrow window, or those will be forgotten.
-const LEAST_STRANDED_WINDOW: usize = 1024;
-/// How many prompt receipts widen a window by one.
-const WIDENING_PRICE: usize = 4;
 /// The least time between two copies that are sent with no sign that they will help.
 const SCOUT_INTERVAL: Duration = Duration::from_millis(25);
 /// The first payments to be late cannot wait for a scout's return, so this much of the traffic goes with it.
 const VANGUARD: Duration = Duration::from_millis(30);
 /// A route that has brought no receipt for this long has stopped.
 const STOPPED: Duration = Duration::from_millis(100);
-
-/// From best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    Prompt,
-    Slow,
-    Silent,
-    Down,
-}
-
-#[derive(Clone, Debug)]
-struct Health {
-    standing: Standing,
-    rests_until: Timestamp,
-    last_receipt_at: Timestamp,
-    /// When the newest payment that it has brought a receipt for was sent.
-    answered_up_to: Timestamp,
-    /// When the first payment that it was late with was sent. Zero while it is prompt or down.
-    troubled_since: Timestamp,
-    /// The route that takes its new payments meanwhile.
-    stand_in: Option<usize>,
-    retries: usize,
-    /// In receipts, [`WIDENING_PRICE`] for each retry.
-    window: usize,
-    narrowed_at: Timestamp,
-    probe: Option<(PaymentId, Timestamp)>,
-    crowding: Crowding,
-}
-
-impl Health {
-    fn new(standing: Standing) -> Self {
-        let never = Timestamp::ZERO;
-        Self {
-            standing,
-            rests_until: never,
-            last_receipt_at: never,
-            answered_up_to: never,
-            troubled_since: never,
-            stand_in: None,
-            retries: 0,
-            window: WINDOW.end() * WIDENING_PRICE,
-            narrowed_at: never,
-            probe: None,
-            crowding: Crowding::default(),
-        }
-    }
-
-    fn note_late(&mut self, standing: Standing, sent: Timestamp) {
-        if self.standing == Standing::Prompt {
-            self.troubled_since = sent;
-        }
-        self.standing = standing;
-    }
-
-    fn narrow(&mut self, now: Timestamp) {
-        self.narrowed_at = now;
-        self.window = (self.window / 2).max(WINDOW.start() * WIDENING_PRICE);
-    }
-
-    fn has_room(&self, now: Timestamp, may_have_votes: bool) -> bool {
-        let least = if may_have_votes { LEAST_STRANDED_WINDOW } else { 0 };
-        now >= self.rests_until && self.retries < least.max(self.window / WIDENING_PRICE)
-    }
-
-    fn takes_probe(&self, now: Timestamp, patience: Duration) -> bool {
-        self.probe.is_none_or(|(_, sent)| now.since(sent) >= patience)
-    }
-
-    fn standing(&self, now: Timestamp) -> Standing {
-        if now < self.rests_until { self.standing.max(Standing::Slow) } else { self.standing }
-    }
-}
 
 #[derive(Debug)]
 pub(super) struct Routes {
@@ -134,7 +55,7 @@ impl Routes {
             prefer.extend(0..routes);
         }
         Self {
-            health: vec![Health::new(Standing::Down); routes],
+            health: vec![Health::down(); routes],
             prefer,
             hedge_after,
             usual: Usual::new(hedge_after, bundling),
@@ -164,7 +85,7 @@ impl Routes {
     }
 
     pub fn note_disconnected(&mut self, route: usize) {
-        self.health[route] = Health { retries: self.health[route].retries, ..Health::new(Standing::Down) };
+        self.health[route].note_disconnected();
     }
 
     /// A verified receipt came by `route`. Returns whether it came in good time.
@@ -180,18 +101,9 @@ impl Routes {
         // Anyone can replay old receipts, so only one that we were waiting for counts.
         let Some(sent) = sent.or(probed).filter(|_| health.standing != Standing::Down) else { return false };
         let prompt = now.since(sent) < self.hedge_after;
-        health.last_receipt_at = now;
-        health.answered_up_to = health.answered_up_to.max(sent);
+        health.note_receipt(now, sent, prompt);
         if prompt {
-            (health.standing, health.troubled_since) = (Standing::Prompt, Timestamp::ZERO);
-            health.window = (health.window + 1).min(WINDOW.end() * WIDENING_PRICE);
             self.prompt_up_to = self.prompt_up_to.max(sent);
-        } else {
-            health.note_late(Standing::Slow, sent);
-            // So a backlog of retries gives way to new payments before the gateway has to refuse either.
-            if sent > health.narrowed_at {
-                health.narrow(now);
-            }
         }
         self.usual.note_receipt(now, sent);
         prompt
@@ -211,22 +123,12 @@ impl Routes {
         crowding.adjust(passed, relief.map(|(_, prospect)| prospect));
     }
 
-    /// A payment is overdue. That counts against its route only if nothing sent later has been answered,
-    /// since one contested payment is no fault of a gateway's.
     pub fn note_overdue(&mut self, route: usize, sent: Timestamp) {
-        let health = &mut self.health[route];
-        if health.answered_up_to < sent {
-            let standing = if health.last_receipt_at < sent { Standing::Silent } else { Standing::Slow };
-            health.note_late(health.standing.max(standing), sent);
-        }
+        self.health[route].note_overdue(sent);
     }
 
     pub fn note_busy(&mut self, now: Timestamp, route: usize) {
-        let health = &mut self.health[route];
-        if now >= health.rests_until {
-            health.rests_until = now + REST;
-            health.narrow(now);
-        }
+        self.health[route].note_busy(now);
     }
 
     pub fn note_retry_sent(&mut self, route: usize) {
