@@ -10,13 +10,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Network, ValidBundle};
 
 use super::Client;
+use super::lane::Lane;
 use super::suspects::Suspects;
 
 /// How many payments fill a batch, by how many batches are being checked. A full one does not wait.
@@ -111,23 +111,9 @@ pub struct Intake {
     shed: VecDeque<Submission>,
 }
 
-/// One class of senders' queues, served in turn.
-#[derive(Default)]
-struct Lane {
-    queues: BTreeMap<Sender, Queue>,
-    cost: usize,
-    served_last: Option<Sender>,
-}
-
-#[derive(Default)]
-struct Queue {
-    bundles: VecDeque<(Duration, Submission)>,
-    cost: usize,
-}
-
 impl Submission {
     /// In payments. The length counts too, since the claimed count may be a lie.
-    fn cost(&self) -> usize {
+    pub(super) fn cost(&self) -> usize {
         let claimed = self.body.claimed_count().min(tallyline_protocol::MAX_BUNDLE_PAYMENTS);
         claimed.max(self.body.0.len() / tallyline_protocol::MAX_PAYMENT_BYTES).max(LEAST_COST)
     }
@@ -186,7 +172,7 @@ impl Intake {
             _ => return self.shed.push_back(submission),
         };
         lane.push(submission, uptime);
-        while lane.cost > limit {
+        while lane.cost() > limit {
             self.shed.extend(lane.pop_from_longest());
         }
     }
@@ -255,11 +241,11 @@ impl Intake {
     }
 
     fn lane_deadlines(&self) -> (Option<Duration>, Option<Duration>) {
-        let paced = self.last_batch_at.filter(|_| self.listed.cost < FULL_BATCH[self.checking]);
+        let paced = self.last_batch_at.filter(|_| self.listed.cost() < FULL_BATCH[self.checking]);
         let interval = self.quotas.batch_interval * (1 << self.checking);
         let listed = paced.map_or(Duration::ZERO, |last| last + interval);
-        let in_turn = (self.strangers.cost > 0).then(|| self.ready_at(None));
-        ((self.listed.cost > 0).then_some(listed), in_turn.into_iter().chain(self.express_at()).min())
+        let in_turn = (self.strangers.cost() > 0).then(|| self.ready_at(None));
+        ((self.listed.cost() > 0).then_some(listed), in_turn.into_iter().chain(self.express_at()).min())
     }
 
     fn express_at(&self) -> Option<Duration> {
@@ -268,9 +254,9 @@ impl Intake {
 
     /// Of the strangers whose next bundle fits in `room`, the least suspect, and of those the one that asks least.
     fn next_for_express(&self, room: usize) -> Option<Sender> {
-        let ranks = self.strangers.queues.iter().filter_map(|(&sender, queue)| {
-            let (arrived, sent) = queue.bundles.front().filter(|(_, sent)| sent.cost() <= room)?;
-            Some((self.suspects.contains(sent.address), queue.cost, arrived, sender))
+        let fitting = self.strangers.fronts().filter(|(sent, ..)| sent.cost() <= room);
+        let ranks = fitting.map(|(sent, arrived, waiting)| {
+            (self.suspects.contains(sent.address), waiting, arrived, sent.sender)
         });
         ranks.min().map(|(.., sender)| sender)
     }
@@ -303,51 +289,5 @@ impl Intake {
     /// How long the strangers' budget takes to pay for this many payments.
     fn strangers_time(&self, payments: usize) -> Duration {
         Duration::from_secs(payments as u64) / self.quotas.stranger_payments_per_s.max(1)
-    }
-}
-
-impl Lane {
-    fn push(&mut self, submission: Submission, uptime: Duration) {
-        let queue = self.queues.entry(submission.sender).or_default();
-        queue.cost += submission.cost();
-        self.cost += submission.cost();
-        queue.bundles.push_back((uptime, submission));
-    }
-
-    fn pop(&mut self, sender: Sender) -> Option<Submission> {
-        let queue = self.queues.get_mut(&sender)?;
-        let (_, submission) = queue.bundles.pop_front()?;
-        queue.cost -= submission.cost();
-        self.cost -= submission.cost();
-        if queue.bundles.is_empty() {
-            self.queues.remove(&sender);
-        }
-        Some(submission)
-    }
-
-    fn pop_from_longest(&mut self) -> Option<Submission> {
-        let (&longest, _) = self.queues.iter().max_by_key(|(_, queue)| queue.cost)?;
-        self.pop(longest)
-    }
-
-    fn take_batch(&mut self, full: usize) -> Vec<Submission> {
-        let (mut batch, mut cost) = (Vec::new(), 0);
-        while cost < full {
-            let after = self.queues.range((self.served_last.map_or(Unbounded, Excluded), Unbounded));
-            let Some((&sender, _)) = after.chain(&self.queues).next() else { break };
-            self.served_last = Some(sender);
-            batch.extend(self.pop(sender).inspect(|submission| cost += submission.cost()));
-        }
-        batch
-    }
-
-    fn shed_older(&mut self, cutoff: Duration, shed: &mut VecDeque<Submission>) {
-        let stale = |queue: &Queue| queue.bundles.iter().take_while(|(arrived, _)| *arrived < cutoff).count();
-        let senders: Vec<_> = self
-            .queues
-            .iter()
-            .flat_map(|(&sender, queue)| std::iter::repeat_n(sender, stale(queue)))
-            .collect();
-        shed.extend(senders.into_iter().filter_map(|sender| self.pop(sender)));
     }
 }

@@ -11,6 +11,7 @@
 mod ahead;
 mod checkpoint;
 mod intake;
+mod lane;
 mod memory;
 mod ranges;
 mod recent;
