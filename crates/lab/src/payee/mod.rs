@@ -4,6 +4,7 @@
 //! On another machine than the fleet's, the figures are off by the difference between the two clocks.
 
 mod holding;
+mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use holding::Holding;
+use rows::Rows;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp, ValidatorIndex};
 use tallyline_reader::{Core, Event, Options, Reader, Seen};
@@ -33,8 +35,6 @@ const SETTLING: Duration = Duration::from_secs(1);
 /// How long after a double spend's first vote its voters are recorded, and how often that is done.
 const POLL_AFTER: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(500);
-/// Bounds the memory for rows: some ten hours at the peak.
-const MAX_ROWS: u64 = 1 << 32;
 
 /// What the fleet holds receipts for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,8 +63,7 @@ pub struct Payee {
     /// How many honest payments of the fleet it has confirmed, and which double spends.
     honest: u64,
     rivals: HashSet<PaymentId>,
-    /// A bit for each row of the load that it has confirmed, since it may forget a payment and prove it again.
-    rows: Vec<u64>,
+    rows: Rows,
     /// The double spends that it has had a vote for.
     sighted: HashSet<PaymentId>,
     /// Those whose voters are still to be recorded, and from when.
@@ -99,7 +98,7 @@ impl Payee {
             past_perfect: Timestamp::ZERO,
             honest: 0,
             rivals: HashSet::default(),
-            rows: Vec::new(),
+            rows: Rows::default(),
             sighted: HashSet::default(),
             unpolled: VecDeque::new(),
             holdings: HashMap::default(),
@@ -260,7 +259,7 @@ impl Payee {
         match Kind::of(&terms.reference).filter(|_| terms.issued_at >= self.since) {
             Some(kind) if kind.is_honest() => {
                 // Only a historical confirmation may be a repeat. Any other is counted, for the census to catch.
-                if Kind::row_of(&terms.reference).is_some_and(|row| self.mark(row)) && historical {
+                if Kind::row_of(&terms.reference).is_some_and(|row| self.rows.mark(row)) && historical {
                     return;
                 }
                 self.honest += 1;
@@ -274,15 +273,6 @@ impl Payee {
             }
             _ => {}
         }
-    }
-
-    /// Notes that a row is confirmed, and says whether it was before.
-    fn mark(&mut self, row: u64) -> bool {
-        let (word, bit) = ((row % MAX_ROWS / 64) as usize, 1 << (row % 64));
-        self.rows.resize(self.rows.len().max(word + 1), 0);
-        let before = self.rows[word];
-        self.rows[word] |= bit;
-        before & bit != 0
     }
 }
 
