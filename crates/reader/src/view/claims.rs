@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use slab::Slab;
 use tallyline_protocol::{Account, Offset, Range};
 
 use super::entry::Entry;
 use super::lookup::Lookup;
 use super::memory::{EntryKey, MAX_RIVALS};
+use super::pages::Pages;
 
 /// Beyond this, a payer's further double spends are matched only against its earlier payments. That can hide
 /// a death or an offence from this reader, which an audit then finds; it never makes a report wrong.
@@ -19,7 +19,7 @@ const MAX_ASIDE: usize = 4096;
 #[derive(Debug, Default)]
 pub(super) struct Claims {
     by_payer: Lookup<Line>,
-    busy: Slab<(Account, Many)>,
+    busy: Pages<(Account, Many)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,11 +37,11 @@ struct Many {
 
 impl Claims {
     /// Adds a payment's claim, and returns up to [`MAX_RIVALS`] others that overlap it.
-    pub(super) fn insert(&mut self, key: EntryKey, entries: &Slab<Entry>) -> Vec<EntryKey> {
+    pub(super) fn insert(&mut self, key: EntryKey, entries: &Pages<Entry>) -> Vec<EntryKey> {
         let Entry { payer, range, .. } = *key.of(entries);
         let is_payers = |line| match line {
             Line::One(other) => EntryKey::of(other, entries).payer == payer,
-            Line::Many(at) => self.busy[at as usize].0 == payer,
+            Line::Many(at) => self.busy[at].0 == payer,
         };
         let at = match self.by_payer.find(&payer, is_payers) {
             None => {
@@ -52,24 +52,24 @@ impl Claims {
                 let at = self.busy.insert((payer, Many::default()));
                 self.busy[at].1.insert(first.of(entries).range, first);
                 self.by_payer.remove(&payer, Line::One(first));
-                self.by_payer.insert(&payer, Line::Many(at as u32));
+                self.by_payer.insert(&payer, Line::Many(at));
                 at
             }
-            Some(Line::Many(at)) => at as usize,
+            Some(Line::Many(at)) => at,
         };
         self.busy[at].1.insert(range, key)
     }
 
     /// Removes a payment's claim, if it is there.
     pub(super) fn remove(&mut self, key: EntryKey, &Entry { payer, range, .. }: &Entry) {
-        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at as usize].0 == payer);
+        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at].0 == payer);
         if !self.by_payer.remove(&payer, Line::One(key))
             && let Some(line @ Line::Many(at)) = self.by_payer.find(&payer, is_payers)
         {
-            let many = &mut self.busy[at as usize].1;
+            let many = &mut self.busy[at].1;
             many.remove(range, key);
             if many.disjoint.is_empty() && many.aside.is_empty() {
-                self.busy.remove(at as usize);
+                self.busy.remove(at);
                 self.by_payer.remove(&payer, line);
             }
         }
@@ -77,10 +77,10 @@ impl Claims {
 
     /// The payer's payments that start in `range`, lowest first, if it has several.
     pub(super) fn starting_in(&self, payer: &Account, range: Range) -> impl Iterator<Item = EntryKey> {
-        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at as usize].0 == *payer);
+        let is_payers = |line| matches!(line, Line::Many(at) if self.busy[at].0 == *payer);
         let claims = match self.by_payer.find(payer, is_payers) {
             Some(Line::Many(at)) if !range.is_empty() => {
-                Some(self.busy[at as usize].1.disjoint.range(range.start..range.end))
+                Some(self.busy[at].1.disjoint.range(range.start..range.end))
             }
             _ => None,
         };
@@ -89,10 +89,6 @@ impl Claims {
 
     pub(super) fn warm(&self, payers: impl Iterator<Item = Account>) {
         self.by_payer.warm(payers);
-    }
-
-    pub(super) fn reserve(&mut self, payers: usize) {
-        self.by_payer.reserve(payers);
     }
 }
 

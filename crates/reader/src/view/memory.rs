@@ -4,12 +4,12 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use slab::Slab;
 use tallyline_protocol::{Bundle, BundleRoot, Network, PaymentId, Terms};
 
 use super::claims::Claims;
 use super::entry::{Entry, Phase, Rare};
 use super::lookup::Lookup;
+use super::pages::Pages;
 use super::tally::{Cast, Tally};
 use crate::Seen;
 
@@ -20,8 +20,6 @@ const COPY_BYTES: usize = size_of::<Rare>() + 48;
 /// Every copy is looked at whenever a payment's votes are. Its votes in yet more bundles become ballots, so a
 /// gateway that puts one payment in every bundle cannot make the work quadratic.
 const MAX_COPIES: usize = 7;
-/// A reader with this many makes room for all at once, since moving them later would be a long stall.
-const BUSY_ENTRIES: usize = 1 << 16;
 /// No honest payer makes rivals by the dozen, and each costs a pass over the votes at every review.
 pub(super) const MAX_RIVALS: usize = 32;
 
@@ -38,35 +36,33 @@ impl TallyKey {
 }
 
 impl EntryKey {
-    pub(super) fn of(self, entries: &Slab<Entry>) -> &Entry {
-        &entries[self.0 as usize]
+    pub(super) fn of(self, entries: &Pages<Entry>) -> &Entry {
+        &entries[self.0]
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Memory {
     pub(super) network: Arc<Network>,
-    tallies: Slab<Tally>,
+    tallies: Pages<Tally>,
     by_root: HashMap<BundleRoot, TallyKey>,
-    entries: Slab<Entry>,
+    entries: Pages<Entry>,
     by_id: Lookup<EntryKey>,
     claims: Claims,
     bytes: usize,
-    max_bytes: usize,
 }
 
 impl Memory {
-    pub(super) fn new(network: Arc<Network>, max_bytes: usize) -> Self {
+    pub(super) fn new(network: Arc<Network>) -> Self {
         let (by_root, by_id, claims) = Default::default();
         Self {
             network,
-            tallies: Slab::new(),
+            tallies: Pages::default(),
             by_root,
-            entries: Slab::new(),
+            entries: Pages::default(),
             by_id,
             claims,
             bytes: 0,
-            max_bytes,
         }
     }
 
@@ -94,7 +90,7 @@ impl Memory {
     /// Remembers a new bundle, which becomes the home of every payment that has none.
     pub(super) fn insert(&mut self, bundle: &Arc<Bundle>) -> TallyKey {
         let validators = self.network.quorum().validators();
-        let key = TallyKey(self.tallies.insert(Tally::new(bundle.clone(), validators)) as u32);
+        let key = TallyKey(self.tallies.insert(Tally::new(bundle.clone(), validators)));
         self.by_root.insert(bundle.root(), key);
         self.charge(key, size_of::<Tally>() + bundle.body().0.len() + validators * size_of::<Option<Cast>>());
         self.by_id.warm(bundle.ids().iter());
@@ -118,13 +114,7 @@ impl Memory {
 
     /// Makes an entry for a payment that has none.
     pub(super) fn house(&mut self, home: TallyKey, position: u16, id: PaymentId, terms: &Terms) -> EntryKey {
-        if self.entries.len() == BUSY_ENTRIES {
-            let more = (self.max_bytes / (3 * ENTRY_BYTES)).min(64 * BUSY_ENTRIES);
-            self.entries.reserve(more);
-            self.by_id.reserve(more);
-            self.claims.reserve(more);
-        }
-        let key = EntryKey(self.entries.insert(Entry::new(id, terms, home, position)) as u32);
+        let key = EntryKey(self.entries.insert(Entry::new(id, terms, home, position)));
         self.by_id.insert(&id, key);
         self[home].residents[usize::from(position)] = Some(key);
         self[home].open.push(key);
@@ -166,7 +156,7 @@ impl Memory {
     }
 
     fn remove_entry(&mut self, key: EntryKey) {
-        let entry = self.entries.remove(key.0 as usize);
+        let entry = self.entries.remove(key.0);
         self.by_id.remove(&entry.id, key);
         self.claims.remove(key, &entry);
         for &(tally, position) in &entry.rare().copies {
@@ -182,7 +172,7 @@ impl Memory {
 
     /// Its residents and guests must be gone already.
     pub(super) fn remove_tally(&mut self, key: TallyKey) {
-        let tally = self.tallies.remove(key.0 as usize);
+        let tally = self.tallies.remove(key.0);
         self.by_root.remove(&tally.root);
         self.bytes -= tally.bytes;
     }
@@ -204,13 +194,13 @@ macro_rules! keyed {
         impl Index<$key> for Memory {
             type Output = $value;
             fn index(&self, key: $key) -> &$value {
-                &self.$field[key.0 as usize]
+                &self.$field[key.0]
             }
         }
 
         impl IndexMut<$key> for Memory {
             fn index_mut(&mut self, key: $key) -> &mut $value {
-                &mut self.$field[key.0 as usize]
+                &mut self.$field[key.0]
             }
         }
     };

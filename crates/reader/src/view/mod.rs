@@ -22,6 +22,7 @@ mod intake;
 mod lookup;
 mod memory;
 mod packing;
+mod pages;
 mod proofs;
 mod query;
 mod ranking;
@@ -31,6 +32,8 @@ mod report;
 mod resend;
 mod review;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod validity;
 mod votes;
 
@@ -83,7 +86,7 @@ impl View {
             options: options.clone(),
             catching_up: false,
             heads: Heads::new(network.quorum(), horizon),
-            memory: Memory::new(network.clone(), options.memory_bytes),
+            memory: Memory::new(network.clone()),
             changed: Vec::new(),
             reviews: Reviews::new(),
             unchecked: VecDeque::new(),
