@@ -68,6 +68,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Banks, audit and settlement
 
 - [The bank's ledger](bank-ledger.md): crediting exactly once from archives that may lie.
+- [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.
 - [The audit](audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](statements.md): they keep their own copy of the log, and an index of what is settled.

@@ -17,7 +17,7 @@ point, under a lying validator and any order of the news.
 A point is refunded only when an archive shows a proof: a confirmed cancel, or proofs of death. A cancel that is itself
 contested earns nothing, even where the rule would allow it.
 
-**Deposits cannot be recomputed.** All else can be had again from the feeds. So the operator's orders go to a log of
+**Deposits cannot be recomputed.** All else could be had again from the feeds, it seemed, though [not always](bank-mirror.md). So the operator's orders go to a log of
 their own, with a mirror on another disk, and the books are derived. Either copy may be lost. The mirror was optional at
 first, which let an operator lose deposits by leaving out one line. Losing both gives limits that are too low. Orders are
 written one at a time, with three fsyncs each; their rate was not measured.
@@ -31,6 +31,7 @@ down gives no allowances, and wallets go on with those they hold.
 for two seconds showed a rebuilt bank answering without a credit. Waiting for ever would stop a bank whose history is gone for good, or
 let a liar stop it. So the wait is 10 s for an archive that is down and 10 minutes for one that answers (neither was tuned), and after
 it every account shows the `horizon`. The books do not record how far they are whole, so a bank with a good disk waits and warns alike.
+At first any feed that had once ended whole cancelled the horizon, even if its archive had died before the history was lost. A feed now covers only the time that it reached.
 
 **A ceiling on deposits.** A deposit of 2⁶⁴ − 1 was taken, after which no credit could raise the limit. Now none may take a limit to
 2⁶³. The check is made when an order is given and never on replay, so the log of orders means what it always did. Credits and refunds

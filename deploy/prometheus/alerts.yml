@@ -64,6 +64,14 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is not crediting incoming payments" }
+      - alert: BankJournalMended
+        expr: increase(tallyline_bank_mended_files_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A disk of {{ $labels.instance }} has damaged its journal, which was mended" }
+      - alert: BankJournalLost
+        expr: tallyline_bank_lost_files > 0
+        labels: { severity: page }
+        annotations: { summary: "Part of the journal of {{ $labels.instance }} is damaged in both copies" }
       - alert: Evidence
         expr: tallyline_archive_accused_validators > 0
         labels: { severity: page }

@@ -8,16 +8,25 @@ use tallyline_protocol::{Account, Allowance, BankIndex, Network, PublicKey, Secr
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::Standing;
 use tallyline_service::{ConfigError, NodeKeys, load_network};
+use tallyline_store::TwinsError;
 
 use crate::database::{Database, Position};
+use crate::journal::{Entry, Journal};
 use crate::ledger::{Books, Changes, Ledger, Order, Refused};
-use crate::orders::Orders;
 use crate::{Config, Error, OpeningDeposit};
 
 /// The name under which a deposit from the config file is made.
 const OPENING: &str = "opening";
-/// How many orders are carried out in one write while the books are being rebuilt.
-const REPLAY_BATCH: u64 = 10_000;
+/// About how many orders or pieces of news go into one write while the books are being rebuilt.
+const REPLAY_BATCH: usize = 10_000;
+
+/// What a scrub made of a pair of the journal's files.
+pub enum Condition {
+    Whole,
+    Mended,
+    /// Neither copy has this record.
+    Lost(u64),
+}
 
 pub struct Bank {
     pub network: Arc<Network>,
@@ -25,38 +34,38 @@ pub struct Bank {
     key: SecretKey,
     database: Database,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
-    /// log and the books may disagree until the next start.
-    orders: Mutex<Option<Orders>>,
+    /// journal and the books may disagree until the next start.
+    journal: Mutex<Option<Journal>>,
 }
 
 impl Bank {
-    /// Opens the bank's disk, and carries out every order that the books do not show yet.
+    /// Opens the bank's disk, and takes every entry of the journal that the books do not show yet.
     pub fn open(config: &Config) -> Result<Self, Error> {
         let network = Arc::new(load_network(&config.network)?);
         let key = NodeKeys::load(&config.keys)?.signing;
         let (index, _) = (network.banks().find(|(_, bank)| bank.key == key.public())).ok_or_else(|| {
             ConfigError::new(&config.keys, "no bank of the network file has this signing key")
         })?;
-        let local = config.data.join("orders");
-        let orders = Orders::open([&*local, &config.mirror].into_iter(), (network.id(), index))?;
+        let folders = [config.mirror.clone(), config.data.join("orders")];
+        let journal = Journal::open(folders, (network.id(), index))?;
         check_apart(config)?;
         let database = Database::open(&config.data.join("books"))?;
-        let bank = Self { network, index, key, database, orders: Mutex::new(Some(orders)) };
-        bank.in_turn(|orders| bank.replay(orders))?;
+        let bank = Self { network, index, key, database, journal: Mutex::new(Some(journal)) };
+        bank.in_turn(|journal| bank.replay(journal))?;
         config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;
         Ok(bank)
     }
 
     /// Carries out an order, durably.
     pub fn order(&self, order: &Order) -> Result<Result<(), Refused>, Error> {
-        self.in_turn(|orders| {
+        self.in_turn(|journal| {
             let mut ledger = self.ledger();
             let outcome = ledger.handle_order(order)?;
             let changes = ledger.into_changes();
             if changes != Changes::default() {
                 // A crash here or in the write leaves an order that the next start carries out.
-                orders.append(order)?;
-                self.database.write(&changes, Position::Orders(orders.count()))?;
+                journal.append_order(order)?;
+                self.database.write(&changes, Position { entries: journal.count(), feed: None })?;
             }
             Ok(outcome)
         })
@@ -64,13 +73,15 @@ impl Bank {
 
     /// Takes a verified page of an archive's feed, durably, and returns how many payments it newly credited.
     pub fn take_feed(&self, archive: &PublicKey, feed: &Feed, cursor: &str) -> Result<usize, Error> {
-        self.in_turn(|_| {
+        self.in_turn(|journal| {
             let mut ledger = self.ledger();
-            ledger.handle_feed(feed)?;
+            let news = ledger.handle_feed(feed)?;
             let changes = ledger.into_changes();
-            if changes != Changes::default() || self.cursor(archive)?.as_deref() != Some(cursor) {
-                // A crash here leaves the cursor where it was, with none of the page counted.
-                self.database.write(&changes, Position::Feed(archive, cursor))?;
+            if !news.is_empty() || self.cursor(archive)?.as_deref() != Some(cursor) {
+                // A crash here leaves the cursor where it was, and news that the next start takes from the journal.
+                journal.append_news(&news)?;
+                self.database
+                    .write(&changes, Position { entries: journal.count(), feed: Some((archive, cursor)) })?;
             }
             Ok(changes.credits.len())
         })
@@ -92,20 +103,30 @@ impl Bank {
         }))
     }
 
-    fn replay(&self, orders: &Orders) -> Result<(), Error> {
-        let mut done = self.database.orders()?;
-        if done > orders.count() {
-            return Err(Error::Inconsistent("the books show orders that the log of orders has lost"));
+    /// Checks the journal's files that hold record `number`, if any do, and returns the number after them. Writes wait
+    /// only if the files need mending.
+    pub fn scrub(&self, number: u64) -> Result<Option<(Condition, u64)>, Error> {
+        let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
+        let mend = |journal: &mut Journal| match journal.mend(&pair) {
+            Err(TwinsError::Lost(record)) => Ok(Condition::Lost(record)),
+            mended => Ok(mended.map(|()| Condition::Mended)?),
+        };
+        let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(mend)? };
+        Ok(Some((condition, pair.end())))
+    }
+
+    fn replay(&self, journal: &Journal) -> Result<(), Error> {
+        let mut entries = self.database.entries()?;
+        if entries > journal.count() {
+            return Err(Error::Inconsistent("the books show entries that the journal has lost"));
         }
-        while done < orders.count() {
-            let (mut ledger, end) = (self.ledger(), orders.count().min(done + REPLAY_BATCH));
-            for earlier in done..end {
-                let outcome = ledger.replay_order(&orders.read(earlier)?)?;
-                outcome
-                    .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted"))?;
+        while entries < journal.count() {
+            let (mut ledger, mut taken) = (self.ledger(), 0);
+            while entries < journal.count() && taken < REPLAY_BATCH {
+                taken += replay_entry(&mut ledger, journal.read(entries)?)?;
+                entries += 1;
             }
-            self.database.write(&ledger.into_changes(), Position::Orders(end))?;
-            done = end;
+            self.database.write(&ledger.into_changes(), Position { entries, feed: None })?;
         }
         Ok(())
     }
@@ -120,14 +141,25 @@ impl Bank {
         Ok(())
     }
 
-    fn in_turn<T>(&self, write: impl FnOnce(&mut Orders) -> Result<T, Error>) -> Result<T, Error> {
-        let mut orders = self.orders.lock();
-        let outcome = write(orders.as_mut().ok_or(Error::Inconsistent("an earlier write failed"))?);
-        outcome.inspect_err(|_| *orders = None)
+    fn in_turn<T>(&self, write: impl FnOnce(&mut Journal) -> Result<T, Error>) -> Result<T, Error> {
+        let mut journal = self.journal.lock();
+        let outcome = write(journal.as_mut().ok_or(Error::Inconsistent("an earlier write failed"))?);
+        outcome.inspect_err(|_| *journal = None)
     }
 
     fn ledger(&self) -> Ledger<'_, Database> {
         Ledger::new(&self.network, self.index, &self.database)
+    }
+}
+
+/// Returns how many orders or pieces of news the entry had.
+fn replay_entry(ledger: &mut Ledger<Database>, entry: Entry) -> Result<usize, Error> {
+    match entry {
+        Entry::Order(order) => (ledger.replay_order(&order)?.map(|()| 1))
+            .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted")),
+        Entry::News(news) => {
+            news.iter().try_for_each(|news| ledger.handle_news(news).map(drop)).map(|()| news.len())
+        }
     }
 }
 

@@ -16,8 +16,8 @@ pub struct Config {
     pub keys: PathBuf,
     /// The folder of the ledger.
     pub data: PathBuf,
-    /// A folder on another disk for a second copy of the operator's orders. Deposits are recorded nowhere
-    /// else, so it is required. Either folder can then be lost or rolled back, and the ledger comes back whole.
+    /// A folder on another disk for a second copy of the journal of deposits, credits and refunds. It is required.
+    /// Either folder can then be lost or rolled back, and no limit falls.
     pub mirror: PathBuf,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
     pub operator_token: PathBuf,

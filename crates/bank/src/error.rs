@@ -1,10 +1,8 @@
 //! Why a bank stops.
 
-use std::path::PathBuf;
-
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
-use tallyline_store::TablesError;
+use tallyline_store::{TablesError, TwinsError};
 
 /// Why a bank stops. Each needs its operator; starting it again unchanged is unlikely to help.
 #[derive(Debug, thiserror::Error)]
@@ -17,26 +15,30 @@ pub enum Error {
     #[error("the books cannot be read or written: {0}")]
     Books(TablesError),
     #[error(
-        "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its orders and the archives"
+        "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
     )]
     DamagedBooks(String),
     #[error(
-        "the books are in an earlier version's layout, and were left as they are; move the `books` folder aside and start again, and the bank rebuilds them from its orders and the archives"
+        "the books are in an earlier version's layout, and were left as they are; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
     )]
     EarlierBooks,
-    #[error(
-        "record {number} of the orders in {} is damaged; if their other copy is whole, move this one aside and start again",
-        folder.display()
-    )]
-    DamagedOrders { folder: PathBuf, number: u64 },
-    #[error("the log of orders cannot be read or written: {0}")]
-    Orders(#[from] tallyline_store::Error),
+    #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
+    Journal(TwinsError),
     #[error("the bank's disk cannot be trusted: {0}")]
     Inconsistent(&'static str),
     #[error("cannot make an HTTP client: {0}")]
     Client(#[from] CallError),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl From<TwinsError> for Error {
+    fn from(error: TwinsError) -> Self {
+        match error {
+            TwinsError::Foreign => Self::Inconsistent("it belongs to another bank, or another network"),
+            error => Self::Journal(error),
+        }
+    }
 }
 
 impl From<TablesError> for Error {

@@ -10,8 +10,9 @@ mod config;
 mod database;
 mod error;
 mod feed;
+mod journal;
 pub mod ledger;
-mod orders;
+mod scrub;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,8 +53,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         monitor.set_not_ready("it has not reached the end of the archives' feeds yet");
     }
     let follower = Follower::new(bank.clone(), client::new()?, monitor.clone());
-    let mut feeds: JoinSet<_> =
+    let mut tasks: JoinSet<_> =
         archives.iter().map(|archive| follower.clone().run(archive.clone())).collect();
+    tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
 
     let (failures, mut failed) = mpsc::channel(1);
     let routes = api::router(bank.clone(), follower.clone(), &token, monitor.clone(), failures)
@@ -61,9 +63,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),
         Some(error) = failed.recv() => Err(error),
-        Some(Ok(Err(error))) = feeds.join_next() => Err(error),
+        Some(Ok(Err(error))) = tasks.join_next() => Err(error),
     };
-    feeds.shutdown().await;
+    tasks.shutdown().await;
     drop(follower);
     // A write on another thread outlives the task that began it, and keeps the folder locked against a successor.
     while Arc::strong_count(&bank) > 1 {

@@ -49,8 +49,12 @@ impl Race {
 
     fn write(&self, books: &mut Changes, feeds: &[&Feed]) {
         let mut ledger = Ledger::new(&self.sample.network, BankIndex(0), books);
-        feeds.iter().for_each(|feed| ledger.handle_feed(feed).unwrap());
+        let news: Vec<_> = feeds.iter().flat_map(|feed| ledger.handle_feed(feed).unwrap()).collect();
         let changes = ledger.into_changes();
+
+        let mut replayed = Ledger::new(&self.sample.network, BankIndex(0), books);
+        news.iter().for_each(|news| assert!(replayed.handle_news(news).unwrap()));
+        assert_eq!(replayed.into_changes(), changes, "the journal must rebuild the same books");
         books.extend(changes);
     }
 
@@ -105,7 +109,7 @@ fn another_banks_news_changes_nothing() {
     let race = Race::of(&[(PAYER, 0, 10, QUORUM), (PAYEE, 10, 10, QUORUM)]);
     let books = Changes::default();
     let mut ledger = Ledger::new(&race.sample.network, BankIndex(1), &books);
-    (0..2).for_each(|index| ledger.handle_feed(&race.feed(index)).unwrap());
+    (0..2).for_each(|index| _ = ledger.handle_feed(&race.feed(index)).unwrap());
     assert_eq!(ledger.into_changes(), Changes::default());
 }
 

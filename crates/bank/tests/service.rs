@@ -1,6 +1,6 @@
 //! The bank on a real disk and real sockets, with archives that the test plays.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
-use tallyline_store::{Log, RealDisk};
+use tallyline_store::{Log, Options, RealDisk};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
@@ -269,26 +269,97 @@ async fn a_bank_refuses_books_with_a_damaged_write_or_footer_and_says_how_to_reb
     }
 }
 
-/// Emptying the other copy would lose every deposit.
+fn first_file(folder: &Path) -> PathBuf {
+    folder.join("000000-00000000000000000000.log")
+}
+
+fn flip(folder: &Path, at: impl Fn(usize) -> usize) {
+    let mut log = std::fs::read(first_file(folder)).unwrap();
+    let at = at(log.len());
+    log[at] ^= 1;
+    std::fs::write(first_file(folder), log).unwrap();
+}
+
 #[tokio::test]
-async fn a_bank_names_the_copy_of_its_orders_that_is_damaged() {
+async fn damage_to_either_copy_of_the_journal_is_mended_before_the_other_is_lost() {
     let mut rig = Rig::start().await;
-    let before = rig.standing(0).await.unwrap();
-    let copies = [rig.config.data.join("orders"), rig.config.mirror.clone()];
-    for (damaged, whole) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
-        rig.deposit(0, &format!("{}", *damaged == copies[0]), 1, TOKEN).await.unwrap();
-        rig.stop().await;
-        let path = std::fs::read_dir(damaged).unwrap().next().unwrap().unwrap().path();
-        let mut log = std::fs::read(&path).unwrap();
-        // In the first record, after its header.
-        log[41] ^= 1;
-        std::fs::write(path, log).unwrap();
-        let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
-        let names = |folder: &Path| refusal.contains(folder.to_str().unwrap());
-        assert!(names(damaged) && !names(whole) && !refusal.contains("empty"), "{refusal}");
-        rig.restart_without(&[damaged]).await;
+    for number in 0..9 {
+        rig.deposit(0, &format!("cash-{number}"), 1, TOKEN).await.unwrap();
     }
-    assert_eq!(rig.standing(0).await.unwrap().deposited, before.deposited + 2);
+    let (before, data, mirror) =
+        (rig.standing(0).await.unwrap(), rig.config.data.clone(), rig.config.mirror.clone());
+    // In the first record, and then in headers and contents further on.
+    for at in (41..700).step_by(67) {
+        for (damaged, other) in [(&mirror, &data), (&data.join("orders"), &mirror)] {
+            rig.stop().await;
+            flip(damaged, |_| at);
+            rig.restart_without(&[]).await;
+            rig.restart_without(&[other]).await;
+            assert_eq!(rig.standing(0).await.unwrap(), before, "byte {at} of {damaged:?}");
+        }
+    }
+}
+
+/// A start reads only the newest file, so this fills one, with deposits that have very long names.
+#[tokio::test]
+async fn a_running_bank_finds_and_mends_damage_to_an_old_file_of_its_mirror() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let disk = Arc::new(RealDisk::open(&rig.config.mirror).unwrap());
+    let mut mirror = Log::open(disk, Options { segment_bytes: 16 << 20 }).unwrap();
+    for number in 0..300 {
+        let order = Order::Deposit(rig.sample.account(0).key, format!("{number:60000}"), Amount(1));
+        mirror.append(&wire::encode(&order), &[]).unwrap();
+    }
+    mirror.sync().unwrap();
+    drop(mirror);
+    rig.restart_without(&[]).await;
+    rig.stop().await;
+
+    let (whole, started) = (std::fs::read(first_file(&rig.config.mirror)).unwrap(), Instant::now());
+    flip(&rig.config.mirror, |length| length / 2);
+    rig.restart_without(&[]).await;
+    while std::fs::read(first_file(&rig.config.mirror)).unwrap() != whole {
+        assert!(started.elapsed() < PATIENCE, "it is still damaged");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.standing(0).await.unwrap().deposited, 1300);
+}
+
+/// Emptying that copy would lose every deposit, and so would taking its damage for a torn write.
+#[tokio::test]
+async fn a_bank_whose_only_copy_is_damaged_refuses_to_start_and_leaves_it_alone() {
+    let mut rig = Rig::start().await;
+    rig.deposit(0, "cash", 1, TOKEN).await.unwrap();
+    rig.stop().await;
+    std::fs::remove_dir_all(&rig.config.data).unwrap();
+    // In the last record's header.
+    flip(&rig.config.mirror, |length| length - 60);
+    let damaged = std::fs::read(first_file(&rig.config.mirror)).unwrap();
+    let outcome =
+        tokio::time::timeout(PATIENCE / 4, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
+    let refusal = outcome.expect("it started without the deposit").unwrap_err().to_string();
+    assert!(refusal.contains("in both copies") && !refusal.contains("empty"), "{refusal}");
+    assert_eq!(std::fs::read(first_file(&rig.config.mirror)).unwrap(), damaged);
+}
+
+#[tokio::test]
+async fn a_bank_takes_nothing_back_though_its_disk_and_every_archives_history_are_lost() {
+    let mut rig = Rig::start().await;
+    let news = [(1, 0, 0, 30), (0, 0, 10, 3)];
+    news.into_iter().for_each(|row| rig.publish(0, row, 5));
+    let before = rig.until(0, |standing| standing.limit == 1033).await;
+    rig.stop().await;
+    for archive in &rig.archives {
+        *archive.lock() = Holdings { horizon: Some(Timestamp(7)), ..Holdings::default() };
+    }
+    rig.restart_without(&[&rig.config.data.clone()]).await;
+    assert_eq!(rig.standing(0).await.unwrap(), Standing { horizon: Some(Timestamp(7)), ..before });
+
+    // Posted again, they are not counted again.
+    news.into_iter().chain([(1, 0, 30, 100)]).for_each(|row| rig.publish(0, row, 5));
+    assert_eq!(rig.until(0, |standing| standing.limit > 1033).await.limit, 1133);
 }
 
 #[tokio::test]
@@ -304,9 +375,11 @@ async fn a_bank_refuses_another_banks_disk() {
 async fn an_archive_that_ends_its_feed_early_does_not_make_a_bank_answer_from_an_empty_disk() {
     let mut rig = Rig::start().await;
     rig.publish(1, (1, 0, 0, 30), 5);
-    let before = rig.until(0, |standing| standing.received > 0).await;
+    rig.until(0, |standing| standing.received > 0).await;
+    rig.stop().await;
+    rig.publish(1, (1, 0, 30, 5), 5);
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap(), before);
+    assert_eq!(rig.standing(0).await.unwrap().limit, 1035);
 }
 
 #[tokio::test]
@@ -317,13 +390,15 @@ async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole(
     rig.archives[0].lock().horizon = Some(Timestamp(7));
     rig.archives[1].lock().is_broken = true;
     rig.stop().await;
+    rig.publish(1, (1, 0, 30, 5), 5);
     let whole = rig.archives[1].clone();
     tokio::spawn(async move {
         tokio::time::sleep(Duration::from_secs(2)).await;
         whole.lock().is_broken = false;
     });
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap(), before);
+    let after = rig.standing(0).await.unwrap();
+    assert_eq!((after.limit, after.horizon), (before.limit + 5, None));
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@
 //! keys/ROLE-N.key           secret keys, and the banks' operator tokens
 //! config/ROLE-N.toml        each node's config file
 //! data/ROLE-N/              each node's state, and nothing else
-//! mirrors/bank-N/           each bank's second copy of its deposits
+//! mirrors/bank-N/           each bank's second copy of its journal
 //! logs/ROLE-N.log           each node's stderr
 //! wallets/                  alice and bob
 //! ```

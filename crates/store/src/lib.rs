@@ -8,7 +8,7 @@
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
 //! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
 //!
-//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings.
+//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings. [`Twins`] keeps one in two folders.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -44,6 +44,7 @@ mod record;
 mod recovery;
 mod segment;
 mod tables;
+mod twins;
 
 pub use disk::{Disk, File};
 pub use engine::{find_damage, is_damage};
@@ -57,3 +58,4 @@ pub use reader::LogReader;
 pub use real_disk::RealDisk;
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};
 pub use tables::{Batch, Layout, Tables, TablesError};
+pub use twins::{Pair, Twins, TwinsError};

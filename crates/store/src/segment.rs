@@ -91,6 +91,12 @@ impl Segment {
         self.parse(number, bytes).ok_or(Error::Corrupt { number })
     }
 
+    /// The file up to where record `next` starts, unchecked.
+    pub fn bytes_before(&self, next: u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.edges.read()[(next - self.id.first) as usize] as usize];
+        Ok(self.file.read_at(0, &mut bytes).map(|()| bytes)?)
+    }
+
     /// Where a record's contents start, if its header says that these are they.
     pub fn place_for(&self, number: u64, head: &[u8], payload: &[u8]) -> Result<u64> {
         let header = self.header(number)?;

@@ -1,4 +1,4 @@
-//! The books on disk. They can be rebuilt from the log of orders and the archives' feeds.
+//! The books on disk. They can be rebuilt from the journal.
 
 #[cfg(test)]
 mod tests;
@@ -22,15 +22,15 @@ const DEPOSITS: u8 = 1;
 const CREDITS: u8 = 2;
 const DISPUTES: u8 = 3;
 const POSITIONS: u8 = 4;
-const ORDERS_KEY: &[u8] = b"orders";
+const ENTRIES_KEY: &[u8] = b"orders";
 
-/// How far into one of its sources a write brings the books.
+/// How far into their sources a write brings the books.
 #[derive(Clone, Copy, Debug)]
-pub enum Position<'a> {
-    /// This many of the log's orders have been carried out.
-    Orders(u64),
-    /// The feed of the archive with this link key resumes from this cursor.
-    Feed(&'a PublicKey, &'a str),
+pub struct Position<'a> {
+    /// How many of the journal's entries they show.
+    pub entries: u64,
+    /// An archive's link key, and the cursor from which its feed resumes.
+    pub feed: Option<(&'a PublicKey, &'a str)>,
 }
 
 pub struct Database(Tables);
@@ -40,9 +40,9 @@ impl Database {
         Ok(Self(Tables::open(folder, LAYOUT)?))
     }
 
-    /// How many of the log's orders have been carried out.
-    pub fn orders(&self) -> Result<u64, Error> {
-        Ok(self.read(POSITIONS, ORDERS_KEY)?.unwrap_or(0))
+    /// How many of the journal's entries the books show.
+    pub fn entries(&self) -> Result<u64, Error> {
+        Ok(self.read(POSITIONS, ENTRIES_KEY)?.unwrap_or(0))
     }
 
     /// Where an archive's feed resumes.
@@ -68,9 +68,9 @@ impl Database {
                 None => batch.remove(DISPUTES, dispute_key(account, *end)),
             }
         }
-        match position {
-            Position::Orders(count) => batch.insert(POSITIONS, ORDERS_KEY, wire::encode(&count)),
-            Position::Feed(archive, cursor) => batch.insert(POSITIONS, archive.0, wire::encode(cursor)),
+        batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
+        if let Some((archive, cursor)) = position.feed {
+            batch.insert(POSITIONS, archive.0, wire::encode(cursor));
         }
         Ok(self.0.write(&batch)?)
     }

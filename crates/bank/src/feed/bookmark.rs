@@ -14,12 +14,20 @@ pub enum Progress {
     More,
     /// The archive says that there is more, and has not moved the cursor.
     Stalled,
-    /// All that the archive has is taken. It may lack payments at or below the horizon, if it has one.
-    Ended { horizon: Option<Timestamp> },
+    /// All that the archive has is taken.
+    Ended(Reach),
     /// The archive is catching up or busy, and may yet have more than the others.
     Refused,
     /// The archive is down, or has sent what proves nothing.
     Failed,
+}
+
+/// The stretch of time that a feed has covered, by its archive's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reach {
+    /// It may lack payments issued at or before this.
+    pub horizon: Option<Timestamp>,
+    pub caught_up_to: Timestamp,
 }
 
 pub struct Bookmark {
@@ -44,7 +52,7 @@ impl Bookmark {
         match page.more {
             true if before == self.cursor => Progress::Stalled,
             true => Progress::More,
-            false => Progress::Ended { horizon: page.horizon },
+            false => Progress::Ended(Reach { horizon: page.horizon, caught_up_to: page.caught_up_to }),
         }
     }
 

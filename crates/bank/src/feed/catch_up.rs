@@ -7,10 +7,13 @@
 //! A feed that ends with a horizon admits that it may lack payments, so any other is waited for much longer. That
 //! wait is bounded too, since the history may be gone for good. The bank then states the horizon in its answers.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{PublicKey, Timestamp};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PublicKey, Timestamp};
+
+use super::bookmark::Reach;
 
 /// How long the other feeds are waited for once a whole one has ended, and until then how long one that is down.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -20,8 +23,8 @@ const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(600);
 pub struct CatchUp {
     /// The archives whose feeds have not ended, and since when each has been down.
     awaited: BTreeMap<PublicKey, Option<Instant>>,
-    /// The horizon with which each of the others last ended.
-    ended: BTreeMap<PublicKey, Option<Timestamp>>,
+    /// How each of the others last ended.
+    ended: BTreeMap<PublicKey, Reach>,
     first_end: Option<Instant>,
     first_whole_end: Option<Instant>,
 }
@@ -33,11 +36,11 @@ impl CatchUp {
     }
 
     /// An archive's feed has been taken to its end.
-    pub fn handle_end(&mut self, archive: &PublicKey, horizon: Option<Timestamp>, now: Instant) {
+    pub fn handle_end(&mut self, archive: &PublicKey, reach: Reach, now: Instant) {
         self.awaited.remove(archive);
-        self.ended.insert(*archive, horizon);
+        self.ended.insert(*archive, reach);
         self.first_end.get_or_insert(now);
-        if horizon.is_none() {
+        if reach.horizon.is_none() {
             self.first_whole_end.get_or_insert(now);
         }
     }
@@ -62,8 +65,14 @@ impl CatchUp {
         }
     }
 
-    /// The lowest horizon of the feeds that have ended, unless one of them is whole.
+    /// The horizon of the feed that has got furthest, lowered by each other feed that reaches past the end of its hole.
+    /// A feed that was whole when its archive went away says nothing of what was lost afterwards.
     pub fn horizon(&self) -> Option<Timestamp> {
-        self.ended.values().copied().min().flatten()
+        let mut feeds: Vec<_> = self.ended.values().collect();
+        feeds.sort_by_key(|reach| Reverse(reach.caught_up_to));
+        feeds.iter().fold(feeds.first()?.horizon, |horizon, reach| {
+            let covers = horizon <= Some(reach.caught_up_to + MAX_ISSUED_AHEAD);
+            if covers { horizon.min(reach.horizon) } else { horizon }
+        })
     }
 }

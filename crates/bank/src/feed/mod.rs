@@ -70,7 +70,7 @@ impl Follower {
             self.note(&archive.link_key, &progress);
             match progress {
                 Progress::More => backoff.reset(),
-                Progress::Stalled | Progress::Ended { .. } => {
+                Progress::Stalled | Progress::Ended(_) => {
                     backoff.reset();
                     sleep(PAUSE).await;
                 }
@@ -105,7 +105,7 @@ impl Follower {
         let mut catch_up = self.catch_up.lock();
         let (before, now) = (catch_up.horizon(), Instant::now());
         match *progress {
-            Progress::Ended { horizon } => catch_up.handle_end(archive, horizon, now),
+            Progress::Ended(reach) => catch_up.handle_end(archive, reach, now),
             Progress::Failed => catch_up.handle_failure(archive, now),
             Progress::More | Progress::Stalled | Progress::Refused => catch_up.handle_answer(archive),
         }

@@ -11,9 +11,7 @@ mod dispute;
 pub use books::{Books, Changes, Credit, Totals};
 pub use dispute::Dispute;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{
-    Amount, BankIndex, Confirmation, Endorsement, Network, Payment, PublicKey, Range, Stamped,
-};
+use tallyline_protocol::{Amount, BankIndex, Endorsement, Network, PublicKey, Range, Stamped};
 use tallyline_service::api::archive::Feed;
 
 /// No deposit takes a limit above this. The line's other half is for credits and refunds, which cannot be refused.
@@ -26,6 +24,15 @@ pub enum Order {
     Open(PublicKey),
     /// Adds to an open account, once for each name.
     Deposit(PublicKey, String, Amount),
+}
+
+/// Something that a verified proof has shown, without the proof. Taking it twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum News {
+    /// A payment from someone else to this account is confirmed.
+    Paid(PublicKey, Credit, Amount),
+    /// Validators have stamped a cancel, or a rival of a dead payment.
+    Stamped(Stamped),
 }
 
 /// Why an order is not carried out. Repeating it cannot help.
@@ -90,12 +97,36 @@ impl<'a, B: Books> Ledger<'a, B> {
         Ok(Ok(()))
     }
 
-    /// Credits and refunds all that a verified feed shows, and ignores what concerns other banks.
-    pub fn handle_feed(&mut self, feed: &Feed) -> Result<(), B::Error> {
-        feed.confirmed.iter().try_for_each(|(confirmation, payment)| self.credit(confirmation, payment))?;
+    /// Credits and refunds all that a verified feed shows, and ignores what concerns other banks. Returns the news
+    /// that changed the books, in order: with that alone, [`Self::handle_news`] makes the same changes.
+    pub fn handle_feed(&mut self, feed: &Feed) -> Result<Vec<News>, B::Error> {
+        let (network, bank) = (self.network, self.bank);
+        let paid = feed.confirmed.iter().filter_map(|(confirmation, payment)| {
+            let terms = &payment.terms;
+            // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
+            let earns = terms.payee.bank == bank && !terms.is_self_payment();
+            earns.then(|| News::Paid(terms.payee.key, (terms.issued_at, confirmation.id()), terms.amount))
+        });
+        let stamps = |endorsement: &Endorsement| {
+            let (terms, voters) =
+                (&endorsement.payment.terms, endorsement.votes().map(|vote| vote.validator));
+            (terms.payer.bank == bank).then(|| News::Stamped(Stamped::new(terms.id(network), terms, voters)))
+        };
         let cancels = feed.cancels.iter().map(|receipt| &receipt.0);
         let rivals = feed.dead.iter().flat_map(|proof| &proof.rivals);
-        cancels.chain(rivals).try_for_each(|endorsement| self.refund(endorsement))
+        let mut fresh = Vec::new();
+        for news in paid.chain(cancels.chain(rivals).filter_map(stamps)) {
+            fresh.extend(self.handle_news(&news)?.then_some(news));
+        }
+        Ok(fresh)
+    }
+
+    /// Takes news that a feed once brought, and says whether the books lacked it.
+    pub fn handle_news(&mut self, news: &News) -> Result<bool, B::Error> {
+        match news {
+            News::Paid(account, credit, amount) => self.credit(account, *credit, *amount),
+            News::Stamped(stamped) => self.refund(stamped),
+        }
     }
 
     /// What to write.
@@ -103,35 +134,26 @@ impl<'a, B: Books> Ledger<'a, B> {
         self.changes
     }
 
-    fn credit(&mut self, confirmation: &Confirmation, payment: &Payment) -> Result<(), B::Error> {
-        let terms = &payment.terms;
-        let credit = (terms.issued_at, confirmation.id());
-        // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
-        let earns = terms.payee.bank == self.bank && !terms.is_self_payment();
-        if earns && !self.books.is_credited(&credit)? && self.changes.credits.insert(credit) {
-            self.totals_mut(&terms.payee.key)?.received += u128::from(terms.amount.0);
+    fn credit(&mut self, account: &PublicKey, credit: Credit, amount: Amount) -> Result<bool, B::Error> {
+        let is_new = !self.books.is_credited(&credit)? && self.changes.credits.insert(credit);
+        if is_new {
+            self.totals_mut(account)?.received += u128::from(amount.0);
         }
-        Ok(())
+        Ok(is_new)
     }
 
-    fn refund(&mut self, endorsement: &Endorsement) -> Result<(), B::Error> {
-        let terms = &endorsement.payment.terms;
-        if terms.payer.bank != self.bank {
-            return Ok(());
-        }
-        let voters = endorsement.votes().map(|vote| vote.validator);
-        let stamped = Stamped::new(terms.id(self.network), terms, voters);
-        let account = terms.payer.key;
+    fn refund(&mut self, stamped: &Stamped) -> Result<bool, B::Error> {
+        let account = stamped.payer.key;
         let overlapped = self.disputes(&account, stamped.range)?;
-        let mut dispute = Dispute::join(stamped, overlapped.clone());
+        let mut dispute = Dispute::join(stamped.clone(), overlapped.clone());
         if overlapped == std::slice::from_ref(&dispute) {
-            return Ok(());
+            return Ok(false);
         }
-        let refund = dispute.refund(self.network.quorum(), &terms.payer);
+        let refund = dispute.refund(self.network.quorum(), &stamped.payer);
         self.totals_mut(&account)?.refunded += u128::from(refund.0);
         self.changes.disputes.extend(overlapped.iter().map(|joined| ((account, joined.span().end), None)));
         self.changes.disputes.insert((account, dispute.span().end), Some(dispute));
-        Ok(())
+        Ok(true)
     }
 
     fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, B::Error> {

@@ -42,7 +42,7 @@ pub struct Standing {
     #[schema(value_type = String)]
     pub signature: Signature,
     /// If present, every archive that the bank has read to its end has lost history. Credits and refunds for payments
-    /// issued at or before this time may be missing, so the limit may be lower than one that was signed earlier.
+    /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,

@@ -1,0 +1,150 @@
+//! One log kept in two folders, either of which may be lost, rolled back or damaged.
+//!
+//! A record is durable in both before [`Twins::append`] returns. Only then is the length noted, so a note in either
+//! folder speaks of records that someone may have acted on. If neither copy reaches it, the log is refused.
+//!
+//! Both copies begin new files at the same records, and no file depends on another. So each [`Pair`] of files is
+//! mended alone, and an empty or old folder is only the case in which whole files are missing or short.
+
+mod pair;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+pub use self::pair::Pair;
+use crate::mark::Mark;
+use crate::name::SegmentId;
+use crate::segment::Segment;
+use crate::{Disk, Error, Log, Options, Record};
+
+type Result<T> = std::result::Result<T, TwinsError>;
+
+/// Why twin logs cannot be used. Retrying cannot help, unless the disk was full.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum TwinsError {
+    #[error("record {0} is damaged or missing in both copies")]
+    Lost(u64),
+    #[error("the two copies have gone different ways at record {0}")]
+    Diverged(u64),
+    #[error("a folder holds another's log")]
+    Foreign,
+    #[error(transparent)]
+    Disk(#[from] Error),
+}
+
+impl From<std::io::Error> for TwinsError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.into())
+    }
+}
+
+/// Two copies of a log whose record 0 says whose it is. After [`TwinsError::Disk`], open them again.
+pub struct Twins {
+    disks: [Arc<dyn Disk>; 2],
+    logs: [Log; 2],
+    options: Options,
+    mended: [u64; 2],
+}
+
+impl Twins {
+    /// Opens or makes the log, and fills each copy from the other. It checks only the newest files and those that one
+    /// folder lacks: see [`Self::pair_at`] for the rest. The options must never change.
+    pub fn open(disks: [Arc<dyn Disk>; 2], options: Options, owner: &[u8]) -> Result<Self> {
+        let (one, other) = (survey(&*disks[0], owner)?, survey(&*disks[1], owner)?);
+        let files: Vec<_> = one.0.union(&other.0).copied().collect();
+        let is_odd = |id: &SegmentId| one.0.contains(id) != other.0.contains(id);
+        let (noted, mut mended) = (one.1.max(other.1), [0; 2]);
+        if files.first().map_or(noted > 0, |oldest| oldest.first > 0) {
+            return Err(TwinsError::Lost(0));
+        }
+        // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
+        for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
+            if is_odd(id) || next.is_none_or(is_odd) {
+                let pair = Pair { disks: disks.clone(), id: *id, end: next.map_or(noted, |next| next.first) };
+                pair.mend(&mut mended)?;
+            }
+        }
+        let mut twins = Self { logs: open_logs(&disks, options)?, disks, options, mended };
+        if twins.next() == 0 {
+            twins.append(&[Record { head: owner.to_vec().into(), payload: Default::default() }])?;
+        }
+        twins.note_length().map(|()| twins)
+    }
+
+    /// The number that the next record will get.
+    pub fn next(&self) -> u64 {
+        self.logs[0].next()
+    }
+
+    /// How many records of each copy have been written from the other since they were opened.
+    pub fn mended(&self) -> [u64; 2] {
+        self.mended
+    }
+
+    /// Makes records durable in both copies. A crash part-way keeps a prefix of them.
+    pub fn append(&mut self, records: &[Record]) -> Result<()> {
+        for log in &mut self.logs {
+            records.iter().try_for_each(|record| log.append(&record.head, &[&record.payload]).map(drop))?;
+            log.sync()?;
+        }
+        self.note_length()
+    }
+
+    /// A record, from a copy that has it whole.
+    pub fn read(&self, number: u64) -> Result<Record> {
+        for log in &self.logs {
+            match log.reader().read(number) {
+                Err(Error::Corrupt { .. }) => {}
+                read => return Ok(read?),
+            }
+        }
+        Err(TwinsError::Lost(number))
+    }
+
+    /// The files that hold a record, if there is such a record. They can be checked while the log is being written.
+    pub fn pair_at(&self, number: u64) -> Option<Pair> {
+        let reader = self.logs[0].reader();
+        let catalog = reader.0.catalog.lock();
+        let later = catalog.closed.partition_point(|closed| closed.id.first <= number);
+        let (id, end) = match catalog.closed.get(later).map_or(catalog.last.id, |closed| closed.id).first {
+            end if number < end => (catalog.closed[later - 1].id, end),
+            _ => (catalog.last.id, catalog.synced),
+        };
+        (number < end).then(|| Pair { disks: self.disks.clone(), id, end })
+    }
+
+    /// Mends each of two files from the other.
+    pub fn mend(&mut self, pair: &Pair) -> Result<()> {
+        // The files may have grown since they were checked, and the newest are about to be opened again.
+        for number in [pair.id.first, self.next() - 1] {
+            self.pair_at(number).expect("the record exists").mend(&mut self.mended)?;
+        }
+        self.logs = open_logs(&self.disks, self.options)?;
+        Ok(())
+    }
+
+    fn note_length(&mut self) -> Result<()> {
+        Ok(self.logs.iter_mut().try_for_each(Log::note_length)?)
+    }
+}
+
+/// A folder's files and its note. No record is changed.
+fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
+    disk.sync()?;
+    let names = disk.list()?;
+    let files: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
+    if files.contains(&SegmentId::default())
+        && Segment::open(disk, SegmentId::default())?.head(0).is_ok_and(|head| head != owner)
+    {
+        return Err(TwinsError::Foreign);
+    }
+    Ok((files, Mark::recover(disk, &names, "owed")?.value))
+}
+
+/// Opening drops what follows a damaged header in the newest file, so that file must have been mended first.
+fn open_logs([one, other]: &[Arc<dyn Disk>; 2], options: Options) -> Result<[Log; 2]> {
+    let logs = [Log::open(one.clone(), options)?, Log::open(other.clone(), options)?];
+    let (one, other) = (logs[0].next(), logs[1].next());
+    if one == other { Ok(logs) } else { Err(TwinsError::Lost(one.min(other))) }
+}

@@ -1,0 +1,119 @@
+//! The two copies of one file of a log: checking them, and mending each from the other.
+//!
+//! Nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
+//! is never written over, so a crash part-way loses nothing.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use super::{Result, TwinsError};
+use crate::name::SegmentId;
+use crate::segment::Segment;
+use crate::{Disk, Error, Record};
+
+/// The two files that should hold the same run of records.
+pub struct Pair {
+    pub(super) disks: [Arc<dyn Disk>; 2],
+    pub(super) id: SegmentId,
+    pub(super) end: u64,
+}
+
+/// A file, unless it is missing.
+struct Half(Option<Segment>);
+
+impl Pair {
+    /// The number after its last record.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// Whether every record reads back from both files, opened afresh.
+    pub fn is_whole(&self) -> Result<bool> {
+        let [one, other] = self.halves()?;
+        for number in self.id.first..self.end {
+            let record = one.read(number)?;
+            if record.is_none() || record != other.read(number)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Leaves both files with every record up to the first that neither has, and counts those written to each.
+    pub(super) fn mend(&self, mended: &mut [u64; 2]) -> Result<()> {
+        let halves = self.halves()?;
+        let (mut end, mut rotten) = (self.id.first, Vec::new());
+        loop {
+            match [halves[0].read(end)?, halves[1].read(end)?] {
+                [None, None] => break,
+                [Some(one), Some(other)] if one != other => return Err(TwinsError::Diverged(end)),
+                [Some(_), Some(_)] => {}
+                [Some(record), None] => rotten.extend(halves[1].indexes(end).then_some((1, end, record))),
+                [None, Some(record)] => rotten.extend(halves[0].indexes(end).then_some((0, end, record))),
+            }
+            end += 1;
+        }
+        if end < self.end {
+            return Err(TwinsError::Lost(end));
+        }
+        // A killed predecessor may not have synced what is about to be relied on.
+        halves.iter().flat_map(|half| &half.0).try_for_each(|segment| segment.file.sync())?;
+        for (side, number, record) in rotten {
+            halves[side].overwrite(number, &record)?;
+            mended[side] += 1;
+        }
+        // Headers are chained, so from a damaged one onward only the other file's bytes will do.
+        for side in 0..2 {
+            let reached = halves[side].0.as_ref().map(Segment::next);
+            if reached.is_none_or(|reached| reached < end) {
+                self.copy(side, &halves, end)?;
+                mended[side] += end - reached.unwrap_or(self.id.first);
+            }
+        }
+        Ok(())
+    }
+
+    fn copy(&self, side: usize, halves: &[Half; 2], end: u64) -> Result<()> {
+        let bytes = halves[1 - side].0.as_ref().map_or(Ok(Vec::new()), |whole| whole.bytes_before(end))?;
+        let file = match &halves[side].0 {
+            Some(short) => short.file.clone(),
+            None => Segment::create(&*self.disks[side], self.id)?.file,
+        };
+        file.write_at(0, &bytes)?;
+        file.truncate(bytes.len() as u64)?;
+        Ok(file.sync()?)
+    }
+
+    fn halves(&self) -> Result<[Half; 2]> {
+        let open = |disk: &Arc<dyn Disk>| match Segment::open(&**disk, self.id) {
+            Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => Ok(Half(None)),
+            opened => opened.map(|segment| Half(Some(segment))),
+        };
+        Ok([open(&self.disks[0])?, open(&self.disks[1])?])
+    }
+}
+
+impl Half {
+    /// Whether the chain of headers reaches a record.
+    fn indexes(&self, number: u64) -> bool {
+        self.0.as_ref().is_some_and(|segment| number < segment.next())
+    }
+
+    fn read(&self, number: u64) -> Result<Option<Record>> {
+        match self.0.as_ref().map(|segment| segment.read(number)) {
+            Some(Err(Error::Corrupt { .. })) => Ok(None),
+            read => Ok(read.transpose()?),
+        }
+    }
+
+    fn overwrite(&self, number: u64, record: &Record) -> Result<()> {
+        let segment = self.0.as_ref().expect("it has the record's header");
+        let offset =
+            segment.place_for(number, &record.head, &record.payload).map_err(|error| match error {
+                Error::Corrupt { number } => TwinsError::Diverged(number),
+                error => error.into(),
+            })?;
+        segment.file.write_at(offset, &[&record.head[..], &record.payload].concat())?;
+        Ok(segment.file.sync()?)
+    }
+}
