@@ -2,8 +2,9 @@
 //
 // Between two instants, every clock and timeout runs FACTOR times slower, so one real core does the work of FACTOR.
 // That alone would make each thread seem FACTOR times faster too. So a thread pays for its work: before it looks at
-// the time, sends or sleeps, it waits until its CPU time has passed on the slow clock. A process also has only CORES
-// of such time to share out, and a sync takes SYNC_US.
+// the time, sends or sleeps, it waits until its CPU time has passed on the slow clock. Only the share CHARGE of that
+// time is counted, since hundreds of processes spoil each other's caches as they would not on machines of their own. A
+// process has CORES of such time to share out, and a sync takes SYNC_US.
 //
 // "Story" time is what the process is told. All times are nanoseconds on the monotonic clock.
 
@@ -32,7 +33,7 @@
 #define NEXT(name) ({ static typeof(&name) next; next ? next : (next = dlsym(RTLD_NEXT, #name)); })
 
 static int64_t factor = 1, begins, ends, wall_offset, sync_time;
-static double cores = 1;
+static double cores = 1, charge = 1;
 static _Atomic int64_t process_busy_until;
 static _Thread_local __attribute__((tls_model("initial-exec"))) int64_t busy_until, counted_at, counted_cpu;
 
@@ -74,7 +75,7 @@ static void sleep_for(int64_t real) {
 static void pay(void) {
     int64_t now = real_now();
     if (now < begins || now > ends || now - counted_at < CREDIT / 4) return;
-    int64_t cpu = read_clock(CLOCK_THREAD_CPUTIME_ID), work = counted_at ? (cpu - counted_cpu) * factor : 0;
+    int64_t cpu = read_clock(CLOCK_THREAD_CPUTIME_ID), work = counted_at ? (cpu - counted_cpu) * factor * charge : 0;
     int64_t start = max(busy_until, counted_at), seen = process_busy_until, shared;
     do shared = max(seen, start) + (int64_t)(work / cores);
     while (!atomic_compare_exchange_weak(&process_busy_until, &seen, shared));
@@ -97,8 +98,9 @@ static void pay(void) {
 __attribute__((constructor)) static void read_settings(void) {
     long long slower, first_s, story_ms, sync_us;
     const char *text = getenv("SLOW_MOTION");
-    if (!text || sscanf(text, "%lld %lld %lld %lf %lld", &slower, &first_s, &story_ms, &cores, &sync_us) != 5) {
-        fputs("set SLOW_MOTION to `FACTOR FROM_UNIX_S FOR_STORY_MS CORES SYNC_US`\n", stderr);
+    const char *form = "%lld %lld %lld %lf %lf %lld";
+    if (!text || sscanf(text, form, &slower, &first_s, &story_ms, &cores, &charge, &sync_us) != 6) {
+        fputs("set SLOW_MOTION to `FACTOR FROM_UNIX_S FOR_STORY_MS CORES CHARGE SYNC_US`\n", stderr);
         _exit(2);
     }
     // The quickest of a few readings, in case the process is interrupted between the two clocks.

@@ -30,7 +30,7 @@ from scenarios import MISCHIEF, fault, liars, skews
 
 ROUND_TRIPS_MS = (20, 40, 80)
 #: Slow time begins this long before the load, and lasts this long after it.
-BEFORE_S, AFTER_S = 0.5, 1.5
+BEFORE_S, AFTER_S = 0.5, 1
 #: Logs are kept in memory, so they are pruned as soon as they can be.
 SETTINGS = [
     "validator.retention_s=2",
@@ -81,7 +81,7 @@ class Run:
         self.environment = {
             **os.environ,
             "LD_PRELOAD": str(folder / "slow_motion.so"),
-            "SLOW_MOTION": f"{args.factor} {self.slow_from} {story_ms} {args.cores} {args.sync_us}",
+            "SLOW_MOTION": f"{args.factor} {self.slow_from} {story_ms} {args.cores} {args.charge} {args.sync_us}",
         }
 
     def lab(self, name, *options):
@@ -184,6 +184,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=6, help="of load, in slow time")
     parser.add_argument("--factor", type=int, default=25, help="how many times slower time runs")
     parser.add_argument("--cores", type=float, default=4, help="how many cores each process seems to have")
+    parser.add_argument("--charge", type=float, default=1, help="the share of its CPU time that a thread pays for")
     parser.add_argument("--sync-us", type=int, default=2000, help="how long a sync seems to take")
     parser.add_argument("--lead-s", type=int, default=30, help="real time for starting the network and signing")
     parser.add_argument("--port", type=int, default=23000, help="the first of the nodes' ports")
@@ -201,7 +202,7 @@ def main():
             finally:
                 for kept in (*run.results.glob("*.log"), *run.results.glob("*.metrics")):
                     (out / kept.name).write_bytes(kept.read_bytes())
-        settings = {key: getattr(args, key) for key in ("validators", "rate", "seconds", "factor", "cores", "sync_us")}
+        settings = {key: getattr(args, key) for key in "validators rate seconds factor cores charge sync_us".split()}
         report["slow_motion"] = {"scenario": name, **settings, "real_cores": real_cores}
         (out / "report.json").write_text(json.dumps(report, separators=(",", ":")) + "\n")
         print(f"{judge.brief(out.name, report)}\n  real cores {real_cores}; µs {report['cpu_us_per_payment']}", flush=True)
