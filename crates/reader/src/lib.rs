@@ -27,6 +27,7 @@ mod budget;
 mod core;
 mod event;
 mod follow;
+mod haste;
 mod line;
 mod options;
 mod shell;
@@ -34,6 +35,7 @@ mod view;
 
 pub use event::{Event, Seen, Timing};
 pub use follow::{Followed, Follower, Progress};
+pub use haste::Haste;
 pub use line::Line;
 pub use options::{Begin, Options};
 pub use shell::{ArchiveSeals, Links, Reader};

@@ -43,6 +43,9 @@ struct Examination<'a> {
     splits: &'a Splits,
     resending: &'a Resending,
     waited: Duration,
+    /// If it is the bundle's chance to go early: who has gone on to a later one, and how many payments may be final.
+    passed_by: BTreeSet<ValidatorIndex>,
+    may_be_final: usize,
     outcome: Outcome,
     evidence: Vec<Evidence>,
     stuck: Vec<Payment>,
@@ -110,14 +113,21 @@ impl Writer {
             splits: &self.indexer.splits,
             resending: &self.resending,
             waited,
+            passed_by: if Resending::is_early(waited) { self.passed_by(bundle)? } else { BTreeSet::new() },
+            may_be_final: 0,
             outcome: Outcome::of(bundle),
             evidence: Vec::new(),
             stuck: Vec::new(),
             silent: BTreeSet::new(),
         };
         examination.run(only.as_ref())?;
-        let resend = examination.resend()?;
-        let Examination { outcome, evidence, .. } = examination;
+        let mut resend = examination.resend()?;
+        let Examination { outcome, evidence, may_be_final, .. } = examination;
+        if Resending::is_early(waited) && may_be_final > 0 {
+            let payments = resend.as_ref().map_or(may_be_final, |resend| resend.bundle.ids().len());
+            let is_admitted = self.resending.haste.admit(payments);
+            resend.take_if(|_| !is_admitted);
+        }
         // Evidence goes first, because once the outcome is in, nothing would look for it again.
         evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
         if !outcome.is_empty() {
@@ -129,6 +139,19 @@ impl Writer {
             }
         }
         Ok(resend)
+    }
+
+    /// The validators whose last stamp is on a bundle that came after this one.
+    fn passed_by(&self, bundle: Address) -> Result<BTreeSet<ValidatorIndex>> {
+        let mut passed_by = BTreeSet::new();
+        for (validator, _) in self.holdings.network.validators() {
+            if let Some(root) = self.resending.haste.last_stamped(validator)
+                && self.holdings.index.bundle(&root)? > Some(bundle)
+            {
+                passed_by.insert(validator);
+            }
+        }
+        Ok(passed_by)
     }
 
     /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
@@ -238,8 +261,14 @@ impl Examination<'_> {
 
     fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
         let votes = dossier.first_votes(self.inquiry.quorum).iter().flatten().count();
+        let may_be_final = self.resending.haste.may_be_final(votes);
+        self.may_be_final += usize::from(may_be_final);
+        let is_missed = |validator| {
+            self.resending.is_missed_by(validator, self.waited)
+                || (may_be_final && self.passed_by.contains(&validator))
+        };
         let mut silent = (dossier.undecided(opposition, self.inquiry.quorum).into_iter())
-            .filter(|&validator| votes > 0 && self.resending.is_missed_by(validator, self.waited))
+            .filter(|&validator| votes > 0 && is_missed(validator))
             .peekable();
         if silent.peek().is_some() {
             self.stuck.push(dossier.payment);

@@ -72,7 +72,7 @@ impl Writer {
                     bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
                 }
                 Followed::Record(record) => {
-                    self.resending.handle_record(record.header().validator, now);
+                    self.resending.handle_record(record, now);
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
                 }
                 _ => {}
@@ -106,6 +106,7 @@ impl Writer {
         for &bundle in &self.indexer.touched {
             let confirmed = self.holdings.index.tally(bundle, |tally| tally.newly_confirmed(quorum))?;
             if !confirmed.is_empty() {
+                self.resending.haste.handle_confirmed(confirmed.iter().count());
                 entries.push(Entry::Outcome(Cow::Owned(Outcome { confirmed, ..Outcome::of(bundle) })));
             }
         }

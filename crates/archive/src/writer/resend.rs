@@ -3,12 +3,15 @@
 //! A payer's receipt may rest on votes that liars hide from the archive, and then only new honest votes can get the
 //! payee paid. Waits are measured on the archive's own steady clock. Timestamps will not do: one fast clock would make
 //! every payment look missed at once, and a slow one would never be asked.
+//!
+//! One examination of each bundle may send it sooner, on the terms of [`Haste`].
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Quorum, ValidatorIndex};
+use tallyline_protocol::{Bundle, Quorum, Record, Timestamp, ValidatorIndex};
+use tallyline_reader::Haste;
 
 use crate::address::Address;
 
@@ -29,6 +32,7 @@ pub(super) struct Resending {
     /// When each log last brought a record, and when any did.
     heard: Vec<Option<Duration>>,
     latest: Duration,
+    pub haste: Haste,
     /// Bundles that were found stuck while there was no room to send them. They take turns, since some stay stuck.
     owed: BTreeSet<Address>,
     turns: VecDeque<Address>,
@@ -37,11 +41,17 @@ pub(super) struct Resending {
 impl Resending {
     pub fn new(quorum: Quorum) -> Self {
         let (latest, owed, turns) = Default::default();
-        Self { heard: vec![None; quorum.validators()], latest, owed, turns }
+        Self { heard: vec![None; quorum.validators()], latest, haste: Haste::new(quorum), owed, turns }
     }
 
-    pub fn handle_record(&mut self, validator: ValidatorIndex, now: Duration) {
-        (self.heard[validator.as_usize()], self.latest) = (Some(now), now);
+    pub fn handle_record(&mut self, record: &Record, now: Duration) {
+        (self.heard[record.seal.header.validator.as_usize()], self.latest) = (Some(now), now);
+        self.haste.handle_record(record, Timestamp::ZERO + now);
+    }
+
+    /// Whether it is time for a bundle's one chance to go early. The docket's pauses double, so this spans one.
+    pub fn is_early(waited: Duration) -> bool {
+        (Haste::AFTER..2 * Haste::AFTER).contains(&waited)
     }
 
     /// Whether a payment that has `waited` so long should be sent to `validator`.

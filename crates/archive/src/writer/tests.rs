@@ -262,3 +262,25 @@ fn owed_resends_hold_up_no_confirmation() {
     assert_eq!(writer.holdings.summary.read().confirmed, 21);
     assert!(!writer.examine_next(Duration::ZERO, &outbox).unwrap(), "a decided bundle is still owed");
 }
+
+#[test]
+fn a_few_payments_that_may_be_final_are_resent_early_to_whoever_has_gone_past_them_but_not_a_crowd() {
+    for (count, voters, expected) in [(3, 4, 3), (3, 3, 0), (100, 4, 8)] {
+        let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+        let mut writer = open(&sample, &disk, folder.path()).unwrap();
+        let bundle = |payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)]));
+        let bundles: Vec<_> = (0..=count).map(bundle).collect();
+        let bundles: Vec<_> = bundles.iter().collect();
+        for validator in 0..5 {
+            let from = if validator < voters { 0 } else { count as usize };
+            stamp_first(&mut writer, &sample, validator, &bundles[from..]);
+        }
+        let (outbox, mut resends) = tokio::sync::mpsc::channel(200);
+        for ms in [200, 400, 800] {
+            while writer.examine_next(Duration::from_millis(ms), &outbox).unwrap() {}
+        }
+        let sent: Vec<_> = std::iter::from_fn(|| resends.try_recv().ok()).collect();
+        assert_eq!(sent.len(), expected);
+        assert!(sent.iter().all(|resend| resend.validators.iter().map(|to| to.0).eq([4])));
+    }
+}

@@ -110,6 +110,7 @@ impl View {
         }
         (self.memory[key].open, self.memory[key].all_listed) = (open, all_listed);
         for (&entry, bounds) in ripe.iter().zip(self.reckon(key, &ripe)) {
+            self.resending.haste.handle_confirmed(usize::from(bounds.0.is_some()));
             self.report_bounds(entry, bounds, Event::Confirmed);
         }
     }

@@ -60,6 +60,7 @@ impl View {
         }
         self.heads.handle_seal(header, &mut self.report);
         self.recall.handle_seal(header);
+        self.resending.haste.handle_record(record, now);
         self.crosscheck.handle_record(record, &mut self.report);
         self.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
     }

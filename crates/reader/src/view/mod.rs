@@ -93,7 +93,7 @@ impl View {
             spared: Spared::default(),
             crosscheck: Crosscheck::new(network.clone()),
             recall: Recall::new(network.quorum().validators()),
-            resending: Resending::new(options.resend_per_s),
+            resending: Resending::new(network.quorum(), options.resend_per_s),
             forgetting: Forgetting::default(),
             report: Report::new(network.clone()),
             network,

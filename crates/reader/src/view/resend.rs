@@ -8,12 +8,13 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Timestamp, ValidatorIndex};
 
 use super::View;
 use super::entry::Reply;
 use super::memory::{EntryKey, TallyKey};
 use super::refill::Refills;
+use crate::Haste;
 use crate::budget::Budget;
 
 /// The wait doubles this many times.
@@ -25,6 +26,9 @@ const MAX_SENT: usize = 4096;
 pub(super) struct Resending {
     /// At most one for each remembered bundle, and those of forgotten ones until they come due.
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
+    /// The same for the one chance that each has to go early, soonest first.
+    early: VecDeque<(Timestamp, BundleRoot)>,
+    pub(super) haste: Haste,
     budget: Budget,
     pub(super) refills: Refills,
     sent: HashMap<BundleRoot, Vec<PaymentId>>,
@@ -33,10 +37,12 @@ pub(super) struct Resending {
 }
 
 impl Resending {
-    pub(super) fn new(payments_per_s: u64) -> Self {
-        let (timers, sent, sent_order, ready) = Default::default();
+    pub(super) fn new(quorum: Quorum, payments_per_s: u64) -> Self {
+        let (timers, early, sent, sent_order, ready) = Default::default();
         Self {
             timers,
+            early,
+            haste: Haste::new(quorum),
             budget: Budget::new(payments_per_s, 1),
             refills: Refills::default(),
             sent,
@@ -66,11 +72,18 @@ impl View {
             && self.stuck(key).next().is_some()
         {
             self.set_resend_timer(key, 0, now);
+            let due = now + Haste::AFTER.saturating_sub(self.options.review_after);
+            self.resending.early.push_back((due, self.memory[key].root));
         }
     }
 
     pub(super) fn resend(&mut self, now: Timestamp) {
         self.resending.budget.refill(now);
+        while let Some((_, root)) = self.resending.early.pop_front_if(|(due, _)| *due <= now) {
+            if let Some(key) = self.memory.tally_of(&root).filter(|_| !self.catching_up) {
+                self.resend_early(key);
+            }
+        }
         while let Some(&Reverse((due, root))) = self.resending.timers.peek()
             && due <= now
         {
@@ -81,7 +94,7 @@ impl View {
             self.resending.timers.pop();
             if let Some(key) = key
                 && let Some(resends) = self.memory[key].resends.take()
-                && self.resend_stuck(key)
+                && self.send_to_silent(self.stuck(key).collect(), |_, _| true)
             {
                 self.set_resend_timer(key, resends.saturating_add(1), now);
             }
@@ -115,16 +128,41 @@ impl View {
         self.resending.timers.push(Reverse((now + wait, self.memory[key].root)));
     }
 
-    /// Says whether there was anyone left to ask.
-    fn resend_stuck(&mut self, key: TallyKey) -> bool {
+    fn resend_early(&mut self, key: TallyKey) {
+        let may_be_final =
+            |&resident: &_| self.resending.haste.may_be_final(self.memory.votes_at_most(resident));
+        let late: Vec<_> = self.stuck(key).filter(may_be_final).collect();
+        if !late.is_empty() && self.resending.haste.admit(late.len()) && !self.resending.budget.is_spent() {
+            self.send_to_silent(late, |view, validator| view.has_passed(validator, key));
+        }
+    }
+
+    /// Whether `validator` has gone on to a bundle that was first stamped later than this one.
+    fn has_passed(&self, validator: ValidatorIndex, key: TallyKey) -> bool {
+        let last = self.resending.haste.last_stamped(validator).and_then(|root| self.memory.tally_of(&root));
+        last.is_some_and(|last| self.memory[last].stamped_at > self.memory[key].stamped_at)
+    }
+
+    /// Sends payments to those of the `chosen` validators that have not spoken. Says whether there were any.
+    fn send_to_silent(
+        &mut self,
+        payments: Vec<EntryKey>,
+        chosen: impl Fn(&Self, ValidatorIndex) -> bool,
+    ) -> bool {
+        let chosen: Vec<_> = self
+            .network
+            .validators()
+            .filter(|&(at, _)| chosen(self, at))
+            .map(|(at, _)| at.as_usize())
+            .collect();
         let mut to_ask = vec![false; self.network.quorum().validators()];
         let mut stuck = Vec::new();
-        for resident in self.stuck(key) {
+        for resident in payments {
             let (votes, against) = (self.memory.votes(resident), self.memory.votes_against(resident));
             let is_silent = |&at: &usize| {
                 votes[at].is_none() && against[at].is_none() && self.memory[resident].reply(at).is_none()
             };
-            let silent: Vec<_> = (0..votes.len()).filter(is_silent).collect();
+            let silent: Vec<_> = chosen.iter().copied().filter(is_silent).collect();
             if !silent.is_empty() {
                 silent.into_iter().for_each(|at| to_ask[at] = true);
                 stuck.push(self.memory.seen(resident));

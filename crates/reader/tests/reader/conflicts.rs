@@ -1,5 +1,6 @@
 //! Payments that do not simply confirm: stuck, contested, dead and invalid ones.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -206,4 +207,40 @@ fn a_payment_that_is_far_from_a_quorum_waits_a_second_to_be_resent_too() {
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
     assert_eq!(resends(&mut stage, 4).iter().map(|sent| sent.0).collect::<Vec<_>>(), [1, 3]);
+}
+
+/// Every 50 ms `late` validators stamp one bundle, and then validators 0 to 8 another. Returns how many payments were
+/// re-sent within a second, in each second. Those that are late get their votes after 900 ms.
+fn hurried(stage: &mut Stage, seconds: u64, late: impl Fn(u64) -> u16) -> Vec<usize> {
+    let (mut waiting, mut hurried) = (VecDeque::new(), vec![0; seconds as usize]);
+    for step in 0..20 * seconds {
+        let time = stage.now + Duration::from_millis(1);
+        let [first, second] = [0, 1].map(|payer| stage.bundle(&[stage.sample.payment(payer, 2, step, 1)]));
+        stage.seal(0..late(step), time, &[stamp(&first, &[])]);
+        waiting.push_back((first, late(step)));
+        if waiting.len() > 18
+            && let Some((overdue, voters)) = waiting.pop_front()
+        {
+            stage.seal(voters..9, time, &[stamp(&overdue, &[])]);
+        }
+        stage.seal(0..9, time, &[stamp(&second, &[])]);
+        stage.turn(Duration::from_millis(50));
+        while let Some((bundle, validators)) = stage.view.poll_resend() {
+            assert_eq!(validators, [7, 8].map(ValidatorIndex), "9 and 10 have not gone past it");
+            hurried[step as usize / 20] += bundle.ids().len();
+        }
+    }
+    hurried
+}
+
+#[test]
+fn a_payment_that_may_be_final_is_resent_early_to_those_who_have_gone_past_it() {
+    let voters = |step| [(1, 7), (21, 6), (41, 7)].iter().find(|it| it.0 == step).map_or(9, |it| it.1);
+    assert_eq!(hurried(&mut Stage::new(), 4, voters), [1, 0, 1, 0]);
+}
+
+#[test]
+fn a_crowd_of_late_payments_is_not_hurried_and_one_that_comes_long_after_it_is() {
+    let hurried = hurried(&mut Stage::new(), 32, |step| if step < 200 || step == 601 { 7 } else { 9 });
+    assert!(hurried[0] < 10 && hurried[1..].iter().sum::<usize>() == 1 && hurried[30] == 1, "{hurried:?}");
 }
