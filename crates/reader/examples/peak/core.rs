@@ -20,7 +20,7 @@ fn cpu_time() -> Duration {
 }
 
 pub fn run(scenario: Scenario, length: Duration) -> Figures {
-    let sample = Sample::new(1, 150);
+    let sample = Sample::new(1, scenario.validators.into());
     let mut now = Sample::EPOCH;
     let mut core = Core::new(Arc::new(sample.network.clone()), &Options::default(), now);
     sample.network.validators().for_each(|(validator, _)| core.follower.handle_connected(validator, now));

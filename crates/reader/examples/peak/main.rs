@@ -13,6 +13,7 @@ mod figures;
 mod network;
 mod scenario;
 mod sockets;
+mod window;
 
 use std::time::Duration;
 

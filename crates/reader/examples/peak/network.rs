@@ -18,6 +18,7 @@ use tallyline_protocol::{
 };
 
 use crate::scenario::{Scenario, Trouble};
+use crate::window::Window;
 
 pub const PAYMENTS_PER_S: u64 = 120_000;
 const LIARS: u16 = 29;
@@ -78,6 +79,7 @@ struct Validator {
     last: Option<Record>,
     /// The next stall of each connection.
     stalls: [Range<Timestamp>; 2],
+    window: Window,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -85,10 +87,6 @@ enum Lie {
     Backdate,
     Postdate,
     Hide,
-}
-
-fn one_way(validator: u16) -> Duration {
-    Duration::from_millis([10, 20, 40][usize::from(validator / 50)])
 }
 
 impl Model {
@@ -116,6 +114,10 @@ impl Model {
         model
     }
 
+    pub fn validators(&self) -> usize {
+        self.validators.len()
+    }
+
     /// The frames that have reached the reader by `now`.
     pub fn advance(&mut self, now: Timestamp) -> Vec<Frame> {
         let due = self.logs[self.delivered..].iter().take_while(|(at, _)| *at <= now);
@@ -132,7 +134,7 @@ impl Model {
         message: ToValidator,
         now: Timestamp,
     ) {
-        let arrives = now + one_way(validator);
+        let arrives = now + self.one_way(validator);
         match message {
             ToValidator::Greeting(_) => {
                 self.send(
@@ -196,10 +198,10 @@ impl Model {
             } else {
                 (fresh..bundle.ids().len()).collect()
             };
-            let is_frozen = self.is_frozen(index, now);
+            let (is_frozen, arrives) = (self.is_frozen(index, now), now + self.one_way(index));
             let arriving = &mut self.validators[usize::from(index)].arriving;
             if !is_frozen || arriving.len() < BUFFERED_BUNDLES {
-                arriving.push_back((now + one_way(index), Stamp { bundle: bundle.root(), exclusions }));
+                arriving.push_back((arrives, Stamp { bundle: bundle.root(), exclusions }));
             }
         }
         self.bodies.insert(bundle.root(), bundle.body().clone());
@@ -256,6 +258,10 @@ impl Model {
         self.send(index, now + COMMIT, &FromValidator::Record(Box::new(record)));
     }
 
+    fn one_way(&self, validator: u16) -> Duration {
+        Duration::from_millis([10, 20, 40][3 * usize::from(validator) / self.validators()])
+    }
+
     fn lies(&self, validator: u16, lie: Trouble) -> bool {
         validator < LIARS && self.scenario.has(lie)
     }
@@ -271,7 +277,10 @@ impl Model {
     }
 
     fn is_frozen(&self, validator: u16, now: Timestamp) -> bool {
-        self.strikes(validator, Trouble::Frozen, 0) && FREEZE.contains(&now.since(self.load.start))
+        let is_nearest = usize::from(validator) < self.sample.network.quorum().byzantine();
+        (self.strikes(validator, Trouble::Frozen, 0)
+            || (is_nearest && self.scenario.has(Trouble::NearestFrozen)))
+            && FREEZE.contains(&now.since(self.load.start))
     }
 
     fn answers(&self, validator: u16, now: Timestamp) -> bool {
@@ -305,6 +314,10 @@ impl Model {
             at = (self.load.start + LIES.end).max(at + TRAIL_STEP * u32::from(validator));
         }
         let frame = Frame { validator: ValidatorIndex(validator), is_log, bytes: wire::encode(message) };
-        self.in_flight.entry(at + one_way(validator)).or_default().push(frame);
+        let one_way = self.one_way(validator);
+        if self.scenario.has(Trouble::SlowStart) && !is_log {
+            at = self.validators[usize::from(validator)].window.send(frame.bytes.len(), at, 2 * one_way);
+        }
+        self.in_flight.entry(at + one_way).or_default().push(frame);
     }
 }

@@ -3,12 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use self::Trouble::{Cheats, Duplicates, Excluding, Frozen, Lying, Paused, Skewed, Stalls, Withholding};
+use self::Trouble::{
+    Cheats, Duplicates, Excluding, Frozen, Lying, NearestFrozen, Paused, Skewed, SlowStart, Stalls,
+    Withholding,
+};
 
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
 pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
 
-pub const SCENARIOS: [Scenario; 13] = [
+pub const SCENARIOS: [Scenario; 19] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
@@ -23,11 +26,18 @@ pub const SCENARIOS: [Scenario; 13] = [
     Scenario::new("paused", &[Paused]),
     Scenario::new("paused-skewed", &[Paused, Skewed, Frozen]),
     Scenario::new("storm", &[Skewed, Frozen, Stalls, Duplicates]),
+    Scenario::new("cold", &[SlowStart]),
+    Scenario::new("cold-frozen", &[SlowStart, NearestFrozen]),
+    Scenario::new("cold-stalls", &[SlowStart, Stalls]),
+    Scenario::small("small", &[SlowStart]),
+    Scenario::small("small-frozen", &[SlowStart, NearestFrozen]),
+    Scenario::small("small-stalls", &[SlowStart, Stalls]),
 ];
 
 #[derive(Clone, Copy)]
 pub struct Scenario {
     pub name: &'static str,
+    pub validators: u16,
     pub bundle_payments: u64,
     troubles: &'static [Trouble],
 }
@@ -47,6 +57,10 @@ pub enum Trouble {
     Skewed,
     /// 29 other validators stop for ten seconds, and then stamp what their sockets held.
     Frozen,
+    /// The same for the nearest fifth of the validators, from whom most bodies were coming.
+    NearestFrozen,
+    /// A connection for bodies carries little until it has been busy for some round trips. Only for `core`.
+    SlowStart,
     /// Every connection stalls for 0.2 to 1.5 s, about twice a minute.
     Stalls,
     /// Half of all payments come in two bundles, and a third of the validators vote on the second.
@@ -57,7 +71,12 @@ pub enum Trouble {
 
 impl Scenario {
     const fn new(name: &'static str, troubles: &'static [Trouble]) -> Self {
-        Self { name, bundle_payments: 64, troubles }
+        Self { name, validators: 150, bundle_payments: 64, troubles }
+    }
+
+    /// 29 validators and six gateways: few sources of bodies, and large bodies.
+    const fn small(name: &'static str, troubles: &'static [Trouble]) -> Self {
+        Self { name, validators: 29, bundle_payments: 160, troubles }
     }
 
     pub fn has(&self, trouble: Trouble) -> bool {

@@ -35,7 +35,7 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
     tallyline_service::raise_descriptor_limit();
     let (stand_ins, readers) = (runtime(STAND_IN, 3), runtime(SERIAL, 1));
     let (requests, requested) = mpsc::channel();
-    let sample = stand_ins.block_on(listen(requests));
+    let sample = stand_ins.block_on(listen(scenario, requests));
     let network = Arc::new(sample.network.clone());
     let model = Model::new(sample, scenario, length);
     let clock = Clock(Instant::now());
@@ -86,8 +86,8 @@ fn cpu_time(counts: impl Fn(&str) -> bool) -> Duration {
 }
 
 /// A sample network whose validators' addresses are listened on.
-async fn listen(requests: mpsc::Sender<Request>) -> Sample {
-    let mut sample = Sample::new(1, 150);
+async fn listen(scenario: Scenario, requests: mpsc::Sender<Request>) -> Sample {
+    let mut sample = Sample::new(1, scenario.validators.into());
     let mut file = sample.network.file().clone();
     for (index, info) in (0..).zip(&mut file.validators) {
         let key = sample::key(1, "validator-link", u64::from(index));
@@ -115,7 +115,7 @@ async fn accept(validator: ValidatorIndex, listener: Listener, requests: mpsc::S
 
 fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, clock: Clock, until: Timestamp) -> Model {
     // By validator: the connection for bodies, and the log's.
-    let mut links: Vec<[Option<Outbox>; 2]> = vec![[None, None]; 150];
+    let mut links: Vec<[Option<Outbox>; 2]> = vec![[None, None]; model.validators()];
     while clock.now() < until {
         std::thread::sleep(Duration::from_micros(200));
         let now = clock.now();
