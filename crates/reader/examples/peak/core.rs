@@ -47,7 +47,9 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
         }
         core.handle_timeout(now);
         std::iter::from_fn(|| core.view.poll_event()).for_each(|event| figures.count(&event, now));
-        figures.cpu += cpu_time() - started;
+        let turn = cpu_time() - started;
+        figures.cpu += turn;
+        figures.longest_turn = figures.longest_turn.max((turn, now.since(START)));
         while let Some((validator, message)) = core.follower.poll_transmit() {
             model.handle(validator, message, now);
         }

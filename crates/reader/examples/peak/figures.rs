@@ -17,6 +17,8 @@ pub struct Figures {
     pub cpu: Duration,
     /// The part of `cpu` that more cores would not shorten.
     pub serial_cpu: Duration,
+    /// The CPU time of the longest turn, and how far into the load it came. Only `core` measures it.
+    pub longest_turn: (Duration, Duration),
     pub bytes: u64,
     /// Resident memory at the start, and in the end how much it has grown.
     resident_kib: u64,
@@ -37,7 +39,7 @@ fn resident_kib() -> u64 {
 }
 
 impl Figures {
-    pub const HEADING: &str = "scenario        cores serial  MB/s   p50   p99   max  lag p99  last late at s  missing  RSS gain MiB";
+    pub const HEADING: &str = "scenario        cores serial  MB/s   p50   p99   max  lag p99  last late at s  missing  RSS gain MiB  longest turn    at s";
 
     pub fn new(length: Duration) -> Self {
         Self { load: START..START + length, resident_kib: resident_kib(), ..Self::default() }
@@ -72,7 +74,7 @@ impl Figures {
         let at = |sorted: &[u16], percent: usize| sorted[(sorted.len() - 1) * percent / 100];
         let length = self.load.end.since(self.load.start);
         println!(
-            "{name:<15} {:>5.2} {:>6.2} {:>5.1} {:>5} {:>5} {:>5} {:>8} {:>15.1} {:>8} {:>13}",
+            "{name:<15} {:>5.2} {:>6.2} {:>5.1} {:>5} {:>5} {:>5} {:>8} {:>15.1} {:>8} {:>13} {:>13} {:>7.1}",
             self.cpu.div_duration_f64(length),
             self.serial_cpu.div_duration_f64(length),
             self.bytes as f64 / 1e6 / length.as_secs_f64(),
@@ -83,6 +85,8 @@ impl Figures {
             self.last_late.since(self.load.start).as_secs_f64(),
             (PAYMENTS_PER_S * length.as_secs()) as i64 - self.latencies_ms.len() as i64,
             self.resident_kib / 1024,
+            millis(self.longest_turn.0),
+            self.longest_turn.1.as_secs_f64(),
         );
     }
 }
