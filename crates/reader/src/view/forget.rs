@@ -5,10 +5,8 @@
 //! until the horizon does; or its voters' logs are marked as having a hole. The last two exist because payers
 //! choose `issued_at`, and must not be able to drag the horizon into the future.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use foldhash::HashSet;
 use tallyline_protocol::{BundleRoot, MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex};
 
 use super::View;
@@ -29,9 +27,9 @@ pub(super) struct Forgetting {
     /// Those whose turn came while they had payments waiting, with their size then.
     lingering: VecDeque<(Timestamp, TallyKey, usize)>,
     lingering_bytes: usize,
-    /// Forgotten payments that are above the horizon.
-    kept_ids: HashSet<PaymentId>,
-    kept_order: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
+    /// Forgotten payments that are above the horizon. In trees, which never stall a report to grow.
+    kept_ids: BTreeSet<PaymentId>,
+    kept_order: BTreeSet<(Timestamp, PaymentId)>,
     pub(super) released: Vec<BundleRoot>,
 }
 
@@ -49,12 +47,12 @@ impl View {
             self.forget_bundle(key, now);
         }
         let Forgetting { kept_ids, kept_order, .. } = &mut self.forgetting;
-        while let Some(&Reverse((issued_at, id))) = kept_order.peek()
+        while let Some(&(issued_at, id)) = kept_order.first()
             && (issued_at <= self.heads.horizon() || kept_order.len() > MAX_KEPT_IDS)
         {
             self.heads.raise_horizon(issued_at);
             kept_ids.remove(&id);
-            kept_order.pop();
+            kept_order.pop_first();
         }
         self.heads.state_horizon(&mut self.report);
     }
@@ -138,7 +136,7 @@ impl View {
                 vote.into_iter().for_each(|timestamp| self.heads.note_hole(voter, timestamp));
             }
         } else if issued_at > self.heads.horizon() && self.forgetting.kept_ids.insert(entry.id) {
-            self.forgetting.kept_order.push(Reverse((issued_at, entry.id)));
+            self.forgetting.kept_order.insert((issued_at, entry.id));
         }
     }
 }
