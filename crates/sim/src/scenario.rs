@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Network, Payment, ValidatorIndex};
-use tallyline_validator::rules::{HoleLimits, Pace};
+use tallyline_validator::rules::Pace;
 
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
@@ -109,7 +109,7 @@ impl Setting {
                 checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
                 shard_bits: dice.pick(&[0, 2]),
                 replay_threads: 0,
-                holes: HoleLimits { own: 32, most: 35, stock: 2 },
+                most_holes: 34,
             },
             segment_bytes: dice.pick(&[300, 2000, 1 << 20]),
             retention: retention.filter(|_| !mild),

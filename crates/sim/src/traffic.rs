@@ -88,7 +88,7 @@ impl Planner<'_> {
     /// Makes more holes than validators allow: every other payment is early, and the rest follow one by one.
     fn riddled(&mut self, setting: &Setting) {
         let start = WARM_UP + self.dice.up_to(setting.heals_at - WARM_UP - ms(50));
-        for offset in 0..2 * (setting.pace.holes.most as u64 + 4) {
+        for offset in 0..2 * (setting.pace.most_holes as u64 + 5) {
             let due =
                 start + self.dice.up_to(if offset % 2 == 1 { ms(20) } else { setting.heals_at - start });
             let mut terms = self.sample.terms(BUSY_PAYER, PAYEE, offset, 1);

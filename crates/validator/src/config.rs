@@ -9,7 +9,7 @@ use tallyline_protocol::PublicKey;
 use tallyline_service::{HttpConfig, NodeConfig};
 use tallyline_store::Options;
 
-use crate::rules::{HoleLimits, Pace, Quotas};
+use crate::rules::{MOST_HOLES, Pace, Quotas};
 
 /// Everything that a validator needs to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,7 +92,7 @@ impl Default for Tuning {
             heartbeat_ms: pace.heartbeat.as_millis() as u64,
             seals_in_flight: pace.seals_in_flight,
             recent_payments: pace.recent_payments,
-            most_holes: pace.holes.most,
+            most_holes: pace.most_holes,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
             reserve_mib: 256,
             segment_kib: Options::default().segment_bytes >> 10,
@@ -110,7 +110,7 @@ impl Tuning {
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
             replay_threads: self.verify_threads,
-            holes: HoleLimits::at_most(self.most_holes),
+            most_holes: self.most_holes.min(MOST_HOLES),
             ..Pace::default()
         }
     }

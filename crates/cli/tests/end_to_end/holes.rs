@@ -98,11 +98,11 @@ impl Scene {
 
     fn print_the_wait(mut self, after_s: u32) {
         let before = self.pay(4000, after_s);
-        let [borrowed, refusals] = ["borrowed_holes", "refusals_total"].map(|name| self.needy_metric(name));
+        let [holes, refusals] = ["busy_holes", "refusals_total"].map(|name| self.needy_metric(name));
         self.need_the_needy();
         let after = self.pay(4000, 5);
         self.report(
-            &format!("for {after_s} s, with {borrowed} holes borrowed and {refusals} refusals"),
+            &format!("for {after_s} s, with {holes} holes and {refusals} refusals"),
             before,
         );
         self.report("once needed", after);
@@ -129,6 +129,6 @@ fn the_wait_after_four_minutes() {
 
 #[test]
 #[ignore = "takes minutes, and only prints"]
-fn the_wait_with_nothing_to_borrow() {
+fn the_wait_at_a_low_limit() {
     Scene::new(Some(4096)).print_the_wait(150);
 }

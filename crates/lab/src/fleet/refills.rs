@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, RangeSet, Timestamp};
-use tallyline_validator::rules::HoleLimits;
 use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE, to_refill};
 
 use crate::workload::Signed;
 
 /// The payments of some forty wallets with full memories.
 const MAX_KEPT: usize = 4_000_000;
+/// A refusal names the highest of thousands of holes, so this many of a payer's first payments are not kept.
+const NEVER_ASKED_FOR: u64 = 4096;
 
 #[derive(Default)]
 struct Memory {
@@ -27,9 +28,8 @@ pub struct Refills {
 }
 
 impl Refills {
-    /// A refusal names the highest of thousands of holes, so a payer's first payments are never asked for.
     pub fn handle_sent(&mut self, signed: &Signed) {
-        if !signed.kind.is_honest() || signed.earlier < HoleLimits::default().own as u64 {
+        if !signed.kind.is_honest() || signed.earlier < NEVER_ASKED_FOR {
             return;
         }
         let sent = &mut self.payers.entry(signed.payer).or_default().sent;

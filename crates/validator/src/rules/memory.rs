@@ -50,7 +50,7 @@ impl Memory {
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
-        let ranges = Ranges::new(pace.shard_bits, pace.holes);
+        let ranges = Ranges::new(pace.shard_bits, pace.most_holes);
         let mut memory = Self {
             tip: newest.header,
             salt: Salt::new(&identity.key),
@@ -76,9 +76,9 @@ impl Memory {
         self.ranges.accounts()
     }
 
-    /// How many holes they have borrowed: see [`super::HoleLimits`].
-    pub fn borrowed_holes(&self) -> usize {
-        self.ranges.borrowed_holes()
+    /// The holes of the accounts that have more than 32 ranges.
+    pub fn busy_holes(&self) -> usize {
+        self.ranges.busy_holes()
     }
 
     /// Stamps each payment of the bundle whose money is still free.

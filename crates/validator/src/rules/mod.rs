@@ -28,7 +28,7 @@ use std::time::Duration;
 
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
-pub use ranges::HoleLimits;
+pub use ranges::MOST_HOLES;
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::prunable;
 pub use rival::RivalWatch;
@@ -77,8 +77,8 @@ pub struct Pace {
     pub shard_bits: u8,
     /// How many threads read and hash the log ahead of a replay. The result is the same for any number.
     pub replay_threads: usize,
-    /// How many holes accounts may have.
-    pub holes: HoleLimits,
+    /// An account with this many holes is refused a new one. One with fewer than 32 never is.
+    pub most_holes: usize,
 }
 
 impl Default for Pace {
@@ -91,7 +91,7 @@ impl Default for Pace {
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,
             replay_threads: 0,
-            holes: HoleLimits::default(),
+            most_holes: MOST_HOLES,
         }
     }
 }

@@ -15,7 +15,7 @@ pub(super) struct Metrics {
     pub(super) next_sequence: Gauge,
     pub(super) first_sequence: Gauge,
     pub(super) accounts: Gauge,
-    pub(super) borrowed_holes: Gauge,
+    pub(super) busy_holes: Gauge,
     pub(super) clients: Gauge,
     pub(super) free_bytes: Gauge,
     pub(super) clock_alarm: Gauge,
@@ -40,8 +40,8 @@ impl Metrics {
             next_sequence: monitor.gauge("validator_next_sequence", "The sequence number of the next seal"),
             first_sequence: monitor.gauge("validator_first_sequence", "The oldest seal retained"),
             accounts: monitor.gauge("validator_accounts", "Accounts with a stamped range"),
-            borrowed_holes: monitor
-                .gauge("validator_borrowed_holes", "Holes that accounts have beyond their own 4,096"),
+            busy_holes: monitor
+                .gauge("validator_busy_holes", "Holes of the accounts that have more than 32 ranges"),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
             clock_alarm: monitor

@@ -309,7 +309,7 @@ impl Node {
         metrics.next_sequence.set(stamper.released().0 as i64);
         metrics.first_sequence.set(feed.first().0 as i64);
         metrics.accounts.set(stamper.memory().accounts() as i64);
-        metrics.borrowed_holes.set(stamper.memory().borrowed_holes() as i64);
+        metrics.busy_holes.set(stamper.memory().busy_holes() as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
         self.witness.iter().for_each(|witness| feed.damage.ask(witness));

@@ -1,4 +1,4 @@
-//! The limits on holes. In the rig an account has 48 of its own and 80 at most, and there are 40 to borrow.
+//! The limit on holes, which in the rig is 80.
 
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Offset, Range, Terms};
@@ -37,19 +37,20 @@ fn the_highest_holes_are_named_and_what_makes_no_more_is_stamped() {
 }
 
 #[test]
-fn accounts_borrow_from_one_stock_which_floors_refill_and_a_restart_remembers() {
+fn no_account_uses_up_the_holes_of_another_and_a_restart_remembers_them() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
-    assert_eq!([1, 2, 3].map(|payer| riddle(&mut site, &mut running, payer)), [80, 48 + 8, 48]);
+    (1..=10).for_each(|payer| assert_eq!(riddle(&mut site, &mut running, payer), 80));
 
     let release = site.commit(&mut running, &[]);
     running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
     site.disk.crash(0);
     let mut running = site.start().unwrap();
-    assert_eq!(running.stamper.memory().borrowed_holes(), 40);
-    assert_eq!(riddle(&mut site, &mut running, 5), 48);
-    assert_eq!(offer(&mut site, &mut running, 2, 900, 10), None, "it gives one back for the one it takes");
+    assert_eq!(running.stamper.memory().busy_holes(), 800);
+    assert!(offer(&mut site, &mut running, 2, 900, 0).is_some());
+    assert_eq!(offer(&mut site, &mut running, 2, 900, 10), None, "it closes one for the one it makes");
+    assert_eq!(riddle(&mut site, &mut running, 11), 80);
 
     assert_eq!(offer(&mut site, &mut running, 1, 900, 900), None);
-    assert_eq!(riddle(&mut site, &mut running, 6), 80);
+    assert_eq!(running.stamper.memory().busy_holes(), 800);
 }

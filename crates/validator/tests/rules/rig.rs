@@ -9,7 +9,7 @@ use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
 use tallyline_store::{MemoryDisk, Options};
 use tallyline_validator::rules::{
-    Client, HoleLimits, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper,
+    Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper,
     Step,
 };
 use tallyline_witness::{Session, Witness};
@@ -22,7 +22,7 @@ pub const PACE: Pace = Pace {
     checkpoint_cycle_bytes: 32 << 10,
     shard_bits: 2,
     replay_threads: 3,
-    holes: HoleLimits { own: 48, most: 80, stock: 40 },
+    most_holes: 80,
 };
 
 /// What outlives a validator's process.

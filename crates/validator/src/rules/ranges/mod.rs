@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Account, Domain, Offset, Range, SecretKey, Terms};
 
-pub use holes::HoleLimits;
-use holes::Stock;
+pub use holes::MOST_HOLES;
 pub(super) use shard::SavedShard;
 use shard::Shard;
 
@@ -36,7 +35,7 @@ pub(super) struct Salt([u8; 16]);
 
 pub(super) struct Ranges {
     shards: Vec<Shard>,
-    stock: Stock,
+    most_holes: usize,
 }
 
 impl Salt {
@@ -56,9 +55,9 @@ fn first_half(digest: [u8; 32]) -> [u8; 16] {
 }
 
 impl Ranges {
-    pub(super) fn new(shard_bits: u8, limits: HoleLimits) -> Self {
+    pub(super) fn new(shard_bits: u8, most_holes: usize) -> Self {
         let shards = (0..1usize << shard_bits).map(|_| Shard::default()).collect();
-        Self { shards, stock: Stock::new(limits) }
+        Self { shards, most_holes }
     }
 
     pub(super) fn shards(&self) -> usize {
@@ -69,8 +68,8 @@ impl Ranges {
         self.shards.iter().map(Shard::accounts).sum()
     }
 
-    pub(super) fn borrowed_holes(&self) -> usize {
-        self.stock.borrowed()
+    pub(super) fn busy_holes(&self) -> usize {
+        self.shards.iter().map(Shard::busy_holes).sum()
     }
 
     /// Brings these accounts into the processor's cache. Fetched together, they share one wait for memory, where
@@ -83,7 +82,7 @@ impl Ranges {
 
     /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
     pub(super) fn claim(&mut self, key: AccountKey, terms: &Terms) -> Result<(), Refusal> {
-        self.shards[self.index(key)].check(key, terms.floor, terms.range(), &self.stock)?;
+        self.shards[self.index(key)].check(key, terms.floor, terms.range(), self.most_holes)?;
         self.add(key, &[Range::below(terms.floor), terms.range()]);
         Ok(())
     }
@@ -113,7 +112,7 @@ impl Ranges {
 
     fn add(&mut self, key: AccountKey, ranges: &[Range]) {
         let index = self.index(key);
-        self.shards[index].add(key, ranges, &mut self.stock);
+        self.shards[index].add(key, ranges);
     }
 
     /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same

@@ -6,7 +6,7 @@ use tallyline_protocol::{Offset, Range, RangeSet};
 
 use super::AccountKey;
 use super::buckets::Buckets;
-use super::holes::Stock;
+use super::holes::check_room;
 use super::packing::{MAX_PACKED, pack, unpack};
 use super::pages::Pages;
 
@@ -20,6 +20,8 @@ const NO_RANGE: Range = Range { start: Offset(0), end: Offset(0) };
 pub(super) struct Shard {
     few: Buckets,
     many: HashMap<AccountKey, Pages>,
+    /// The holes of the accounts in `many`.
+    busy_holes: usize,
 }
 
 /// A shard as the log holds it.
@@ -46,6 +48,10 @@ impl Shard {
         self.few.len() + self.many.len()
     }
 
+    pub(super) fn busy_holes(&self) -> usize {
+        self.busy_holes
+    }
+
     pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
         self.few.searched(key)
     }
@@ -60,37 +66,36 @@ impl Shard {
         key: AccountKey,
         floor: Offset,
         range: Range,
-        stock: &Stock,
+        most_holes: usize,
     ) -> Result<(), Refusal> {
         match self.many.get(&key) {
             Some(pages) if pages.overlaps(&range) => Err(Refusal::Overlaps),
-            Some(pages) => stock.check(pages, floor, range),
+            Some(pages) => check_room(pages, most_holes, floor, range),
             None if self.few_ranges(key).any(|held| held.overlaps(&range)) => Err(Refusal::Overlaps),
             None => Ok(()),
         }
     }
 
     /// Adds points to an account, whether or not it has some of them.
-    pub(super) fn add(&mut self, key: AccountKey, added: &[Range], stock: &mut Stock) {
+    pub(super) fn add(&mut self, key: AccountKey, added: &[Range]) {
         let Some(pages) = self.many.get_mut(&key) else {
             let mut ranges = Vec::with_capacity(MAX_PACKED + added.len());
             ranges.extend(self.few_ranges(key));
             ranges.extend_from_slice(added);
-            return self.put(key, &ranges.into(), stock);
+            return self.put(key, &ranges.into());
         };
-        let before = pages.holes();
+        self.busy_holes -= pages.holes();
         if added.len() <= MAX_PACKED {
             added.iter().for_each(|&range| pages.insert(range));
         } else {
             *pages = Pages::new(&pages.ranges().chain(added.iter().copied()).collect::<Vec<_>>().into());
         }
         if pages.len() > MAX_PACKED {
-            stock.note(before, pages.holes());
+            self.busy_holes += pages.holes();
         } else {
             let ranges: Vec<_> = pages.ranges().collect();
             self.many.remove(&key);
-            stock.note(before, 0);
-            self.put(key, &ranges.into(), stock);
+            self.put(key, &ranges.into());
         }
     }
 
@@ -114,14 +119,14 @@ impl Shard {
     }
 
     /// Sets the ranges of an account that is not in `many`.
-    fn put(&mut self, key: AccountKey, set: &RangeSet, stock: &mut Stock) {
+    fn put(&mut self, key: AccountKey, set: &RangeSet) {
         if set.ranges().len() <= MAX_PACKED {
             let mut packed = Vec::with_capacity(8 * set.ranges().len());
             pack(set.ranges(), &mut packed);
             self.few.insert(key, &packed);
         } else {
             let pages = Pages::new(set);
-            stock.note(0, pages.holes());
+            self.busy_holes += pages.holes();
             self.few.remove(key);
             self.many.insert(key, pages);
         }

@@ -26,11 +26,11 @@ fn contents(ranges: &Ranges) -> std::collections::BTreeMap<[u8; 16], RangeSet> {
 #[test]
 fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
     const HOLES_AN_HOUR: u64 = 40 * 3600;
-    let (mut ranges, template) = (Ranges::new(0, HoleLimits::default()), Sample::new(1, 1).terms(0, 1, 0, 1));
+    let (mut ranges, template) = (Ranges::new(0, MOST_HOLES), Sample::new(1, 1).terms(0, 1, 0, 1));
     let mut claim = |bundle: u64, floor: u64| {
         let (offset, floor) = (Offset(100 * bundle + 50), Offset(100 * floor));
         assert_eq!(ranges.claim(key(0), &Terms { offset, floor, amount: Amount(50), ..template }), Ok(()));
-        ranges.borrowed_holes()
+        ranges.busy_holes()
     };
     for bundle in 0..HOLES_AN_HOUR + 7200 {
         claim(bundle, bundle.saturating_sub(HOLES_AN_HOUR) / 2400 * 2400);
@@ -41,7 +41,7 @@ fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
 /// Logs that earlier versions wrote must still be read.
 #[test]
 fn a_slice_keeps_its_form() {
-    let mut ranges = Ranges::new(0, HoleLimits::default());
+    let mut ranges = Ranges::new(0, MOST_HOLES);
     ranges.add(AccountKey([1; 16]), &[range(0, 5), range(7, 300)]);
     ranges.add(AccountKey([2; 16]), &[range(1, 2), range(3, 4)]);
     let slice = [&[1][..], &[1; 16], &[5, 7, 0xac, 2], &[1], &[2; 16], &[2, 1, 2, 3, 4]].concat();
@@ -50,7 +50,7 @@ fn a_slice_keeps_its_form() {
 
 #[test]
 fn accounts_keep_their_own_ranges_as_the_table_grows() {
-    let (mut ranges, numbers) = (Ranges::new(1, HoleLimits::default()), 0..3000);
+    let (mut ranges, numbers) = (Ranges::new(1, MOST_HOLES), 0..3000);
     let own =
         |number: u32| [range(0, u64::from(number) + 1), range(u64::MAX - u64::from(number) - 1, u64::MAX)];
     for turn in [1, 0] {
@@ -72,9 +72,7 @@ proptest! {
         steps in prop::collection::vec((0..3u32, 0..2000u64, 1..6u64, 0..200u8), 1..2500),
         stride in prop::sample::select(vec![1, 1 << 52]),
     ) {
-        const OWN: usize = 40;
-        let limits = HoleLimits { own: OWN, most: usize::MAX, stock: usize::MAX };
-        let (mut ranges, template) = (Ranges::new(0, limits), Sample::new(1, 1).terms(0, 1, 0, 1));
+        let (mut ranges, template) = (Ranges::new(0, usize::MAX), Sample::new(1, 1).terms(0, 1, 0, 1));
         let (mut sets, mut slice) = (<[RangeSet; 3]>::default(), SavedShard::default());
         for (payer, offset, amount, action) in steps {
             let amount = Amount(stride * if action < 10 { 40 * amount } else { amount });
@@ -94,13 +92,14 @@ proptest! {
                 slice = ranges.save_shard(0);
             }
         }
-        let borrowed = sets.iter().map(|set| set.missing(Range::below(set.end())).count().saturating_sub(OWN)).sum::<usize>();
+        let busy = sets.iter().filter(|set| set.ranges().len() > packing::MAX_PACKED);
+        let busy_holes = busy.map(|set| set.missing(Range::below(set.end())).count()).sum::<usize>();
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
-        let mut restarted = Ranges::new(2, limits);
+        let mut restarted = Ranges::new(2, usize::MAX);
         restarted.restore_shard(&ranges.save_shard(0));
         for table in [ranges, restarted] {
-            prop_assert_eq!((&contents(&table), table.borrowed_holes()), (&expected, borrowed));
+            prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }
     }
 }
