@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId, RangeSet, Timestamp};
+use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 
 use crate::{Purse, REFILL_PAUSE, State, to_refill};
 
@@ -85,7 +85,7 @@ impl Pursuit {
     }
 
     /// What to send to validators that have these holes: payments that are confirmed, or that the courier has already.
-    pub fn fill(&mut self, now: Timestamp, purse: &Purse, holes: &RangeSet) -> Vec<Payment> {
+    pub fn fill(&mut self, now: Timestamp, purse: &Purse, holes: &[Range]) -> Vec<Payment> {
         if now < self.refills_from {
             return Vec::new();
         }

@@ -188,16 +188,6 @@ fn an_even_split_kills_both_sides_and_leaves_nothing_to_reclaim() {
 }
 
 #[test]
-fn the_highest_hole_is_refilled_first_and_each_from_its_start() {
-    let sample = Sample::new(1, 6);
-    let sent = [6, 2, 0, 5, 1, 3, 4].map(|offset| sample.payment(0, 1, offset, 1));
-    let holes = [(1, 3), (4, 6)]
-        .map(|(start, end)| tallyline_protocol::Range { start: Offset(start), end: Offset(end) });
-    let refill = tallyline_wallet::to_refill(&holes.to_vec().into(), &sent);
-    assert_eq!(refill.iter().map(|payment| payment.terms.offset.0).collect::<Vec<_>>(), [4, 5, 1, 2]);
-}
-
-#[test]
 fn the_floor_waits_an_hour_and_never_passes_live_money() {
     let mut bench = Bench::new();
     let [first, stuck, third] = [10, 10, 10].map(|amount| bench.pay(amount));

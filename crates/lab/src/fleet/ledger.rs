@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Confirmation, Payment, PaymentId, RangeSet, Timestamp};
+use tallyline_protocol::{Confirmation, Payment, PaymentId, Range, Timestamp};
 
 use super::inquiries::{self, Inquiries};
 use super::refills::Refills;
@@ -157,7 +157,7 @@ impl Ledger {
     }
 
     /// Validators refuse a payment until these holes of its payer's are filled. Returns what to send them.
-    pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &RangeSet) -> Vec<Payment> {
+    pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &[Range]) -> Vec<Payment> {
         let payments = self
             .flights
             .get(&id)

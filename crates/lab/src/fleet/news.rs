@@ -5,14 +5,14 @@ use crate::workload::Kind;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, RangeSet, Receipt, Timestamp};
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Range, Receipt, Timestamp};
 use tallyline_wallet::{Deliveries, Outcome};
 
 /// Bounds the receipts of double spends that are kept.
 const MAX_KEPT_VOTES: usize = 500_000;
 
 /// A payment that was refused, the route that said so, and the holes that validators want filled first.
-pub(super) type Holes = (PaymentId, usize, RangeSet);
+pub(super) type Holes = (PaymentId, usize, Vec<Range>);
 
 /// The outcome of one submission, stamped with the time as soon as it was verified.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +47,7 @@ pub(super) async fn stamp_deliveries(
         let at = clock::now();
         for delivery in &batch {
             if let Outcome::Holes { route, holes } = &delivery.outcome {
-                let _told_again_if_full = complaints.try_send((delivery.id, *route, holes.clone().into()));
+                let _told_again_if_full = complaints.try_send((delivery.id, *route, holes.clone()));
             }
         }
         let news = batch.into_iter().filter(|delivery| delivery.outcome.is_final()).map(|delivery| {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Payment, RangeSet, Timestamp};
+use tallyline_protocol::{Payment, Range, Timestamp};
 use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE, to_refill};
 
 use crate::workload::Signed;
@@ -42,7 +42,7 @@ impl Refills {
     }
 
     /// What a payer sends on being told of these holes.
-    pub fn fill(&mut self, now: Timestamp, payer: u64, holes: &RangeSet) -> Vec<Payment> {
+    pub fn fill(&mut self, now: Timestamp, payer: u64, holes: &[Range]) -> Vec<Payment> {
         let Some(memory) = self.payers.get_mut(&payer).filter(|memory| now >= memory.refills_from) else {
             return Vec::new();
         };

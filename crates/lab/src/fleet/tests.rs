@@ -79,7 +79,7 @@ fn a_busy_payer_told_of_holes_sends_its_own_payments_again_but_not_often() {
         .iter()
         .for_each(|signed| ledger.handle_due(at(0), signed));
     ledger.handle_news(receipt);
-    let mut sends_at = |ms, holes: Vec<_>| ledger.handle_holes(at(ms), refused.id, &holes.into());
+    let mut sends_at = |ms, holes: Vec<_>| ledger.handle_holes(at(ms), refused.id, &holes);
     let hole = confirmed.payment.terms.range();
     assert_eq!(sends_at(20, vec![hole]), [confirmed.payment, refused.payment]);
     assert_eq!(sends_at(30, vec![hole]), []);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::RangeSet;
+use tallyline_protocol::Range;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
 use tallyline_wallet::{
@@ -88,12 +88,12 @@ impl Wallet {
                 self.due.insert((context.now + ms(500), tag as usize));
             }
             Outcome::Overlaps => {}
-            Outcome::Holes { route, holes } => self.refill(context, route, &holes.into()),
+            Outcome::Holes { route, holes } => self.refill(context, route, &holes),
         }
     }
 
     /// Only one payer ever has so many holes, though a liar may say so of any.
-    fn refill(&mut self, context: &mut Context, route: usize, holes: &RangeSet) {
+    fn refill(&mut self, context: &mut Context, route: usize, holes: &[Range]) {
         context.judge().count("refusals for holes");
         if context.now < self.refills_from {
             return;

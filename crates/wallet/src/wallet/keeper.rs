@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tallyline_protocol::{Network, PaymentId, RangeSet, Timestamp};
+use tallyline_protocol::{Network, PaymentId, Range, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::Log;
 use tokio::sync::{Notify, oneshot, watch};
@@ -140,7 +140,7 @@ impl Keeper {
                     let paid = Paid { receipt, confirmation: confirmed.confirmation() };
                     self.shared.purse.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
                 }
-                Outcome::Holes { route, holes } => self.refill(route, &holes.into()),
+                Outcome::Holes { route, holes } => self.refill(route, &holes),
                 Outcome::Invalid(_) | Outcome::Overlaps => self.pursuit.handle_returned(self.uptime(), id),
             }
         }
@@ -156,7 +156,7 @@ impl Keeper {
         self.pursuit.handle_inquired(self.uptime(), &purse, id);
     }
 
-    fn refill(&mut self, route: usize, holes: &RangeSet) {
+    fn refill(&mut self, route: usize, holes: &[Range]) {
         let payments = self.pursuit.fill(self.uptime(), &self.shared.purse.lock(), holes);
         if !payments.is_empty() {
             self.courier.refill(route, payments);
