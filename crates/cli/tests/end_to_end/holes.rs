@@ -101,10 +101,7 @@ impl Scene {
         let [holes, refusals] = ["busy_holes", "refusals_total"].map(|name| self.needy_metric(name));
         self.need_the_needy();
         let after = self.pay(4000, 5);
-        self.report(
-            &format!("for {after_s} s, with {holes} holes and {refusals} refusals"),
-            before,
-        );
+        self.report(&format!("for {after_s} s, with {holes} holes and {refusals} refusals"), before);
         self.report("once needed", after);
     }
 }

@@ -4,10 +4,9 @@
 //! everything older may be pruned. The witness gets the checkpoint by keeping the log, with the same
 //! durability and no second mechanism.
 
-use serde::Deserialize;
 use tallyline_protocol::{Sequence, wire};
 
-use super::ranges::{Ranges, SavedShard};
+use super::ranges::{Ranges, SavedShard, Slice};
 
 /// The log grows by this many times a slice's size before the next slice. Lower means faster restarts and less
 /// disk held, but more written.
@@ -20,8 +19,7 @@ const ENTRY_WEIGHT: u64 = 4096;
 const MAX_SLICE_BYTES: usize = 1 << 20;
 
 /// The slices of one entry, read back.
-#[derive(Default, Deserialize)]
-pub(super) struct Slices(Vec<(u16, SavedShard)>);
+pub(super) struct Slices(Vec<Slice>);
 
 pub(super) struct Checkpoint {
     /// The entry in which each shard last appeared. At the start of the log every shard is empty.
@@ -38,8 +36,10 @@ pub(super) struct Checkpoint {
 impl Slices {
     /// `None` unless these are slices of a table with this many shards.
     pub(super) fn decode(bytes: &[u8], shards: usize) -> Option<Self> {
-        let slices: Self = if bytes.is_empty() { Self::default() } else { wire::decode(bytes).ok()? };
-        slices.0.iter().all(|(shard, _)| usize::from(*shard) < shards).then_some(slices)
+        let saved: Vec<(u16, SavedShard)> =
+            if bytes.is_empty() { Vec::new() } else { wire::decode(bytes).ok()? };
+        let slices = saved.iter().map(|(number, saved)| Slice::load(usize::from(*number), shards, saved));
+        slices.collect::<Option<_>>().map(Self)
     }
 }
 
@@ -78,10 +78,10 @@ impl Checkpoint {
     }
 
     pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Slices) {
-        for (shard, saved) in slices.0 {
-            self.resharded |= !ranges.is_of_shard(&saved, usize::from(shard));
-            ranges.restore_shard(&saved);
-            self.mark(usize::from(shard), sequence);
+        for slice in slices.0 {
+            self.resharded |= !slice.is_in_place;
+            self.mark(slice.number, sequence);
+            ranges.restore_shard(slice);
         }
     }
 

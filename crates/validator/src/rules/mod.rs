@@ -21,6 +21,8 @@ mod rival;
 mod shown;
 mod stamper;
 mod suspects;
+#[cfg(test)]
+mod synthetic;
 mod timekeeper;
 
 use std::sync::Arc;

@@ -9,8 +9,7 @@ use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
 use tallyline_store::{MemoryDisk, Options};
 use tallyline_validator::rules::{
-    Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper,
-    Step,
+    Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper, Step,
 };
 use tallyline_witness::{Session, Witness};
 

@@ -58,7 +58,9 @@ fn of_missed_payments() {
     for second in 0..=setting("LOAD_S", 4800) {
         if second % 600 == 0 || second == 10 {
             let (mib, busy) = ((resident_mib() - empty_mib) * scale, ranges.busy_holes());
-            println!("{second} s: {mib} MiB, {busy} holes in busy accounts, {refused} refused, {each:?} a payment");
+            println!(
+                "{second} s: {mib} MiB, {busy} holes in busy accounts, {refused} refused, {each:?} a payment"
+            );
         }
         for (payer, amount) in lagging.by_ref().take(if second < FLOOR_LAG_S { 0 } else { per_s }) {
             lines[payer].1 += amount;
@@ -88,7 +90,4 @@ fn of_missed_payments() {
     let (total, largest) =
         (slices.iter().map(|it| it.len()).sum::<usize>(), slices.iter().map(|it| it.len()).max());
     println!("checkpoint: {total} bytes, {largest:?} in one slice, saved in {:.1?}", began.elapsed());
-    let (began, mut again) = (Instant::now(), Ranges::new(11 - scale.ilog2() as u8, MOST_HOLES));
-    slices.iter().for_each(|slice| again.restore_shard(&wire::decode(slice).unwrap()));
-    println!("restored in {:.1?}", began.elapsed());
 }

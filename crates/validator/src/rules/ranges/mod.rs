@@ -38,6 +38,14 @@ pub(super) struct Ranges {
     most_holes: usize,
 }
 
+/// A shard that has been read back from the log, and is ready to join the table. Making one needs no table.
+pub(super) struct Slice {
+    pub(super) number: usize,
+    /// Whether its accounts all belong in that shard, as they do unless another version sharded differently.
+    pub(super) is_in_place: bool,
+    shard: Shard,
+}
+
 impl Salt {
     pub(super) fn new(key: &SecretKey) -> Self {
         Self(first_half(Domain::Account.hash_bytes(&[b"salt", &key.seed()]).0))
@@ -97,17 +105,15 @@ impl Ranges {
         self.shards[shard].save()
     }
 
-    /// Whether a slice's accounts all belong in the shard that it is said to be of.
-    pub(super) fn is_of_shard(&self, saved: &SavedShard, shard: usize) -> bool {
-        saved.keys().all(|key| self.index(key) == shard)
-    }
-
-    /// Takes everything in a checkpoint's slice.
-    pub(super) fn restore_shard(&mut self, saved: &SavedShard) {
-        if let Some(index) = saved.keys().next().map(|key| self.index(key)) {
-            self.shards[index].make_room_for(saved.keys().count());
-        }
-        saved.for_each(|key, ranges| self.add(key, ranges));
+    /// Takes everything in a checkpoint's slice, and keeps all that it had. The slice is much the larger of the two,
+    /// so it becomes the shard, and what was there is added to it.
+    pub(super) fn restore_shard(&mut self, slice: Slice) {
+        let rest = if slice.is_in_place {
+            std::mem::replace(&mut self.shards[slice.number], slice.shard)
+        } else {
+            slice.shard
+        };
+        rest.for_each(|key, ranges| self.add(key, ranges));
     }
 
     fn add(&mut self, key: AccountKey, ranges: &[Range]) {
@@ -115,13 +121,26 @@ impl Ranges {
         self.shards[index].add(key, ranges);
     }
 
-    /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same
-    /// few seconds, on every validator at once.
     fn index(&self, key: AccountKey) -> usize {
-        let uniform =
-            f64::from(u32::from_le_bytes(*key.0.first_chunk().expect("16 bytes hold 4"))) / TWO_TO_THE_32;
-        // IEEE 754 fixes every bit of a square root, so an account's shard is the same on any machine.
-        let sloped = (1.0 + 3.0 * uniform).sqrt() - 1.0;
-        (sloped * self.shards.len() as f64) as usize
+        shard_of(key, self.shards.len())
     }
+}
+
+impl Slice {
+    /// `None` unless this is a slice of a table with so many `shards`.
+    pub(super) fn load(number: usize, shards: usize, saved: &SavedShard) -> Option<Self> {
+        let shard = Shard::load(saved);
+        let is_in_place = shard.keys().all(|key| shard_of(key, shards) == number);
+        (number < shards).then_some(Self { number, is_in_place, shard })
+    }
+}
+
+/// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same
+/// few seconds, on every validator at once.
+fn shard_of(key: AccountKey, shards: usize) -> usize {
+    let uniform =
+        f64::from(u32::from_le_bytes(*key.0.first_chunk().expect("16 bytes hold 4"))) / TWO_TO_THE_32;
+    // IEEE 754 fixes every bit of a square root, so an account's shard is the same on any machine.
+    let sloped = (1.0 + 3.0 * uniform).sqrt() - 1.0;
+    (sloped * shards as f64) as usize
 }

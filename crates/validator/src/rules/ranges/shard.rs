@@ -56,8 +56,25 @@ impl Shard {
         self.few.searched(key)
     }
 
-    pub(super) fn make_room_for(&mut self, accounts: usize) {
-        self.few.make_room_for(accounts);
+    pub(super) fn load(saved: &SavedShard) -> Self {
+        let mut shard = Self::default();
+        shard.few.make_room_for(saved.keys().count());
+        saved.for_each(|key, ranges| shard.add(key, ranges));
+        shard
+    }
+
+    pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {
+        self.few.iter().map(|(key, _)| key).chain(self.many.keys().copied())
+    }
+
+    pub(super) fn for_each(&self, mut take: impl FnMut(AccountKey, &[Range])) {
+        let mut ranges = Vec::new();
+        for (key, packed) in self.few.iter() {
+            ranges.clear();
+            ranges.extend(unpack(packed));
+            take(key, &ranges);
+        }
+        self.many.iter().for_each(|(&key, pages)| take(key, &pages.ranges().collect::<Vec<_>>()));
     }
 
     /// Whether a payment with this range and floor may be stamped.

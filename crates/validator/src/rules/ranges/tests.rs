@@ -88,7 +88,7 @@ proptest! {
                 set.insert(terms.range());
             }
             if action == 11 {
-                ranges.restore_shard(&slice);
+                ranges.restore_shard(Slice::load(0, 1, &slice).unwrap());
                 slice = ranges.save_shard(0);
             }
         }
@@ -97,7 +97,7 @@ proptest! {
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
         let mut restarted = Ranges::new(2, usize::MAX);
-        restarted.restore_shard(&ranges.save_shard(0));
+        restarted.restore_shard(Slice::load(0, 4, &ranges.save_shard(0)).unwrap());
         for table in [ranges, restarted] {
             prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }

@@ -1,0 +1,123 @@
+//! A log like that of a validator at the peak, made in under a minute, for `bench/restart.sh` to time starts on.
+//!
+//! Its payments are not signed and its stamps name no real bundle, neither of which a replay looks at.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use tallyline_chain::{Chain, Entry, Head, Span};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::*;
+use tallyline_service::{Clock, NodeConfig, NodeKeys, SystemClock, load_network};
+use tallyline_store::RealDisk;
+
+use super::checkpoint::Checkpoint;
+use super::ranges::{Ranges, Salt};
+use crate::Config;
+
+const ACCOUNTS: usize = 14_000_000;
+const PAYMENTS_AN_HOUR: usize = 30;
+/// What every account had spent an hour ago.
+const FLOOR: Offset = Offset(10_000_000);
+/// With a seal every 5 ms, these make 120,000 payments a second.
+const BUNDLES: usize = 6;
+const PAYMENTS: usize = 100;
+
+struct Payers {
+    random: Xoshiro256PlusPlus,
+    missed_percent: u32,
+    salt: Salt,
+    template: Payment,
+    next_offsets: Vec<Offset>,
+    ranges: Ranges,
+}
+
+impl Payers {
+    fn account(&self, number: usize) -> Account {
+        let mut account = self.template.terms.payer;
+        account.key.0[..size_of::<usize>()].copy_from_slice(&number.to_le_bytes());
+        account
+    }
+
+    /// The account's next payment that the validator does not miss.
+    fn next_seen(&mut self, number: usize) -> Range {
+        loop {
+            let start = self.next_offsets[number];
+            let end = Offset(start.0 + 50_000f32.powf(self.random.random()) as u64);
+            self.next_offsets[number] = end;
+            if !self.random.random_ratio(self.missed_percent, 100) {
+                return Range { start, end };
+            }
+        }
+    }
+
+    fn pay_for_an_hour(&mut self, number: usize) {
+        let seen = PAYMENTS_AN_HOUR * (100 - self.missed_percent as usize) / 100;
+        let set = RangeSet::from((0..seen).map(|_| self.next_seen(number)).collect::<Vec<_>>());
+        let key = self.salt.key(&self.account(number));
+        set.ranges().iter().for_each(|&range| self.ranges.restore(key, FLOOR, range));
+    }
+
+    fn payment(&mut self) -> Payment {
+        let number = self.random.random_range(0..ACCOUNTS);
+        let (payer, range) = (self.account(number), self.next_seen(number));
+        self.ranges.restore(self.salt.key(&payer), FLOOR, range);
+        let terms =
+            Terms { payer, offset: range.start, amount: range.amount(), floor: FLOOR, ..self.template.terms };
+        Payment { terms, ..self.template }
+    }
+
+    /// The entry after `tip`.
+    fn entry(&mut self, network: &Network, tip: SealHeader, checkpoint: &mut Checkpoint) -> Entry {
+        let (mut stamps, mut spans, mut payload) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..BUNDLES {
+            let body = wire::encode(&(0..PAYMENTS).map(|_| self.payment()).collect::<Vec<_>>());
+            stamps
+                .push(Stamp { bundle: BundleRoot(self.random.random()), exclusions: Exclusions::default() });
+            spans.push(Span { bytes: body.len() as u32, payments: PAYMENTS as u16 });
+            payload.extend_from_slice(&body);
+        }
+        let header = SealHeader {
+            sequence: tip.sequence.next(),
+            timestamp: SystemClock.now().max(tip.timestamp + Duration::from_micros(1)),
+            previous: tip.hash(network),
+            stamps: SealHeader::stamps_root(&stamps),
+            ..tip
+        };
+        checkpoint.append_slices(&self.ranges, header.sequence, &mut payload);
+        let head = Head { header, stamps, spans, replay_from: checkpoint.replay_from() };
+        Entry { head, payload: payload.into() }
+    }
+}
+
+#[test]
+#[ignore = "writes gigabytes where $VALIDATOR_CONFIG says"]
+fn write_one_cycle() {
+    let config = Config::load(std::env::var("VALIDATOR_CONFIG").unwrap().as_ref()).unwrap();
+    let (network, pace) = (Arc::new(load_network(&config.network).unwrap()), config.tuning.pace());
+    let mut payers = Payers {
+        random: Xoshiro256PlusPlus::seed_from_u64(1),
+        missed_percent: std::env::var("MISSED_PERCENT").unwrap().parse().unwrap(),
+        salt: Salt::new(&NodeKeys::load(&config.keys).unwrap().signing),
+        template: Sample::new(1, 1).payment(0, 1, 0, 1),
+        next_offsets: vec![FLOOR; ACCOUNTS],
+        ranges: Ranges::new(pace.shard_bits, pace.most_holes),
+    };
+    (0..ACCOUNTS).for_each(|number| payers.pay_for_an_hour(number));
+
+    let disk = Arc::new(RealDisk::open(&config.data).unwrap());
+    let mut chain = Chain::open(disk, config.tuning.layout(), network.clone(), ValidatorIndex(0)).unwrap();
+    chain.create().unwrap();
+    let mut checkpoint = Checkpoint::new(payers.ranges.shards(), pace.checkpoint_cycle_bytes);
+    let (mut tip, mut slice_bytes) = (Entry::genesis(ValidatorIndex(0)).head.header, 0);
+    while checkpoint.replay_from() == Sequence(0) {
+        let entry = payers.entry(&network, tip, &mut checkpoint);
+        chain.append(&entry).unwrap();
+        (tip, slice_bytes) = (entry.head.header, slice_bytes + entry.slices().len());
+    }
+    chain.sync().unwrap();
+    let payments = tip.sequence.0 as usize * BUNDLES * PAYMENTS;
+    println!("a cycle is {payments} payments and {} MB of slices", slice_bytes / 1_000_000);
+}
