@@ -4,22 +4,22 @@
 //! everything older may be pruned. The witness gets the checkpoint by keeping the log, with the same
 //! durability and no second mechanism.
 
-use tallyline_protocol::{Sequence, wire};
+use tallyline_protocol::Sequence;
 
-use super::ranges::{Ranges, SavedShard, Slice};
+use super::ranges::{Ranges, Slice};
 
-/// The log grows by this many times a slice's size before the next slice. Lower means faster restarts and less
-/// disk held, but more written.
-const SPACING: u64 = 4;
+/// After a slice, the log grows by this much for each account in it before the next. That is four times the size of an
+/// account with no holes. Lower means faster restarts and less disk held, but more written.
+const SPACING_AN_ACCOUNT: usize = 88;
+
+/// Holes make slices larger, and then they come no less often, until they are a third of the log.
+const LEAST_SPACING_A_BYTE: usize = 2;
 
 /// What an entry counts for at the least, so that a long idle time does not make a long replay.
 const ENTRY_WEIGHT: u64 = 4096;
 
 /// No entry takes on more slices after reaching this many bytes of them.
 const MAX_SLICE_BYTES: usize = 1 << 20;
-
-/// The slices of one entry, read back.
-pub(super) struct Slices(Vec<Slice>);
 
 pub(super) struct Checkpoint {
     /// The entry in which each shard last appeared. At the start of the log every shard is empty.
@@ -31,16 +31,6 @@ pub(super) struct Checkpoint {
     least_spacing: u64,
     /// Whether a slice was replayed that another version had sharded differently.
     resharded: bool,
-}
-
-impl Slices {
-    /// `None` unless these are slices of a table with this many shards.
-    pub(super) fn decode(bytes: &[u8], shards: usize) -> Option<Self> {
-        let saved: Vec<(u16, SavedShard)> =
-            if bytes.is_empty() { Vec::new() } else { wire::decode(bytes).ok()? };
-        let slices = saved.iter().map(|(number, saved)| Slice::load(usize::from(*number), shards, saved));
-        slices.collect::<Option<_>>().map(Self)
-    }
 }
 
 impl Checkpoint {
@@ -62,23 +52,22 @@ impl Checkpoint {
     /// Appends whatever slices are due to the payload of the entry `sequence`, whose stamps `ranges` already has.
     pub(super) fn append_slices(&mut self, ranges: &Ranges, sequence: Sequence, payload: &mut Vec<u8>) {
         self.owed_bytes += (payload.len() as u64).max(ENTRY_WEIGHT) as i64;
-        let (mut slices, mut count) = (Vec::new(), 0usize);
-        while self.owed_bytes > 0 && slices.len() < MAX_SLICE_BYTES && count < self.written_at.len() {
-            let slice = wire::encode(&(self.cursor as u16, ranges.save_shard(self.cursor)));
-            self.owed_bytes -= (SPACING * slice.len() as u64).max(self.least_spacing) as i64;
-            slices.extend_from_slice(&slice);
-            count += 1;
+        let (mut slices, mut bytes) = (Vec::new(), 0);
+        while self.owed_bytes > 0 && bytes < MAX_SLICE_BYTES && slices.len() < self.written_at.len() {
+            let slice = ranges.save_shard(self.cursor);
+            let spacing = (SPACING_AN_ACCOUNT * ranges.accounts_in(self.cursor))
+                .max(LEAST_SPACING_A_BYTE * slice.len());
+            self.owed_bytes -= (spacing as u64).max(self.least_spacing) as i64;
+            bytes += slice.len();
+            slices.push(slice);
             self.mark(self.cursor, sequence);
         }
         self.owed_bytes = self.owed_bytes.min(0);
-        if count > 0 {
-            payload.extend_from_slice(&wire::encode(&count));
-            payload.extend_from_slice(&slices);
-        }
+        Slice::append_all(&slices, payload);
     }
 
-    pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Slices) {
-        for slice in slices.0 {
+    pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Vec<Slice>) {
+        for slice in slices {
             self.resharded |= !slice.is_in_place;
             self.mark(slice.number, sequence);
             ranges.restore_shard(slice);

@@ -13,8 +13,8 @@ use tallyline_protocol::{
 };
 
 use super::ahead::in_order;
-use super::checkpoint::{Checkpoint, Slices};
-use super::ranges::{AccountKey, Ranges, Salt};
+use super::checkpoint::Checkpoint;
+use super::ranges::{AccountKey, Ranges, Salt, Slice};
 use super::recent::{Logged, Recent, STAMP_WEIGHT};
 use super::{Identity, Pace};
 
@@ -43,7 +43,7 @@ struct Digested {
     sequence: Sequence,
     claims: Vec<(AccountKey, Offset, Range)>,
     recent: Vec<(Arc<Logged>, Vec<PaymentId>)>,
-    slices: Slices,
+    slices: Vec<Slice>,
 }
 
 impl Memory {
@@ -164,5 +164,10 @@ fn digest(identity: &Identity, pace: &Pace, salt: Salt, entry: &Entry, is_recent
             recent.push((Logged::new(stamp.clone(), sequence, timestamp), ids));
         }
     }
-    Some(Digested { sequence, claims, recent, slices: Slices::decode(entry.slices(), 1 << pace.shard_bits)? })
+    Some(Digested {
+        sequence,
+        claims,
+        recent,
+        slices: Slice::decode_all(entry.slices(), 1 << pace.shard_bits)?,
+    })
 }

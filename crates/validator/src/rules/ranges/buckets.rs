@@ -2,7 +2,8 @@
 //!
 //! A validator that keeps missing payments has several holes in nearly every account. An ordinary map would spend
 //! more on empty slots and on pointers than on the holes. Here a bucket is one allocation that holds several records
-//! end to end: a key, a length in two bytes, and the value.
+//! end to end: a key, a length in two bytes, and the value. Checkpoints hold buckets as they are, so this layout and
+//! the choice of a key's bucket are part of the log's format.
 
 use std::ops::Range;
 
@@ -25,6 +26,36 @@ impl Default for Buckets {
 }
 
 impl Buckets {
+    /// `None` unless every bucket is whole records, with keys that belong there and differ, and with sound values.
+    pub(super) fn load<'a>(
+        saved: impl Iterator<Item = &'a [u8]>,
+        is_sound: impl Fn(&[u8]) -> bool,
+    ) -> Option<Self> {
+        let buckets: Vec<Box<[u8]>> = saved.map(Box::from).collect();
+        let (mut len, mut keys) = (0, Vec::new());
+        for (number, bucket) in buckets.iter().enumerate() {
+            let mut end = 0;
+            keys.clear();
+            for (key, at) in records(bucket) {
+                end = at.end;
+                if index(key, buckets.len()) != number || !is_sound(&bucket.get(at)?[HEAD_BYTES..]) {
+                    return None;
+                }
+                keys.push(u128::from_ne_bytes(key.0));
+            }
+            keys.sort_unstable();
+            if end != bucket.len() || !keys.is_sorted_by(|one, next| one < next) {
+                return None;
+            }
+            len += keys.len();
+        }
+        buckets.len().is_power_of_two().then_some(Self { buckets, len })
+    }
+
+    pub(super) fn save(&self) -> impl Iterator<Item = &[u8]> {
+        self.buckets.iter().map(|bucket| &**bucket)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.len
     }

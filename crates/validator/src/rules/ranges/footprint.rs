@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use tallyline_protocol::Amount;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, wire};
 
 use super::*;
 
@@ -86,7 +86,7 @@ fn of_missed_payments() {
         each = began.elapsed() / seen.len() as u32;
     }
     let (began, slices) = (Instant::now(), 0..ranges.shards());
-    let slices: Vec<_> = slices.map(|shard| wire::encode(&ranges.save_shard(shard))).collect();
+    let slices: Vec<_> = slices.map(|shard| ranges.save_shard(shard)).collect();
     let (total, largest) =
         (slices.iter().map(|it| it.len()).sum::<usize>(), slices.iter().map(|it| it.len()).max());
     println!("checkpoint: {total} bytes, {largest:?} in one slice, saved in {:.1?}", began.elapsed());

@@ -11,16 +11,18 @@ mod holes;
 mod packing;
 mod pages;
 mod shard;
+mod slice;
 #[cfg(test)]
 mod tests;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Account, Domain, Offset, Range, SecretKey, Terms};
 
 pub use holes::MOST_HOLES;
-pub(super) use shard::SavedShard;
 use shard::Shard;
+pub(super) use slice::Slice;
 
 const CACHE_LINE: usize = 64;
 const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
@@ -36,14 +38,6 @@ pub(super) struct Salt([u8; 16]);
 pub(super) struct Ranges {
     shards: Vec<Shard>,
     most_holes: usize,
-}
-
-/// A shard that has been read back from the log, and is ready to join the table. Making one needs no table.
-pub(super) struct Slice {
-    pub(super) number: usize,
-    /// Whether its accounts all belong in that shard, as they do unless another version sharded differently.
-    pub(super) is_in_place: bool,
-    shard: Shard,
 }
 
 impl Salt {
@@ -76,6 +70,10 @@ impl Ranges {
         self.shards.iter().map(Shard::accounts).sum()
     }
 
+    pub(super) fn accounts_in(&self, shard: usize) -> usize {
+        self.shards[shard].accounts()
+    }
+
     pub(super) fn busy_holes(&self) -> usize {
         self.shards.iter().map(Shard::busy_holes).sum()
     }
@@ -101,8 +99,8 @@ impl Ranges {
     }
 
     /// One shard's slice of a checkpoint.
-    pub(super) fn save_shard(&self, shard: usize) -> SavedShard {
-        self.shards[shard].save()
+    pub(super) fn save_shard(&self, shard: usize) -> Bytes {
+        wire::encode(&(shard as u16, self.shards[shard].save()))
     }
 
     /// Takes everything in a checkpoint's slice, and keeps all that it had. The slice is much the larger of the two,
@@ -123,15 +121,6 @@ impl Ranges {
 
     fn index(&self, key: AccountKey) -> usize {
         shard_of(key, self.shards.len())
-    }
-}
-
-impl Slice {
-    /// `None` unless this is a slice of a table with so many `shards`.
-    pub(super) fn load(number: usize, shards: usize, saved: &SavedShard) -> Option<Self> {
-        let shard = Shard::load(saved);
-        let is_in_place = shard.keys().all(|key| shard_of(key, shards) == number);
-        (number < shards).then_some(Self { number, is_in_place, shard })
     }
 }
 

@@ -71,7 +71,7 @@ fn paginate(set: &RangeSet) -> impl Iterator<Item = Page> {
     let len = set.ranges().len();
     set.ranges().chunks(len.div_ceil(len.div_ceil(MAX_PACKED))).map(|ranges| {
         let mut packed = Vec::with_capacity(8 * ranges.len());
-        pack(ranges, &mut packed);
+        pack(ranges.iter().copied(), &mut packed);
         Page { start: ranges[0].start, packed: packed.as_slice().into() }
     })
 }

@@ -1,19 +1,17 @@
-//! The accounts whose keys share a prefix, and their form in a checkpoint.
+//! The accounts whose keys share a prefix.
 
-use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Offset, Range, RangeSet};
 
 use super::AccountKey;
 use super::buckets::Buckets;
 use super::holes::check_room;
-use super::packing::{MAX_PACKED, pack, unpack};
+use super::packing::{MAX_PACKED, count_packed, pack, unpack};
 use super::pages::Pages;
+use super::slice::{Raw, Saved};
 
 /// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
-
-const NO_RANGE: Range = Range { start: Offset(0), end: Offset(0) };
 
 /// An account is in `many` if it has more ranges than are packed together, and otherwise in `few`.
 #[derive(Default)]
@@ -24,26 +22,39 @@ pub(super) struct Shard {
     busy_holes: usize,
 }
 
-/// A shard as the log holds it.
-#[derive(Default, Serialize, Deserialize)]
-pub(in crate::rules) struct SavedShard {
-    /// The usual accounts: everything below an offset, and perhaps one range above it.
-    compact: Vec<(AccountKey, Offset, Range)>,
-    scattered: Vec<(AccountKey, Vec<Range>)>,
-}
-
-impl SavedShard {
-    pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {
-        self.compact.iter().map(|(key, ..)| *key).chain(self.scattered.iter().map(|(key, _)| *key))
-    }
-
-    pub(super) fn for_each(&self, mut take: impl FnMut(AccountKey, &[Range])) {
-        self.compact.iter().for_each(|&(key, solid, island)| take(key, &[Range::below(solid), island]));
-        self.scattered.iter().for_each(|(key, ranges)| take(*key, ranges));
-    }
-}
-
 impl Shard {
+    pub(super) fn with_room_for(accounts: usize) -> Self {
+        let mut shard = Self::default();
+        shard.few.make_room_for(accounts);
+        shard
+    }
+
+    /// `None` unless [`Self::save`] could have made this.
+    pub(super) fn load(saved: &Saved) -> Option<Self> {
+        let is_few = |packed: &[u8]| count_packed(packed).is_some_and(|count| count <= MAX_PACKED);
+        let few = Buckets::load(saved.buckets.iter().map(|bucket| bucket.0), is_few)?;
+        let mut shard = Self { few, ..Self::default() };
+        for (key, packed) in &saved.paged {
+            if count_packed(packed)? <= MAX_PACKED
+                || shard.few.get(*key).is_some()
+                || shard.many.contains_key(key)
+            {
+                return None;
+            }
+            shard.put(*key, &unpack(packed).collect::<Vec<_>>().into());
+        }
+        Some(shard)
+    }
+
+    pub(super) fn save(&self) -> Saved<'_> {
+        let paged = self.many.iter().map(|(&key, pages)| {
+            let mut packed = Vec::new();
+            pack(pages.ranges(), &mut packed);
+            (key, packed.into())
+        });
+        Saved { buckets: self.few.save().map(Raw).collect(), paged: paged.collect() }
+    }
+
     pub(super) fn accounts(&self) -> usize {
         self.few.len() + self.many.len()
     }
@@ -54,13 +65,6 @@ impl Shard {
 
     pub(super) fn searched(&self, key: AccountKey) -> &[u8] {
         self.few.searched(key)
-    }
-
-    pub(super) fn load(saved: &SavedShard) -> Self {
-        let mut shard = Self::default();
-        shard.few.make_room_for(saved.keys().count());
-        saved.for_each(|key, ranges| shard.add(key, ranges));
-        shard
     }
 
     pub(super) fn keys(&self) -> impl Iterator<Item = AccountKey> {
@@ -116,21 +120,6 @@ impl Shard {
         }
     }
 
-    pub(super) fn save(&self) -> SavedShard {
-        let mut saved = SavedShard { compact: Vec::with_capacity(self.few.len()), scattered: Vec::new() };
-        for (key, packed) in self.few.iter() {
-            let mut ranges = unpack(packed).peekable();
-            let solid = ranges.next_if(|first| first.start == Offset(0)).unwrap_or(NO_RANGE).end;
-            let island = ranges.next().unwrap_or(NO_RANGE);
-            match ranges.next() {
-                None => saved.compact.push((key, solid, island)),
-                Some(_) => saved.scattered.push((key, unpack(packed).collect())),
-            }
-        }
-        saved.scattered.extend(self.many.iter().map(|(&key, pages)| (key, pages.ranges().collect())));
-        saved
-    }
-
     fn few_ranges(&self, key: AccountKey) -> impl Iterator<Item = Range> {
         unpack(self.few.get(key).unwrap_or_default())
     }
@@ -139,7 +128,7 @@ impl Shard {
     fn put(&mut self, key: AccountKey, set: &RangeSet) {
         if set.ranges().len() <= MAX_PACKED {
             let mut packed = Vec::with_capacity(8 * set.ranges().len());
-            pack(set.ranges(), &mut packed);
+            pack(set.ranges().iter().copied(), &mut packed);
             self.few.insert(key, &packed);
         } else {
             let pages = Pages::new(set);

@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, RangeSet, wire};
+use tallyline_protocol::{Amount, RangeSet};
 
 use super::*;
 
@@ -14,12 +14,22 @@ fn range(start: u64, end: u64) -> Range {
 
 fn contents(ranges: &Ranges) -> std::collections::BTreeMap<[u8; 16], RangeSet> {
     let mut contents = std::collections::BTreeMap::new();
-    for shard in 0..ranges.shards() {
-        let list =
-            |key: AccountKey, held: &[Range]| assert!(contents.insert(key.0, held.to_vec().into()).is_none());
-        ranges.save_shard(shard).for_each(list);
+    for shard in &ranges.shards {
+        shard.for_each(|key, held| assert!(contents.insert(key.0, held.to_vec().into()).is_none()));
     }
     contents
+}
+
+/// An entry's bytes for the first shard's slice.
+fn save(ranges: &Ranges) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Slice::append_all(&[ranges.save_shard(0)], &mut bytes);
+    bytes
+}
+
+fn restore(ranges: &mut Ranges, bytes: &[u8]) -> Option<()> {
+    Slice::decode_all(bytes, ranges.shards())?.into_iter().for_each(|slice| ranges.restore_shard(slice));
+    Some(())
 }
 
 /// A payer at 4,000 a second whose validator misses every other bundle, and whose floor lags by an hour.
@@ -38,14 +48,62 @@ fn a_busy_payer_is_never_refused_and_its_floor_gives_the_holes_back() {
     assert_eq!(claim(2 * HOLES_AN_HOUR, 2 * HOLES_AN_HOUR), 0);
 }
 
+/// An entry's bytes for one slice of these buckets and paged accounts. Each account's key is one byte repeated.
+fn slice(buckets: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
+    let record = |&(key, packed): &(u8, &[u8])| [&[key; 16][..], &[packed.len() as u8, 0], packed].concat();
+    let buckets: Vec<Vec<u8>> =
+        buckets.iter().map(|bucket| bucket.iter().flat_map(record).collect()).collect();
+    let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], packed)).collect();
+    wire::encode(&([0u8, 1, 0], buckets, paged)).to_vec()
+}
+
 /// Logs that earlier versions wrote must still be read.
 #[test]
-fn a_slice_keeps_its_form() {
+fn a_slice_keeps_its_form_and_the_earlier_one_is_still_read() {
     let mut ranges = Ranges::new(0, MOST_HOLES);
     ranges.add(AccountKey([1; 16]), &[range(0, 5), range(7, 300)]);
     ranges.add(AccountKey([2; 16]), &[range(1, 2), range(3, 4)]);
-    let slice = [&[1][..], &[1; 16], &[5, 7, 0xac, 2], &[1], &[2; 16], &[2, 1, 2, 3, 4]].concat();
-    assert_eq!(wire::encode(&ranges.save_shard(0)), slice);
+    ranges.add(AccountKey([3; 16]), &(0..33).map(|at| range(2 * at + 1, 2 * at + 2)).collect::<Vec<_>>());
+    let packed = slice(&[&[(1, &[0, 5, 2, 0xa5, 2]), (2, &[1; 4])]], &[(3, &[1; 66])]);
+    assert_eq!(save(&ranges), packed);
+
+    let compact = [&[1][..], &[1; 16], &[5, 7, 0xac, 2]].concat();
+    let scattered = [&[2][..], &[2; 16], &[2, 1, 2, 3, 4], &[3; 16], &[33], &Vec::from_iter(1..=66)].concat();
+    for bytes in [packed, [vec![1, 0], compact, scattered].concat()] {
+        let mut again = Ranges::new(0, MOST_HOLES);
+        restore(&mut again, &bytes).unwrap();
+        assert_eq!((contents(&again), again.busy_holes()), (contents(&ranges), 33));
+    }
+}
+
+#[test]
+fn a_slice_that_would_mislead_the_table_is_refused() {
+    let (few, many) = (&[1; 2][..], &[1; 66][..]);
+    let only = |packed: &[u8]| slice(&[&[(1, packed)]], &[]);
+    let highest = [&[0][..], &[0xff; 9], &[1]].concat();
+    let sound = [only(&highest), slice(&[&[(2, few)], &[(1, few)]], &[(3, many)])];
+    assert!(sound.iter().all(|bytes| Slice::decode_all(bytes, 1).is_some()));
+    for (flaw, bytes) in [
+        ("no bucket", slice(&[], &[])),
+        ("three buckets", slice(&[&[], &[], &[]], &[])),
+        ("the wrong bucket", slice(&[&[(1, few)], &[]], &[])),
+        ("twice in a bucket", slice(&[&[(1, few), (2, few), (1, few)]], &[])),
+        ("twice paged", slice(&[&[]], &[(1, many), (1, many)])),
+        ("in both", slice(&[&[(1, few)]], &[(1, many)])),
+        ("too few to page", slice(&[&[]], &[(1, few)])),
+        ("too many for a bucket", only(many)),
+        ("half a range", only(&[1])),
+        ("half a distance", only(&[1, 1, 0x81])),
+        ("an empty range", only(&[1, 0])),
+        ("ranges that touch", only(&[1, 1, 0, 1])),
+        ("a distance too long", only(&[&[0][..], &[0x80; 10], &[1]].concat())),
+        ("a point too high", only(&[&highest, few].concat())),
+        ("half a record", vec![0, 1, 0, 1, 3, 7, 7, 7, 0]),
+        ("a record beyond its bucket", [&[0, 1, 0, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
+        ("a shard that does not exist", vec![0, 1, 1, 1, 0, 0]),
+    ] {
+        assert!(Slice::decode_all(&bytes, 1).is_none(), "{flaw}");
+    }
 }
 
 #[test]
@@ -66,6 +124,22 @@ fn accounts_keep_their_own_ranges_as_the_table_grows() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
+    #[test]
+    fn a_damaged_slice_is_refused_or_makes_a_table_that_works(damage in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
+        let mut ranges = Ranges::new(0, MOST_HOLES);
+        (0..40).for_each(|at| [0, at].iter().for_each(|&payer| ranges.add(key(payer), &[range(u64::from(at) << 58, (u64::from(at) << 58) + 9)])));
+        let mut bytes = save(&ranges);
+        let len = bytes.len();
+        damage.into_iter().for_each(|(at, byte)| bytes[at % len] = byte);
+        let mut again = Ranges::new(0, MOST_HOLES);
+        if restore(&mut again, &bytes).is_some() {
+            for (key, set) in contents(&again) {
+                let probe = |&held: &Range| again.shards[0].check(AccountKey(key), Offset(0), held, MOST_HOLES);
+                prop_assert!(set.ranges().iter().all(|held| probe(held) == Err(Refusal::Overlaps)));
+            }
+        }
+    }
+
     /// Accounts here grow to several pages and shrink again, and slices come back at any later time.
     #[test]
     fn the_table_matches_plain_sets(
@@ -73,7 +147,7 @@ proptest! {
         stride in prop::sample::select(vec![1, 1 << 52]),
     ) {
         let (mut ranges, template) = (Ranges::new(0, usize::MAX), Sample::new(1, 1).terms(0, 1, 0, 1));
-        let (mut sets, mut slice) = (<[RangeSet; 3]>::default(), SavedShard::default());
+        let (mut sets, mut slice) = (<[RangeSet; 3]>::default(), Vec::new());
         for (payer, offset, amount, action) in steps {
             let amount = Amount(stride * if action < 10 { 40 * amount } else { amount });
             let floor = Offset(if action == 10 { stride * (offset * 9 / 10) } else { 0 });
@@ -88,8 +162,8 @@ proptest! {
                 set.insert(terms.range());
             }
             if action == 11 {
-                ranges.restore_shard(Slice::load(0, 1, &slice).unwrap());
-                slice = ranges.save_shard(0);
+                restore(&mut ranges, &slice).unwrap();
+                slice = save(&ranges);
             }
         }
         let busy = sets.iter().filter(|set| set.ranges().len() > packing::MAX_PACKED);
@@ -97,7 +171,7 @@ proptest! {
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
         let mut restarted = Ranges::new(2, usize::MAX);
-        restarted.restore_shard(Slice::load(0, 4, &ranges.save_shard(0)).unwrap());
+        restore(&mut restarted, &save(&ranges)).unwrap();
         for table in [ranges, restarted] {
             prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }
