@@ -66,12 +66,10 @@ impl Checkpoint {
         Slice::append_all(&slices, payload);
     }
 
-    pub(super) fn restore(&mut self, ranges: &mut Ranges, sequence: Sequence, slices: Vec<Slice>) {
-        for slice in slices {
-            self.resharded |= !slice.is_in_place;
-            self.mark(slice.number, sequence);
-            ranges.restore_shard(slice);
-        }
+    /// Notes a slice that a replay has found in the entry `sequence`.
+    pub(super) fn restore(&mut self, sequence: Sequence, slice: &Slice) {
+        self.resharded |= !slice.is_in_place;
+        self.mark(slice.number, sequence);
     }
 
     /// Ends a replay of a log whose checkpoint starts at `replay_from`.

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
-    Exclusions, MAX_BUNDLE_PAYMENTS, MAX_ISSUED_AHEAD, Offset, PaymentId, Range, SealHeader, Sequence, Stamp,
-    Timestamp, ValidBundle,
+    Exclusions, MAX_ISSUED_AHEAD, PaymentId, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
 };
 
 use super::ahead::in_order;
 use super::checkpoint::Checkpoint;
-use super::ranges::{AccountKey, Ranges, Salt, Slice};
+use super::ranges::{Claim, Ranges, Rebuilding, Salt, Slice};
 use super::recent::{Logged, Recent, STAMP_WEIGHT};
 use super::{Identity, Pace};
 
@@ -41,7 +40,7 @@ pub(super) struct Outcome {
 /// An entry decoded and hashed, which is the part of replaying that needs no state.
 struct Digested {
     sequence: Sequence,
-    claims: Vec<(AccountKey, Offset, Range)>,
+    claims: Vec<Claim>,
     recent: Vec<(Arc<Logged>, Vec<PaymentId>)>,
     slices: Vec<Slice>,
 }
@@ -50,25 +49,26 @@ impl Memory {
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
-        let ranges = Ranges::new(pace.shard_bits, pace.most_holes);
-        let mut memory = Self {
-            tip: newest.header,
-            salt: Salt::new(&identity.key),
-            checkpoint: Checkpoint::new(ranges.shards(), pace.checkpoint_cycle_bytes),
-            ranges,
-            recent: Recent::new(pace.recent_payments),
-        };
+        let mut ranges = Rebuilding::new(Ranges::new(pace.shard_bits, pace.most_holes));
+        let mut checkpoint = Checkpoint::new(1 << pace.shard_bits, pace.checkpoint_cycle_bytes);
+        let (salt, mut recent) = (Salt::new(&identity.key), Recent::new(pace.recent_payments));
         let recent_from = recent_from(history, pace.recent_payments)?;
-        let salt = memory.salt;
         let read = |sequence| {
             let sequence = Sequence(sequence);
             let entry = history.entry(sequence)?;
             digest(identity, pace, salt, &entry, sequence >= recent_from).ok_or(Error::Foreign(sequence))
         };
-        let sequences = newest.replay_from.min(recent_from).0..history.next().0;
-        in_order(sequences, pace.replay_threads, read, |digested| memory.restore(digested))?;
-        memory.checkpoint.finish_replay(newest.replay_from);
-        Ok(memory)
+        let take = |entry: Digested| {
+            entry.recent.iter().for_each(|(logged, ids)| recent.insert(logged, ids));
+            ranges.handle_claims(entry.claims);
+            for slice in entry.slices {
+                checkpoint.restore(entry.sequence, &slice);
+                ranges.handle_slice(slice);
+            }
+        };
+        in_order(newest.replay_from.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
+        checkpoint.finish_replay(newest.replay_from);
+        Ok(Self { tip: newest.header, salt, ranges: ranges.finish(), recent, checkpoint })
     }
 
     /// The number of accounts with any stamped range.
@@ -123,17 +123,6 @@ impl Memory {
     pub(super) fn checkpoint(&mut self, sequence: Sequence, payload: &mut Vec<u8>) -> Sequence {
         self.checkpoint.append_slices(&self.ranges, sequence, payload);
         self.checkpoint.replay_from()
-    }
-
-    fn restore(&mut self, entry: Digested) {
-        for claims in entry.claims.chunks(MAX_BUNDLE_PAYMENTS) {
-            self.ranges.warm(claims.iter().map(|&(key, ..)| key));
-            claims.iter().for_each(|&(key, floor, range)| self.ranges.restore(key, floor, range));
-        }
-        for (logged, ids) in &entry.recent {
-            self.recent.insert(logged, ids);
-        }
-        self.checkpoint.restore(&mut self.ranges, entry.sequence, entry.slices);
     }
 }
 

@@ -10,6 +10,7 @@ mod footprint;
 mod holes;
 mod packing;
 mod pages;
+mod rebuilding;
 mod shard;
 mod slice;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Account, Domain, Offset, Range, SecretKey, Terms};
 
 pub use holes::MOST_HOLES;
+pub(super) use rebuilding::{Claim, Rebuilding};
 use shard::Shard;
 pub(super) use slice::Slice;
 
@@ -100,18 +102,7 @@ impl Ranges {
 
     /// One shard's slice of a checkpoint.
     pub(super) fn save_shard(&self, shard: usize) -> Bytes {
-        wire::encode(&(shard as u16, self.shards[shard].save()))
-    }
-
-    /// Takes everything in a checkpoint's slice, and keeps all that it had. The slice is much the larger of the two,
-    /// so it becomes the shard, and what was there is added to it.
-    pub(super) fn restore_shard(&mut self, slice: Slice) {
-        let rest = if slice.is_in_place {
-            std::mem::replace(&mut self.shards[slice.number], slice.shard)
-        } else {
-            slice.shard
-        };
-        rest.for_each(|key, ranges| self.add(key, ranges));
+        wire::encode(&(shard, self.shards.len(), self.shards[shard].save()))
     }
 
     fn add(&mut self, key: AccountKey, ranges: &[Range]) {

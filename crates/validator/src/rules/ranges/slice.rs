@@ -19,10 +19,12 @@ pub(in crate::rules) struct Slice {
     pub(in crate::rules) number: usize,
     /// Whether its accounts all belong in that shard, as they do unless another version sharded differently.
     pub(in crate::rules) is_in_place: bool,
+    /// Whether it is also known to have all of them. The earlier form does not say how many shards there were.
+    pub(super) is_whole: bool,
     pub(super) shard: Shard,
 }
 
-/// A shard's form in the log.
+/// A shard's form in the log, after its number and the number of shards.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Saved<'a> {
     #[serde(borrow)]
@@ -63,7 +65,10 @@ impl Slice {
         match bytes {
             [] => Some(Vec::new()),
             [PACKED_FORM, rest @ ..] => {
-                let load = |(number, saved): (u16, Saved)| Self::new(number, shards, Shard::load(&saved)?);
+                let load = |(number, of, saved): (u16, usize, Saved)| {
+                    let slice = Self::new(number, shards, Shard::load(&saved)?)?;
+                    Some(Self { is_whole: slice.is_in_place && of == shards, ..slice })
+                };
                 wire::decode::<Vec<_>>(rest).ok()?.into_iter().map(load).collect()
             }
             _ => {
@@ -76,7 +81,7 @@ impl Slice {
     fn new(number: u16, shards: usize, shard: Shard) -> Option<Self> {
         let number = usize::from(number);
         let is_in_place = shard.keys().all(|key| shard_of(key, shards) == number);
-        (number < shards).then_some(Self { number, is_in_place, shard })
+        (number < shards).then_some(Self { number, is_in_place, is_whole: false, shard })
     }
 }
 

@@ -27,9 +27,11 @@ fn save(ranges: &Ranges) -> Vec<u8> {
     bytes
 }
 
-fn restore(ranges: &mut Ranges, bytes: &[u8]) -> Option<()> {
-    Slice::decode_all(bytes, ranges.shards())?.into_iter().for_each(|slice| ranges.restore_shard(slice));
-    Some(())
+/// A table of `1 << shard_bits` shards, from one entry's slices.
+fn restore(shard_bits: u8, bytes: &[u8]) -> Option<Ranges> {
+    let mut table = Rebuilding::new(Ranges::new(shard_bits, usize::MAX));
+    Slice::decode_all(bytes, 1 << shard_bits)?.into_iter().for_each(|slice| table.handle_slice(slice));
+    Some(table.finish())
 }
 
 /// A payer at 4,000 a second whose validator misses every other bundle, and whose floor lags by an hour.
@@ -54,7 +56,7 @@ fn slice(buckets: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
     let buckets: Vec<Vec<u8>> =
         buckets.iter().map(|bucket| bucket.iter().flat_map(record).collect()).collect();
     let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], packed)).collect();
-    wire::encode(&([0u8, 1, 0], buckets, paged)).to_vec()
+    wire::encode(&([0u8, 1, 0, 1], buckets, paged)).to_vec()
 }
 
 /// Logs that earlier versions wrote must still be read.
@@ -70,9 +72,22 @@ fn a_slice_keeps_its_form_and_the_earlier_one_is_still_read() {
     let compact = [&[1][..], &[1; 16], &[5, 7, 0xac, 2]].concat();
     let scattered = [&[2][..], &[2; 16], &[2, 1, 2, 3, 4], &[3; 16], &[33], &Vec::from_iter(1..=66)].concat();
     for bytes in [packed, [vec![1, 0], compact, scattered].concat()] {
-        let mut again = Ranges::new(0, MOST_HOLES);
-        restore(&mut again, &bytes).unwrap();
+        let again = restore(0, &bytes).unwrap();
         assert_eq!((contents(&again), again.busy_holes()), (contents(&ranges), 33));
+    }
+}
+
+/// An empty slice has no account out of place, whatever table it is of.
+#[test]
+fn a_stamp_is_kept_unless_a_later_slice_is_of_exactly_its_shard() {
+    let (of_two_shards, in_the_earlier_form) = (vec![0, 1, 1, 2, 1, 0, 0], vec![1, 1, 0, 0]);
+    for bytes in [of_two_shards, in_the_earlier_form] {
+        let mut table = Rebuilding::new(Ranges::new(2, MOST_HOLES));
+        for payers in [0..50, 50..100] {
+            table.handle_claims(payers.map(|payer| (key(payer), Offset(0), range(1, 2))).collect());
+            table.handle_slice(Slice::decode_all(&bytes, 4).unwrap().remove(0));
+        }
+        assert_eq!(table.finish().accounts(), 100);
     }
 }
 
@@ -98,9 +113,9 @@ fn a_slice_that_would_mislead_the_table_is_refused() {
         ("ranges that touch", only(&[1, 1, 0, 1])),
         ("a distance too long", only(&[&[0][..], &[0x80; 10], &[1]].concat())),
         ("a point too high", only(&[&highest, few].concat())),
-        ("half a record", vec![0, 1, 0, 1, 3, 7, 7, 7, 0]),
-        ("a record beyond its bucket", [&[0, 1, 0, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
-        ("a shard that does not exist", vec![0, 1, 1, 1, 0, 0]),
+        ("half a record", vec![0, 1, 0, 1, 1, 3, 7, 7, 7, 0]),
+        ("a record beyond its bucket", [&[0, 1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
+        ("a shard that does not exist", vec![0, 1, 1, 2, 1, 0, 0]),
     ] {
         assert!(Slice::decode_all(&bytes, 1).is_none(), "{flaw}");
     }
@@ -131,8 +146,7 @@ proptest! {
         let mut bytes = save(&ranges);
         let len = bytes.len();
         damage.into_iter().for_each(|(at, byte)| bytes[at % len] = byte);
-        let mut again = Ranges::new(0, MOST_HOLES);
-        if restore(&mut again, &bytes).is_some() {
+        if let Some(again) = restore(0, &bytes) {
             for (key, set) in contents(&again) {
                 let probe = |&held: &Range| again.shards[0].check(AccountKey(key), Offset(0), held, MOST_HOLES);
                 prop_assert!(set.ranges().iter().all(|held| probe(held) == Err(Refusal::Overlaps)));
@@ -140,14 +154,15 @@ proptest! {
         }
     }
 
-    /// Accounts here grow to several pages and shrink again, and slices come back at any later time.
+    /// Accounts here grow to several pages and shrink again. The log has their stamps and some slices.
     #[test]
     fn the_table_matches_plain_sets(
         steps in prop::collection::vec((0..3u32, 0..2000u64, 1..6u64, 0..200u8), 1..2500),
         stride in prop::sample::select(vec![1, 1 << 52]),
     ) {
         let (mut ranges, template) = (Ranges::new(0, usize::MAX), Sample::new(1, 1).terms(0, 1, 0, 1));
-        let (mut sets, mut slice) = (<[RangeSet; 3]>::default(), Vec::new());
+        let mut sets = <[RangeSet; 3]>::default();
+        let mut replayed = Rebuilding::new(Ranges::new(0, usize::MAX));
         for (payer, offset, amount, action) in steps {
             let amount = Amount(stride * if action < 10 { 40 * amount } else { amount });
             let floor = Offset(if action == 10 { stride * (offset * 9 / 10) } else { 0 });
@@ -160,19 +175,18 @@ proptest! {
             if is_free || action == 0 {
                 set.insert(Range::below(floor));
                 set.insert(terms.range());
+                replayed.handle_claims(vec![(key(payer), floor, terms.range())]);
             }
             if action == 11 {
-                restore(&mut ranges, &slice).unwrap();
-                slice = save(&ranges);
+                replayed.handle_slice(Slice::decode_all(&save(&ranges), 1).unwrap().remove(0));
             }
         }
         let busy = sets.iter().filter(|set| set.ranges().len() > packing::MAX_PACKED);
         let busy_holes = busy.map(|set| set.missing(Range::below(set.end())).count()).sum::<usize>();
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
-        let mut restarted = Ranges::new(2, usize::MAX);
-        restore(&mut restarted, &save(&ranges)).unwrap();
-        for table in [ranges, restarted] {
+        let restarted = restore(2, &save(&ranges)).unwrap();
+        for table in [ranges, replayed.finish(), restarted] {
             prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }
     }
