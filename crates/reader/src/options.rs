@@ -29,6 +29,7 @@ pub struct Options {
     /// stops using that validator's head until the horizon has passed the hole. An archive must not jump.
     pub skip_holes: bool,
     /// The bytes a second fetched from each validator for bundles that no more than β validators stamped.
+    /// Those that a quorum cannot do without share 32 times as much.
     pub lone_bytes_per_s: u64,
     /// How long a confirmed or dead payment is remembered, memory permitting.
     pub retention: Duration,

@@ -6,7 +6,8 @@
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
-//! its own log.
+//! its own log. Honest ones overspend too, when payments that the others had already are sent to them again. So
+//! while a quorum cannot do without the logs that are in debt, those share a reserve.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,6 +28,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// What jitter alone may add to an answer.
 const JITTER: Duration = Duration::from_millis(10);
 const UPKEEP: Duration = Duration::from_millis(100);
+/// The reserve is this many validators' budgets: by default, twice the most that one wallet refills.
+const RESERVE: f64 = 32.0;
 
 #[derive(Debug)]
 pub(super) struct Bodies {
@@ -37,6 +40,8 @@ pub(super) struct Bodies {
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
     held: Held,
     charges: Charges,
+    /// What the reserve gives at each upkeep.
+    reserve_bytes: usize,
     /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
     /// lengthen it only to what the honest ones take.
     near: Duration,
@@ -62,6 +67,7 @@ impl Bodies {
             timers: BinaryHeap::new(),
             held: Held::new(),
             charges: Charges::default(),
+            reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * UPKEEP.as_secs_f64()) as usize,
             near: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
@@ -172,11 +178,18 @@ impl Bodies {
         Some(bundle)
     }
 
-    pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) {
+    pub(super) fn is_in_debt(&self, validator: ValidatorIndex) -> bool {
+        self.sources[validator.as_usize()].is_in_debt()
+    }
+
+    pub(super) fn handle_timeout(&mut self, catching_up: bool, needs_debtors: bool, now: Timestamp) {
         self.catching_up = catching_up;
         if now >= self.upkeep_at {
             self.upkeep_at = now + UPKEEP;
             self.sources.iter_mut().for_each(|source| source.handle_timeout(now));
+            if needs_debtors {
+                self.share_reserve();
+            }
             let mut trips: Vec<_> = self.sources.iter().filter_map(Source::usual).collect();
             trips.sort_unstable();
             self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
@@ -189,6 +202,12 @@ impl Bodies {
                 self.try_again(root, now);
             }
         }
+    }
+
+    fn share_reserve(&mut self) {
+        let debtors: Vec<_> = self.sources.iter_mut().filter(|source| source.is_in_debt()).collect();
+        let share = self.reserve_bytes / debtors.len().max(1);
+        debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(share));
     }
 
     /// Asks the quickest stamper that does not already owe the body.

@@ -222,7 +222,7 @@ impl Follower {
             let again = chain.handle_timeout(catching_up, now);
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }
-        self.bodies.handle_timeout(catching_up, now);
+        self.bodies.handle_timeout(catching_up, self.needs_debtors(now), now);
         for (validator, _) in self.network.validators() {
             let requests = std::mem::take(&mut self.bodies.source(validator).unsent);
             if !requests.is_empty() {
@@ -285,6 +285,15 @@ impl Follower {
         {
             self.handle_verdicts(checks.run(&self.network), now);
         }
+    }
+
+    /// Whether the logs that are moving make a quorum only with those that have overspent on lone bundles.
+    fn needs_debtors(&self, now: Timestamp) -> bool {
+        let in_debt = |chain: &&Chain| self.bodies.is_in_debt(chain.validator);
+        let moves = |chain: &&Chain| !in_debt(chain) && chain.position(self.until, now).is_some();
+        let (moving, debtors) =
+            (self.chains.iter().filter(moves).count(), self.chains.iter().filter(in_debt).count());
+        (moving + 1..=moving + debtors).contains(&self.network.quorum().size())
     }
 
     /// The point that a quorum of logs has reached, or all that are moving if they are fewer. Up to n − α

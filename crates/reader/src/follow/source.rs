@@ -63,6 +63,11 @@ impl Source {
         self.latency + if self.overdue.is_some() { DISGRACE } else { Duration::ZERO }
     }
 
+    /// Whether it has a link, and has overspent.
+    pub(super) fn is_in_debt(&self) -> bool {
+        self.round_trip.is_some() && self.lone_budget.is_spent()
+    }
+
     pub(super) fn can_be_asked(&self, root: &BundleRoot, lone: bool) -> bool {
         let affordable = !lone || (!self.lone_budget.is_spent() && self.owed.len() < LONE_WINDOW);
         self.round_trip.is_some() && affordable && self.owed.len() < WINDOW && !self.owed.contains_key(root)

@@ -329,6 +329,37 @@ fn liars_earn_nothing_back_by_stamping_one_anothers_bundles_again_and_again() {
     assert_eq!(rig.bodies_asked(), 30);
 }
 
+/// How many lone bundles of 40 kB are fetched in 10 s, when each of the first `debtors` stamps one every 100 ms, and the
+/// last `silent` say nothing. A budget pays for about 20, and the overdraft for a few more.
+fn lone_bundles_fetched(debtors: u16, silent: u16) -> usize {
+    let mut rig = live(&Options { lone_bytes_per_s: 45_000, ..Options::default() });
+    let payment = rig.sample.payment(0, 1, 0, 1);
+    for turn in 0..100 {
+        for debtor in 0..debtors {
+            let mut payments = vec![payment; 180];
+            payments[0].terms.offset.0 = 1000 * turn + u64::from(debtor);
+            let bundle = Bundle::new(&rig.sample.network, payments);
+            rig.bodies.insert(bundle.root(), bundle.body().clone());
+            rig.seal([debtor], at(100 * turn), &[stamp(&bundle, &[])]);
+        }
+        rig.seal(debtors..VALIDATORS - silent, at(100 * turn), &[]);
+        rig.run(ms(100));
+    }
+    rig.bodies_asked()
+}
+
+#[test]
+fn a_log_that_a_quorum_needs_is_not_held_up_by_its_budget() {
+    assert!(lone_bundles_fetched(1, 2) >= 95);
+    assert!(lone_bundles_fetched(1, 1) < 30, "the other nine are a quorum");
+}
+
+#[test]
+fn logs_in_debt_share_one_reserve_however_many_they_are() {
+    let (own, reserve) = (30, 32 * 45_000 * 10 / 40_000);
+    assert!((9 * own..9 * own + reserve).contains(&lone_bundles_fetched(9, 0)));
+}
+
 #[test]
 fn lost_repeated_and_forged_records_and_new_links_leave_no_hole() {
     let mut rig = live(&Options::default());
