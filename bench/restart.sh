@@ -2,7 +2,7 @@
 # Times a validator's start with 14 million accounts, on a made-up log and with no load. Needs Linux.
 #
 #   cargo build --release --workspace
-#   bench/restart.sh make /data/holes 33      # a validator that has missed 33% of the last hour: a minute, 3 GB
+#   bench/restart.sh make /data/holes 33      # a validator that has missed 33% of the last hour: a minute or two, 2 GB
 #   bench/restart.sh warm /data/holes         # its log is in the page cache
 #   bench/restart.sh cold /data/holes         # it is not
 #   bench/restart.sh empty /data/holes        # it has lost its disk, and is refilled by its witness

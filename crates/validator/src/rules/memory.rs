@@ -60,7 +60,7 @@ impl Memory {
         };
         let take = |entry: Digested| {
             entry.recent.iter().for_each(|(logged, ids)| recent.insert(logged, ids));
-            ranges.handle_claims(entry.claims);
+            entry.claims.into_iter().for_each(|claim| ranges.handle_claim(claim));
             for slice in entry.slices {
                 checkpoint.restore(entry.sequence, &slice);
                 ranges.handle_slice(slice);
@@ -68,7 +68,7 @@ impl Memory {
         };
         in_order(newest.replay_from.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
         checkpoint.finish_replay(newest.replay_from);
-        Ok(Self { tip: newest.header, salt, ranges: ranges.finish(), recent, checkpoint })
+        Ok(Self { tip: newest.header, salt, ranges: ranges.finish(pace.replay_threads), recent, checkpoint })
     }
 
     /// The number of accounts with any stamped range.

@@ -77,7 +77,7 @@ pub struct Pace {
     pub checkpoint_cycle_bytes: u64,
     /// The range table has `1 << shard_bits` shards. It must never fall for an existing log.
     pub shard_bits: u8,
-    /// How many threads read and hash the log ahead of a replay. The result is the same for any number.
+    /// How many threads share the work of a replay. The result is the same for any number.
     pub replay_threads: usize,
     /// An account with this many holes is refused a new one. One with fewer than 32 never is.
     pub most_holes: usize,

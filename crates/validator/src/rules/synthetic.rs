@@ -1,4 +1,4 @@
-//! A log like that of a validator at the peak, made in under a minute, for `bench/restart.sh` to time starts on.
+//! A log like that of a validator at the peak, made in a minute or two, for `bench/restart.sh` to time starts on.
 //!
 //! Its payments are not signed and its stamps name no real bundle, neither of which a replay looks at.
 
@@ -55,15 +55,14 @@ impl Payers {
 
     fn pay_for_an_hour(&mut self, number: usize) {
         let seen = PAYMENTS_AN_HOUR * (100 - self.missed_percent as usize) / 100;
-        let set = RangeSet::from((0..seen).map(|_| self.next_seen(number)).collect::<Vec<_>>());
-        let key = self.salt.key(&self.account(number));
-        set.ranges().iter().for_each(|&range| self.ranges.restore(key, FLOOR, range));
+        let ranges: Vec<_> = (0..seen).map(|_| self.next_seen(number)).chain([Range::below(FLOOR)]).collect();
+        self.ranges.add(self.salt.key(&self.account(number)), &ranges);
     }
 
     fn payment(&mut self) -> Payment {
         let number = self.random.random_range(0..ACCOUNTS);
         let (payer, range) = (self.account(number), self.next_seen(number));
-        self.ranges.restore(self.salt.key(&payer), FLOOR, range);
+        self.ranges.add(self.salt.key(&payer), &[range]);
         let terms =
             Terms { payer, offset: range.start, amount: range.amount(), floor: FLOOR, ..self.template.terms };
         Payment { terms, ..self.template }

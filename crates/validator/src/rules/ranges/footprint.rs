@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tallyline_protocol::Amount;
 use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Amount, Offset};
 
 use super::*;
 
@@ -53,7 +53,7 @@ fn of_missed_payments() {
     let mut ranges = Ranges::new(11 - scale.ilog2() as u8, MOST_HOLES);
     for bundle in keys.chunks(BUNDLE) {
         ranges.warm(bundle.iter().copied());
-        bundle.iter().for_each(|&key| ranges.restore(key, Offset(0), Range::below(Offset(SPENT))));
+        bundle.iter().for_each(|&key| ranges.add(key, &[Range::below(Offset(SPENT))]));
     }
     for second in 0..=setting("LOAD_S", 4800) {
         if second % 600 == 0 || second == 10 {

@@ -19,7 +19,7 @@ mod tests;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::{self, Refusal};
-use tallyline_protocol::{Account, Domain, Offset, Range, SecretKey, Terms};
+use tallyline_protocol::{Account, Domain, Range, SecretKey, Terms};
 
 pub use holes::MOST_HOLES;
 pub(super) use rebuilding::{Claim, Rebuilding};
@@ -83,9 +83,7 @@ impl Ranges {
     /// Brings these accounts into the processor's cache. Fetched together, they share one wait for memory, where
     /// each claim alone would wait several times.
     pub(super) fn warm(&self, keys: impl Iterator<Item = AccountKey>) {
-        let buckets: Vec<_> = keys.map(|key| self.shards[self.index(key)].searched(key)).collect();
-        let lines = buckets.iter().flat_map(|bucket| bucket.iter().step_by(CACHE_LINE).chain(bucket.last()));
-        std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
+        touch(keys.map(|key| self.shards[self.index(key)].searched(key)));
     }
 
     /// Takes the payment's range and floor, unless a rule forbids it. A refusal changes nothing.
@@ -95,17 +93,13 @@ impl Ranges {
         Ok(())
     }
 
-    /// Takes a range and floor that were claimed before a restart.
-    pub(super) fn restore(&mut self, key: AccountKey, floor: Offset, range: Range) {
-        self.add(key, &[Range::below(floor), range]);
-    }
-
     /// One shard's slice of a checkpoint.
     pub(super) fn save_shard(&self, shard: usize) -> Bytes {
         wire::encode(&(shard, self.shards.len(), self.shards[shard].save()))
     }
 
-    fn add(&mut self, key: AccountKey, ranges: &[Range]) {
+    /// Takes points, whatever the rules say.
+    pub(super) fn add(&mut self, key: AccountKey, ranges: &[Range]) {
         let index = self.index(key);
         self.shards[index].add(key, ranges);
     }
@@ -113,6 +107,12 @@ impl Ranges {
     fn index(&self, key: AccountKey) -> usize {
         shard_of(key, self.shards.len())
     }
+}
+
+fn touch<'a>(buckets: impl Iterator<Item = &'a [u8]>) {
+    let buckets: Vec<_> = buckets.collect();
+    let lines = buckets.iter().flat_map(|bucket| bucket.iter().step_by(CACHE_LINE).chain(bucket.last()));
+    std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
 }
 
 /// The last shard gets twice the share of the first. Equal shards would all fill up and double in the same

@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, RangeSet};
+use tallyline_protocol::{Amount, Offset, RangeSet};
 
 use super::*;
 
@@ -31,7 +31,7 @@ fn save(ranges: &Ranges) -> Vec<u8> {
 fn restore(shard_bits: u8, bytes: &[u8]) -> Option<Ranges> {
     let mut table = Rebuilding::new(Ranges::new(shard_bits, usize::MAX));
     Slice::decode_all(bytes, 1 << shard_bits)?.into_iter().for_each(|slice| table.handle_slice(slice));
-    Some(table.finish())
+    Some(table.finish(2))
 }
 
 /// A payer at 4,000 a second whose validator misses every other bundle, and whose floor lags by an hour.
@@ -83,11 +83,11 @@ fn a_stamp_is_kept_unless_a_later_slice_is_of_exactly_its_shard() {
     let (of_two_shards, in_the_earlier_form) = (vec![0, 1, 1, 2, 1, 0, 0], vec![1, 1, 0, 0]);
     for bytes in [of_two_shards, in_the_earlier_form] {
         let mut table = Rebuilding::new(Ranges::new(2, MOST_HOLES));
-        for payers in [0..50, 50..100] {
-            table.handle_claims(payers.map(|payer| (key(payer), Offset(0), range(1, 2))).collect());
+        for payers in [0..50, 50..20_000] {
+            payers.for_each(|payer| table.handle_claim((key(payer), Offset(0), range(1, 2))));
             table.handle_slice(Slice::decode_all(&bytes, 4).unwrap().remove(0));
         }
-        assert_eq!(table.finish().accounts(), 100);
+        assert_eq!(table.finish(2).accounts(), 20_000);
     }
 }
 
@@ -170,12 +170,12 @@ proptest! {
             let is_free = !set.overlaps(&terms.range());
             prop_assert_eq!(ranges.claim(key(payer), &terms).is_ok(), is_free);
             if action == 0 {
-                ranges.restore(key(payer), floor, terms.range());
+                ranges.add(key(payer), &[Range::below(floor), terms.range()]);
             }
             if is_free || action == 0 {
                 set.insert(Range::below(floor));
                 set.insert(terms.range());
-                replayed.handle_claims(vec![(key(payer), floor, terms.range())]);
+                replayed.handle_claim((key(payer), floor, terms.range()));
             }
             if action == 11 {
                 replayed.handle_slice(Slice::decode_all(&save(&ranges), 1).unwrap().remove(0));
@@ -186,7 +186,7 @@ proptest! {
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
         let restarted = restore(2, &save(&ranges)).unwrap();
-        for table in [ranges, replayed.finish(), restarted] {
+        for table in [ranges, replayed.finish(2), restarted] {
             prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }
     }
