@@ -58,7 +58,10 @@ were spoilt for good, **on a sound disk**. fjall holds writes back when merges l
 byte: there were 268. At the real sizes that takes 4 GiB of a bank's writes with no merge finished. An archive, which merges at the lowest
 priority, and the audit's tables were open to it too. Now whoever finds 64 runs merges them itself before it ingests (`store::make_room_to_ingest`).
 
-**Left.** A whole folder put back from an old copy is consistent, so a till cannot notice it. A block is checked only when it is
+**Left.** A whole folder put back from an old copy is consistent, so [only its caller can tell](old-copies.md). A block is checked only when it is
 read or merged. Power cuts are tested through the real programs, but none of those runs is long enough to reach a checkpoint; a
-small writer that has one every few writes is cut 60 times instead. Books and tills in the earlier layout are refused, not converted. fjall does not say why a
-merge failed, so one that fails on a full disk is taken for damage, and costs an archive a rebuild.
+small writer that has one every few writes is cut 60 times instead. Books and tills in the earlier layout are refused, not converted.
+
+**A merge that fails.** fjall does not say why, so at first one that failed on a full disk was taken for damage, and cost an archive a rebuild. Asking how much room is left would
+not do, since a merge needs more than any fixed margin. So whoever hears of the failure runs each keyspace's merge again itself, and gets the real error. Both causes are tested, the full
+disk on a real file system.

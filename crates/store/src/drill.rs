@@ -1,7 +1,9 @@
-//! A folder's files, kept so that tests and fuzz targets can write them back with damage.
+//! A folder's files, kept so that tests and fuzz targets can write them back with damage, and a disk to fill.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 /// A file, a kind of damage, a position in the file, and a value.
 pub type Damage = (u8, u8, u16, u16);
@@ -89,4 +91,65 @@ impl Snapshot {
 /// A temporary folder, in memory where the system has a place for that: a drill syncs thousands of times.
 pub fn scratch() -> tempfile::TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
+}
+
+/// A file system of 64 MiB, which can really be filled.
+#[derive(Debug)]
+pub struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    /// Runs the calling test again in a mount namespace of its own, where this gives the disk. Here it gives `None` once
+    /// that run has passed, or if the system allows no such namespace.
+    pub fn for_this_test() -> Option<Self> {
+        const FOLDER: &str = "TALLYLINE_SMALL_DISK";
+        if let Some(folder) = std::env::var_os(FOLDER) {
+            return Some(Self(folder.into()));
+        }
+        let (folder, thread) = (scratch(), std::thread::current());
+        let mounted = || {
+            let script = format!(r#"mount -t tmpfs -o size=64m tmpfs "${FOLDER}" && exec "$@""#);
+            let mut command = Command::new("unshare");
+            command.args(["--user", "--map-root-user", "--mount", "sh", "-c", &script, "sh"]);
+            command.env(FOLDER, folder.path());
+            command
+        };
+        if !mounted().arg("true").status().is_ok_and(|status| status.success()) {
+            eprintln!("skipped: a full disk needs user namespaces");
+            return None;
+        }
+        let test = [thread.name().expect("a test's thread has its name"), "--exact"];
+        let run = mounted().arg(std::env::current_exe().unwrap()).args(test).output().unwrap();
+        let report = String::from_utf8_lossy(&run.stdout);
+        assert!(run.status.success() && report.contains(" 1 passed"), "{report}");
+        None
+    }
+
+    /// Where it is mounted.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Takes all the room but for `spare` bytes, and what files had set aside past their ends.
+    pub fn fill(&self, spare: u64) {
+        let mut folders = vec![self.0.clone()];
+        while let Some(path) = folders.pop() {
+            match path.metadata() {
+                Ok(found) if found.is_dir() => {
+                    folders.extend(fs::read_dir(path).unwrap().map(|it| it.unwrap().path()))
+                }
+                Ok(found) if found.len() > 0 => {
+                    fs::File::options().write(true).open(path).unwrap().set_len(found.len()).unwrap();
+                }
+                _ => {}
+            }
+        }
+        let mut ballast = fs::File::create(self.0.join("ballast")).unwrap();
+        while ballast.write_all(&[0; 4096]).is_ok() {}
+        ballast.set_len(ballast.metadata().unwrap().len().saturating_sub(spare)).unwrap();
+    }
+
+    /// Gives the room back.
+    pub fn make_room(&self) {
+        fs::remove_file(self.0.join("ballast")).unwrap();
+    }
 }

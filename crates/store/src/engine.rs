@@ -38,7 +38,7 @@ pub fn find_damage(folder: &Path) -> io::Result<Option<PathBuf>> {
 pub fn is_damage(error: &fjall::Error) -> bool {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(lsm_tree::Error::Io(error)) => is_damage_io(error),
-        error => !matches!(error, fjall::Error::Locked),
+        error => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
     }
 }
 

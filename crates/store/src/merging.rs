@@ -18,11 +18,27 @@ const KEEP_ALL: u64 = 0;
 pub fn make_room_to_ingest(database: &Database, keyspace: &Keyspace) -> fjall::Result<()> {
     loop {
         // Only this tells of a merge that failed, after which the worker makes no more.
-        database.persist(PersistMode::Buffer)?;
+        match database.persist(PersistMode::Buffer) {
+            Err(fjall::Error::Poisoned) => return merge_each(database).and(Err(fjall::Error::Poisoned)),
+            checked => checked?,
+        }
         if keyspace.tree.l0_run_count() < MAX_RUNS {
             return Ok(());
         }
-        keyspace.tree.compact(keyspace.config.compaction_strategy.clone(), KEEP_ALL)?;
+        merge(keyspace)?;
         sleep(POLL);
     }
+}
+
+/// fjall does not say which merge failed or why, and a damaged file needs another cure than a full disk. So it is tried
+/// again here. If it now succeeds, the files are good.
+fn merge_each(database: &Database) -> fjall::Result<()> {
+    database
+        .list_keyspace_names()
+        .iter()
+        .try_for_each(|name| merge(&database.keyspace(name, Default::default)?))
+}
+
+fn merge(keyspace: &Keyspace) -> fjall::Result<()> {
+    Ok(keyspace.tree.compact(keyspace.config.compaction_strategy.clone(), KEEP_ALL)?)
 }

@@ -41,7 +41,7 @@ impl From<fjall::Error> for TablesError {
         match error {
             fjall::Error::Locked => Self::InUse,
             fjall::Error::Poisoned => {
-                Self::Damaged("its files could not be merged, unless the disk is full".into())
+                Self::Disk("a merge failed, but its files are good; was the disk full?".into())
             }
             error if is_damage(&error) => Self::Damaged(format!("a table does not read back ({error})")),
             error => Self::Disk(error.into()),
