@@ -82,6 +82,6 @@ on the threads that already read ahead, should mend it. That is not done.
 - Refilling fails if the validator has been refusing for so long that even its highest holes are over 100,000 payments old. The wallet does not search its log for them.
 - At the limit, P4 can still be missed, as above. Payees then wait far longer: only one validator stamps a refill, and readers ration such bodies. In that run two readers fell 7 s behind, and ended without some 13,500 payments each; the archive took 24 s more.
 - A liar can name a hole that is not there, and so use up a wallet's refills. Not tried.
-- An archive re-sends stuck payments, but does not fill holes as a reader does. The TypeScript wallet refills only confirmed payments.
+- An archive fills holes by the same code and budgets as a reader, but from its whole history. The TypeScript wallet refills only confirmed payments.
 - Holes lengthen the checkpoint, and so a restart. With an hour's holes it is 1,087 MB and not 308, and took 33 s to load on a very busy machine, against 2 or 3. The 10 s for a restart will not hold then.
 - The fleet signs ahead and never raises a floor. That differs from a wallet only in runs of over an hour.

@@ -30,6 +30,7 @@ mod follow;
 mod haste;
 mod line;
 mod options;
+mod refill;
 mod shell;
 mod view;
 
@@ -38,6 +39,7 @@ pub use follow::{Followed, Follower, Progress};
 pub use haste::Haste;
 pub use line::Line;
 pub use options::{Begin, Options};
+pub use refill::{Refill, Refills};
 pub use shell::{ArchiveSeals, Links, Reader};
 pub use view::{Death, Recollection, State, Status, View};
 

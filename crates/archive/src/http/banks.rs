@@ -62,6 +62,6 @@ pub(super) async fn positions(State(desk): State<Desk>) -> Answer<Json<Positions
         received: totals.received,
         net: totals.received.cast_signed() - totals.paid.cast_signed(),
     });
-    let (caught_up_to, horizon) = (summary.caught_up_to(network.quorum()), summary.horizon());
+    let (caught_up_to, horizon) = (summary.caught_up_to(network.quorum()), summary.horizon(network.quorum()));
     Ok(Json(Positions { caught_up_to, horizon, banks: banks.collect() }))
 }

@@ -106,7 +106,7 @@ impl<'a> Inquiry<'a> {
             heads: summary.head_times(),
             whole_since: summary.validators.iter().map(|standing| standing.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
-            horizon: summary.horizon(),
+            horizon: summary.horizon(quorum),
             parcels: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
             bundles: Cache(BTreeMap::new()),
@@ -188,7 +188,7 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Whether a vote of this validator for these terms cannot lie in a hole of its log.
-    fn saw_all(&self, validator: ValidatorIndex, terms: &Terms) -> bool {
+    pub fn saw_all(&self, validator: ValidatorIndex, terms: &Terms) -> bool {
         self.whole_since[validator.as_usize()].is_none_or(|since| since + MAX_ISSUED_AHEAD < terms.issued_at)
     }
 

@@ -90,9 +90,11 @@ impl Summary {
         *self.head_times().select_nth_unstable(quorum.validators() - quorum.size()).1
     }
 
-    /// The latest `issued_at` that a payment with a vote in a skipped part of some log can have.
-    pub fn horizon(&self) -> Option<Timestamp> {
-        Some(self.validators.iter().filter_map(|standing| standing.whole_since).max()? + MAX_ISSUED_AHEAD)
+    /// The latest `issued_at` of a payment that may have votes in skipped parts of more than β logs. Any later one that is
+    /// confirmed has honest votes here, and liars alone can neither set this nor put it past an honest validator's hole.
+    pub fn horizon(&self, quorum: Quorum) -> Option<Timestamp> {
+        let mut holes: Vec<_> = self.validators.iter().map(|standing| standing.whole_since).collect();
+        Some((*holes.select_nth_unstable(quorum.validators() - 1 - quorum.byzantine()).1)? + MAX_ISSUED_AHEAD)
     }
 
     /// Whether the log of a verified vote has gone on past a hole that may hold it.

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, Evidence, Payment, PaymentVote, Receipt, ValidatorIndex};
+use tallyline_protocol::{
+    Bundle, BundleRoot, Evidence, Payment, PaymentId, PaymentVote, Receipt, ValidatorIndex,
+};
 use tallyline_service::api::archive::State;
 use tokio::sync::mpsc;
 
@@ -50,6 +52,7 @@ struct Examination<'a> {
     evidence: Vec<Evidence>,
     stuck: Vec<Payment>,
     silent: BTreeSet<ValidatorIndex>,
+    in_doubt: Option<PaymentId>,
 }
 
 impl Writer {
@@ -72,11 +75,22 @@ impl Writer {
     /// Examines the next bundle that is due, and says whether there was one. What is stuck goes to `outbox` if that has
     /// room. Otherwise it is owed, and goes as soon as there is: the docket's backoff would leave the outbox idle.
     pub fn examine_next(&mut self, now: Duration, outbox: &mpsc::Sender<Resend>) -> Result<bool> {
-        let room = outbox.try_reserve().ok();
+        let mut room = outbox.try_reserve().ok();
+        // Ahead of what is owed, which may be stuck for want of it.
+        if room.is_some()
+            && let Some((refill, room)) =
+                self.poll_refill(now)?.and_then(|refill| Some((refill, room.take()?)))
+        {
+            room.send(refill);
+            return Ok(true);
+        }
         let Some(due) = self.poll_due(now, room.is_some())? else { return Ok(false) };
         let bundle = due.bundle;
         match (self.examine(due)?, room) {
-            (Some(resend), Some(room)) => room.send(resend),
+            (Some(resend), Some(room)) => {
+                self.holes.handle_resend(&resend.bundle);
+                room.send(resend);
+            }
             (Some(_), None) => self.resending.owe(bundle),
             (None, _) => {}
         }
@@ -119,10 +133,12 @@ impl Writer {
             evidence: Vec::new(),
             stuck: Vec::new(),
             silent: BTreeSet::new(),
+            in_doubt: None,
         };
         examination.run(only.as_ref())?;
         let mut resend = examination.resend()?;
-        let Examination { outcome, evidence, may_be_final, .. } = examination;
+        let Examination { outcome, evidence, may_be_final, in_doubt, .. } = examination;
+        self.indexer.doubts.handle_examined(bundle, in_doubt, only.is_none());
         if Resending::is_early(waited) && may_be_final > 0 {
             let payments = resend.as_ref().map_or(may_be_final, |resend| resend.bundle.ids().len());
             let is_admitted = self.resending.haste.admit(payments);
@@ -136,6 +152,7 @@ impl Writer {
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
             if holdings.index.tally(bundle, |tally| tally.open().next().is_none())? {
                 self.indexer.docket.close(bundle);
+                self.indexer.doubts.clear(bundle);
             }
         }
         Ok(resend)
@@ -267,9 +284,13 @@ impl Examination<'_> {
             self.resending.is_missed_by(validator, self.waited)
                 || (may_be_final && self.passed_by.contains(&validator))
         };
-        let mut silent = (dossier.undecided(opposition, self.inquiry.quorum).into_iter())
-            .filter(|&validator| votes > 0 && is_missed(validator))
-            .peekable();
+        let undecided = dossier.undecided(opposition, self.inquiry.quorum);
+        let skipped = undecided.iter().filter(|&&it| !self.inquiry.saw_all(it, &dossier.payment.terms));
+        if votes + skipped.count() >= self.inquiry.quorum.size() {
+            self.in_doubt = Some(dossier.id);
+        }
+        let mut silent =
+            (undecided.into_iter()).filter(|&validator| votes > 0 && is_missed(validator)).peekable();
         if silent.peek().is_some() {
             self.stuck.push(dossier.payment);
             self.silent.extend(silent);

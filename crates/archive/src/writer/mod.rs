@@ -5,9 +5,13 @@
 //! those votes can reach α; and a payment that is announced any other way is marked, by the same journal entry, in
 //! every held bundle that has some of those α votes. The rest are left to [`Writer::examine`].
 
+mod doubts;
 mod examine;
 #[cfg(test)]
 mod hedging;
+mod holes;
+#[cfg(test)]
+mod incomplete;
 mod recover;
 mod resend;
 #[cfg(test)]
@@ -26,6 +30,8 @@ use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
+use self::doubts::Doubts;
+use self::holes::Holes;
 use self::resend::Resending;
 use crate::address::{Address, Bitmap};
 use crate::background;
@@ -44,6 +50,7 @@ pub(crate) struct Writer {
     appender: Appender,
     indexer: Indexer,
     resending: Resending,
+    holes: Holes,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
@@ -51,6 +58,7 @@ struct Indexer {
     holdings: Arc<Holdings>,
     docket: Docket,
     splits: Splits,
+    doubts: Doubts,
     /// Bundles whose tally has changed, or that have gained a copy, since the docket was last told.
     touched: BTreeSet<Address>,
     folder: PathBuf,
@@ -75,6 +83,7 @@ impl Writer {
                     self.resending.handle_record(record, now);
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
                 }
+                Followed::Answer(validator, answer) => self.holes.handle_answer(*validator, answer),
                 _ => {}
             }
         }
@@ -210,6 +219,7 @@ impl Indexer {
                     self.docket.handle_stamp(bundle, now);
                 } else {
                     self.docket.close(bundle);
+                    self.doubts.clear(bundle);
                 }
             })?;
         }

@@ -42,6 +42,7 @@ impl Writer {
             holdings: holdings.clone(),
             docket: Docket::new(tuning.open_bundles),
             splits: Splits::default(),
+            doubts: Default::default(),
             touched: BTreeSet::new(),
             folder: folder.to_owned(),
             checkpoint_bytes: tuning.checkpoint_kib.max(1) << 10,
@@ -60,7 +61,7 @@ impl Writer {
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: holdings.network.id(), run: rand::random() };
         let resending = Resending::new(holdings.network.quorum());
-        let mut writer = Self { holdings, appender, indexer, resending };
+        let mut writer = Self { holdings, appender, indexer, resending, holes: Default::default() };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

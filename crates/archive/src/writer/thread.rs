@@ -51,6 +51,7 @@ impl Writer {
                 rest_until = Instant::now() + began.elapsed();
             }
             vitals.open_bundles.set(self.indexer.docket.len() as i64);
+            vitals.bundles_in_doubt.set(self.indexer.doubts.len() as i64);
             vitals.docket_lag_ms.set(self.indexer.docket.lag(started.elapsed()).as_millis() as i64);
             self.checkpoint_if_due()?;
         }

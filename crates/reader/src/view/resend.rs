@@ -13,9 +13,8 @@ use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Timestamp, Valid
 use super::View;
 use super::entry::Reply;
 use super::memory::{EntryKey, TallyKey};
-use super::refill::Refills;
-use crate::Haste;
 use crate::budget::Budget;
+use crate::{Haste, Refills};
 
 /// The wait doubles this many times.
 const MAX_DOUBLINGS: u32 = 3;

@@ -16,8 +16,9 @@ pub struct Status {
     /// It holds a quorum of validators' logs up to this time.
     #[schema(value_type = u64)]
     pub caught_up_to: Timestamp,
-    /// Null unless part of some log is lost. Otherwise payments issued at or before this time may be missing from any
-    /// answer, or lack votes, whatever `caught_up_to` and `past_perfect` say.
+    /// Null unless parts of more than β logs are lost. Otherwise payments issued at or before this time may be missing from
+    /// any answer, whatever `caught_up_to` and `past_perfect` say. A later one that is confirmed is at least shown as
+    /// unsettled, though it may lack the votes of logs that have a `whole_since`.
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
     /// No payment above the horizon that it has not seen can be confirmed with a timestamp below this.

@@ -1,0 +1,141 @@
+//! Payments whose quorum the logs do not show: votes that liars hide, and votes in parts that were skipped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{Answer, Refusal};
+use tallyline_protocol::{
+    Bundle, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
+};
+use tallyline_reader::Followed;
+use tallyline_store::MemoryDisk;
+
+use super::{Resend, Writer};
+use crate::config::Tuning;
+use crate::query::Inquiry;
+
+/// Six validators, of which five confirm and one may lie.
+struct Stage {
+    sample: Sample,
+    writer: Writer,
+    logs: Vec<Option<Record>>,
+    now: Duration,
+    _folder: tempfile::TempDir,
+}
+
+impl Stage {
+    fn new() -> Self {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
+        let writer = Writer::open(network, disk, folder.path(), Tuning::default()).unwrap();
+        Self { sample, writer, logs: vec![None; 6], now: Duration::ZERO, _folder: folder }
+    }
+
+    fn sign(&mut self, validator: u16, time: Timestamp, stamps: Vec<Stamp>) -> Followed {
+        let last = &mut self.logs[usize::from(validator)];
+        let record = self.sample.record(validator, last.as_ref(), time, stamps);
+        Followed::Record(Arc::new(last.insert(record).clone().verify(&self.sample.network).unwrap()))
+    }
+
+    fn stamp(&mut self, validators: impl IntoIterator<Item = u16>, payments: &[Payment]) {
+        let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
+        for validator in validators {
+            let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+            let record = self.sign(validator, Sample::EPOCH + self.now, vec![stamp]);
+            self.writer.take(&[Followed::Bundle(bundle.clone()), record], self.now).unwrap();
+        }
+    }
+
+    /// A log goes on at `time`, after a record that the archive never gets.
+    fn skip(&mut self, validator: u16, time: Timestamp) {
+        let [_, record] = [(); 2].map(|()| self.sign(validator, time, Vec::new()));
+        self.writer.take(&[record], self.now).unwrap();
+    }
+
+    /// What the archive sends after a minute, in which every validator is heard from.
+    fn wait(&mut self) -> Vec<Resend> {
+        self.now += Duration::from_secs(60);
+        let heartbeats: Vec<_> =
+            (0..6).map(|it| self.sign(it, Sample::EPOCH + self.now, Vec::new())).collect();
+        self.writer.take(&heartbeats, self.now).unwrap();
+        self.sent()
+    }
+
+    fn sent(&mut self) -> Vec<Resend> {
+        let (outbox, mut sent) = tokio::sync::mpsc::channel(4096);
+        while self.writer.examine_next(self.now, &outbox).unwrap() {}
+        std::iter::from_fn(|| sent.try_recv().ok()).collect()
+    }
+
+    fn refuse(&mut self, validator: u16, resend: &Resend, holes: &[(u64, u64)]) -> Vec<Resend> {
+        let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
+        let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
+        let answer = Answer { bundle: resend.bundle.root(), vote: None, earlier: Vec::new(), refusals };
+        self.writer.take(&[Followed::Answer(ValidatorIndex(validator), Box::new(answer))], self.now).unwrap();
+        self.sent()
+    }
+
+    fn horizon(&self) -> Option<Timestamp> {
+        Inquiry::new(&self.writer.holdings).horizon
+    }
+
+    fn confirmed(&self) -> u64 {
+        self.writer.holdings.summary.read().confirmed
+    }
+}
+
+#[test]
+fn a_validator_that_refuses_a_stuck_payment_has_its_holes_filled_with_confirmed_ones() {
+    let mut stage = Stage::new();
+    let line: Vec<_> = (0..7).map(|offset| stage.sample.payment(0, 1, offset, 1)).collect();
+    stage.stamp(0..6, &[line[0], line[3]]);
+    stage.stamp(0..5, &[line[2], line[1], stage.sample.payment(2, 1, 1, 1)]);
+    stage.stamp(0..2, &[line[4]]);
+    // Validator 4 gave the payer its vote, and logs none.
+    stage.stamp(0..4, &[line[6]]);
+    let resend = stage.wait().into_iter().find(|it| it.bundle.payments() == [line[6]]).unwrap();
+
+    let refill = stage.refuse(5, &resend, &[(4, 6), (1, 3)]).pop().expect("nothing was sent");
+    assert_eq!((refill.bundle.payments(), refill.validators), (&line[1..3], [ValidatorIndex(5)].into()));
+    stage.stamp([5], &line[1..3]);
+    assert!(stage.wait().iter().any(|again| again.bundle.root() == resend.bundle.root()));
+    stage.stamp([5], &[line[6]]);
+    assert_eq!(stage.confirmed(), 6);
+}
+
+#[test]
+fn a_liar_that_asks_for_refills_without_end_gets_few_and_uses_up_nobody_elses() {
+    let mut stage = Stage::new();
+    stage.stamp(0..5, &[stage.sample.payment(0, 1, 0, 1)]);
+    stage.stamp(0..4, &[stage.sample.payment(0, 1, 2, 1)]);
+    let resend = stage.wait().pop().unwrap();
+    let refills: usize = (0..1000).map(|_| stage.refuse(4, &resend, &[(0, 1)]).len()).sum();
+    assert!((1..=256).contains(&refills), "{refills}");
+    assert_eq!(stage.refuse(5, &resend, &[(0, 1)]).len(), 1);
+}
+
+#[test]
+fn a_liar_can_neither_give_an_archive_a_horizon_nor_move_it() {
+    let mut stage = Stage::new();
+    let [early, late, far] = [1, 2, 1_000_000].map(|seconds| Sample::EPOCH + Duration::from_secs(seconds));
+    stage.skip(0, far);
+    assert_eq!(stage.horizon(), None);
+    stage.skip(1, early);
+    assert_eq!(stage.horizon(), Some(early + MAX_ISSUED_AHEAD));
+    stage.skip(2, late);
+    stage.skip(0, Timestamp(u64::MAX));
+    assert_eq!(stage.horizon(), Some(late + MAX_ISSUED_AHEAD));
+}
+
+#[test]
+fn a_payment_that_lacks_only_a_skipped_vote_is_re_sent_and_in_doubt_until_it_confirms() {
+    let mut stage = Stage::new();
+    let [short, hopeless] = [0, 2].map(|payer| stage.sample.payment(payer, 1, 0, 1));
+    stage.skip(4, Sample::EPOCH);
+    stage.stamp(0..4, &[short]);
+    stage.stamp(0..3, &[hopeless]);
+    assert_eq!((stage.wait().len(), stage.writer.indexer.doubts.len()), (2, 1));
+    stage.stamp([5], &[short]);
+    assert_eq!((stage.confirmed(), stage.writer.indexer.doubts.len()), (1, 0));
+}
