@@ -68,6 +68,8 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Banks, audit and settlement
 
 - [The bank's ledger](bank-ledger.md): crediting exactly once from archives that may lie.
+- [Old copies](old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills.
+- [An archive's horizon](archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
 - [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.
 - [The audit](audit.md): copy first, then compute, so that every source gives one digest.

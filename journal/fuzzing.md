@@ -41,7 +41,7 @@ machine, with no finding in that last run.
 | `purse_entries` | Any entries in a purse's log | 78,810 |
 | `wallet_files`, `bank_files` | Flipped, zeroed, cut and missing files of a purse, a till and a bank | 42, 19 |
 
-The findings were all in how fjall takes damage, and are tests in `crates/bank/tests/service.rs` and `crates/wallet/tests/liars.rs`:
+The findings were all in how fjall takes damage, and are tests in `crates/bank/tests/service.rs` and `crates/wallet/tests/liars`:
 
 - **A keyspace that lacks one file is deleted, and made again empty.** Losing the sums loses deposits, and losing the names of
   credits would count them twice. A bank and a till now refuse to start.

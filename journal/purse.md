@@ -17,7 +17,7 @@ highest floor among them, and treats every one as pending. The ordinary machiner
 an archive's "confirmed" would be quicker, but the floor would then pass over money on an archive's word. A range that
 no archive knows is shown as unclaimed, and the payer gets it back with a cancel. An archive can still leave out the
 newest payment. The wallet's next one then dies, with a proof that shows the rival, and the wallet restores itself
-again before it signs anything more. A restore goes back at most 100,000 payments.
+again before it signs anything more. That [is not enough for an old copy](old-copies.md). A restore goes back at most 100,000 payments.
 
 **A cancel needs no archive.** Its receipt is already a proof of death for the payment that it beat.
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::Amount;
 use tallyline_service::load_network;
-use tallyline_wallet::{Till, Wallet};
+use tallyline_wallet::{Mark, Till, Wallet};
 
 const PRICE: Amount = Amount(350);
 
@@ -25,8 +25,8 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let network = Arc::new(load_network(devnet.join("network.toml"))?);
     let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
 
-    // A real till saves each taking's number with the sale, and opens at the next one.
-    let mut till = Till::open(devnet.join("wallets/bob/till"), network, bob, 0)?;
+    // A real till saves each taking's mark with the sale, and opens at the last one.
+    let mut till = Till::open(devnet.join("wallets/bob/till"), network, bob, Mark::START)?;
     loop {
         let taking = till.next().await?;
         let terms = taking.paid.receipt.payment().terms;

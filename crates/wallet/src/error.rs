@@ -7,7 +7,7 @@ use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
 use tallyline_store::TablesError;
 
-use crate::Declined;
+use crate::{Declined, Mark};
 
 /// Why a wallet or a till could not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +49,12 @@ pub enum Error {
         "the till is in an earlier version's layout, and was left as it is; move it aside. A new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
     )]
     EarlierTill,
+    #[error(
+        "the till does not have the takings that led to {0}, so its folder is new, or an old copy; it gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
+    )]
+    OtherTill(Mark),
+    #[error("the till could not save a payment; open it again, and it gets that payment again")]
+    TillStopped,
 }
 
 impl From<tallyline_store::Error> for Error {

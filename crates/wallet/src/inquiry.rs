@@ -19,6 +19,8 @@ use crate::{Error, Fate};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const PAGE: u32 = 500;
+/// A payment that sits in several bundles takes a place in a page for each.
+const GLIMPSE: u32 = 8;
 /// A page may be empty without being the last, so a liar could otherwise go on for ever.
 const MAX_PAGES: usize = 2 * MAX_SETTLED / PAGE as usize;
 
@@ -93,6 +95,27 @@ impl Inquirer {
         Ok(found.ok_or(failure)?.into_values().collect())
     }
 
+    /// The account's few highest payments, from the archives that answer within `patience`.
+    pub async fn glimpse(&self, account: &Account, patience: Duration) -> Vec<Payment> {
+        let query = HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(GLIMPSE) };
+        let pages = self.archives().into_iter().map(|archive| self.page(archive, account, &query, patience));
+        let found = join_all(pages).await.into_iter().flatten().flat_map(|(payments, _)| payments);
+        found.map(|(_, payment)| payment).collect()
+    }
+
+    /// A page of history, verified, and the cursor of the next.
+    async fn page(
+        &self,
+        archive: &str,
+        account: &Account,
+        query: &HistoryQuery,
+        patience: Duration,
+    ) -> Result<(Vec<(PaymentId, Payment)>, Option<String>), CallError> {
+        let request = self.http().await?.get(format!("{archive}/v1/accounts/{account}/payments"));
+        let page: History = call(request.query(query), patience).await?;
+        Ok((self.verify_page(account, &page.payments)?, page.next))
+    }
+
     async fn history_at(
         &self,
         archive: &str,
@@ -102,13 +125,11 @@ impl Inquirer {
             HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(PAGE) };
         let (mut found, mut floor) = (Vec::new(), Offset(0));
         for _ in 0..MAX_PAGES {
-            let request = self.http().await?.get(format!("{archive}/v1/accounts/{account}/payments"));
-            let page: History = call(request.query(&query), PATIENCE).await?;
-            let payments = self.verify_page(account, &page.payments)?;
+            let (payments, next) = self.page(archive, account, &query, PATIENCE).await?;
             floor = payments.iter().map(|(_, payment)| payment.terms.floor).fold(floor, Offset::max);
             let reached_floor = payments.last().is_some_and(|(_, last)| last.terms.range().end <= floor);
             found.extend(payments);
-            query.cursor = page.next;
+            query.cursor = next;
             if reached_floor || query.cursor.is_none() || found.len() >= MAX_SETTLED {
                 break;
             }

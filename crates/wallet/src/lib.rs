@@ -25,5 +25,5 @@ pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Misfit, Paid, Purse, State};
 pub use refill::{REFILL_PAUSE, to_refill};
-pub use till::{Events, Taking, Till};
+pub use till::{BadMark, Events, Mark, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};

@@ -18,7 +18,7 @@ const { publicKey } = SecretKey.generate();
 const account = accountOf(1, publicKey);
 console.log(`pay ${PRICE} to ${account}`);
 
-// A real till also saves each taking's number with the sale, and starts `from` the next.
+// A real till also saves each taking's mark with the sale, and starts `from` the last one.
 const journal = await FileJournal.open(`${devnet}/wallets/till-${publicKey}`);
 for await (const { id, payment } of watchIncoming({ network, account, journal })) {
   if (new TextDecoder().decode(payment.terms.reference) === bill && payment.terms.amount >= PRICE) {

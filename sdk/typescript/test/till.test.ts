@@ -48,6 +48,25 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(takings(payee, 3, { from: 3, signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
   });
 
+  test("refuses a journal that does not lead to its caller's mark", async (t) => {
+    const [wallet, account] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const paid = await Promise.all([1n, 2n, 3n].map((amount) => wallet.pay({ payee: account, amount })));
+    const next = async (name: string, order: number[], from: string | number) => {
+      const proofs = order.map((at) => base64.encode(paid[at]?.proof ?? new Uint8Array()));
+      const events = proofs.map((proof) => `data: ${JSON.stringify({ cursor: "x", proof })}\n\n`);
+      const archives = [await liar(t, (response) => response.write(events.join("")))];
+      const journal = await devnet.journal(`${account}-${name}`);
+      const options = { network: devnet.network, account, journal, archives, from };
+      for await (const taking of watchIncoming(options)) return taking;
+      throw new Error("the till ended");
+    };
+    const { mark } = await next("original", [0, 1], (await next("original", [0], 0)).mark);
+    for (const from of [mark, 2]) await rejects(next("other", [2, 1, 0], from), { code: "other_till" });
+    for (const from of [0, 1]) await next("other", [2, 1, 0], from);
+    await rejects(next("other", [2, 1, 0], mark), { code: "other_till" });
+    equal((await next("original", [2, 1, 0], mark)).id, paid[2]?.id);
+  });
+
   test("believes no replayed, damaged or foreign receipt", async (t) => {
     const [wallet, payee] = [await devnet.wallet(await devnet.customer()), stranger()];
     const pay = async (payee: string, amount: bigint) => (await wallet.pay({ payee, amount })).proof;

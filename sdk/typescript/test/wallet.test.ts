@@ -50,6 +50,21 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await reopened.balance(), 900n);
   });
 
+  test("does not pay a bill again from an old copy of its journal", async () => {
+    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+    const wallet = await devnet.wallet(key);
+    // Never sent, so the copy's next range is free, and no rival would give the game away.
+    await wallet.prepare(bill(5n));
+    const { id } = await wallet.pay(rent);
+    for (const index of [0, 1]) {
+      const ask = () => call(devnet.node("archive", index).http, `/v1/payments/${id}`).catch(() => null);
+      await eventually("the archive has it", ask);
+    }
+    const journal = await devnet.journal(`${key.publicKey}-old`);
+    const old = await devnet.wallet(key, { journal, archivePatienceMs: PATIENCE_MS });
+    equal((await old.pay(rent)).id, id);
+  });
+
   test("sends nothing that it could not save", async (t) => {
     const sent: string[] = [];
     const journal: Journal = {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, RefundProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Fate, Held, Till, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Fate, Held, Mark, Till, Wallet, WalletOptions};
 
 use super::pay::wait;
 use crate::exit::Usage;
@@ -64,9 +64,10 @@ pub enum Args {
     Watch {
         #[command(flatten)]
         common: Common,
-        /// The number of the first payment to print
-        #[arg(long, default_value_t = 0)]
-        start: u64,
+        /// The `mark` of the last payment that was acted on, or just the number of the first to print. With a mark, any
+        /// old copy of the folder is refused
+        #[arg(long, default_value = "0")]
+        start: Mark,
         /// Exit after printing this many
         #[arg(long)]
         count: Option<u64>,
@@ -185,7 +186,7 @@ async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {
     }
 }
 
-async fn watch(common: &Common, start: u64, count: Option<u64>) -> Result<()> {
+async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
     let folder = common.place.folder();
     let mut till =
         Till::open(folder.join("till"), common.place.network()?, Wallet::account_in(&folder)?, start)?;
@@ -194,6 +195,7 @@ async fn watch(common: &Common, start: u64, count: Option<u64>) -> Result<()> {
         let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
         let mut json = describe(id, terms);
         json["number"] = taking.number.into();
+        json["mark"] = taking.mark.to_string().into();
         json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
         let (number, amount, payer, purpose) = (taking.number, terms.amount, terms.payer, purpose(terms));
         common.print(

@@ -4,9 +4,8 @@
 //! reports anything that rests on them. So after a crash the purse knows every payment that can have left it,
 //! never gives one range to two bills, and sends the same bytes again.
 //!
-//! A purse that was lost or rolled back cannot know that. It can do no worse than sign a rival to its own
-//! payment, of which one at most is confirmed; and on meeting a rival that it did not know, it stops paying
-//! until it has been restored.
+//! A purse that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
+//! a payment that it does not know, it signs nothing until it has been restored.
 
 mod entry;
 mod floor;
@@ -94,6 +93,13 @@ impl Purse {
         self.record(Entry::Whole(true), None);
     }
 
+    /// Some valid payments of this account that an archive knows. If one is news, there may be more.
+    pub fn handle_glimpse(&mut self, payments: &[Payment]) {
+        if self.whole && payments.iter().any(|payment| self.is_news(payment)) {
+            self.record(Entry::Whole(false), None);
+        }
+    }
+
     /// A payment's end, already verified.
     pub fn handle_fate(&mut self, now: Timestamp, fate: Fate) {
         match fate {
@@ -176,13 +182,17 @@ impl Purse {
 
     /// Takes on a payment that this key signed elsewhere. Returns whether it was news.
     fn adopt(&mut self, payment: Payment) -> bool {
-        let is_news = payment.terms.payer == self.account()
-            && !self.held.contains_key(&payment.id(&self.network))
-            && self.closed.missing(payment.terms.range()).next().is_some();
+        let is_news = self.is_news(&payment);
         if is_news {
             self.record(Entry::Added(Box::new(payment)), None);
         }
         is_news
+    }
+
+    fn is_news(&self, payment: &Payment) -> bool {
+        payment.terms.payer == self.account()
+            && !self.held.contains_key(&payment.id(&self.network))
+            && self.closed.missing(payment.terms.range()).next().is_some()
     }
 
     fn confirm(&mut self, now: Timestamp, paid: Paid) {

@@ -53,12 +53,12 @@ impl Purse {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Declined> {
-        if !self.whole {
-            return Err(Declined::NotWhole);
-        }
         if let Some(&id) = self.bills.get(&(payee, reference.as_bytes().to_vec())) {
             let same = self.held[&id].payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
+        }
+        if !self.whole {
+            return Err(Declined::NotWhole);
         }
         if payee == self.account() {
             return Err(Declined::ToSelf);

@@ -6,6 +6,7 @@
 
 mod drawer;
 mod events;
+mod mark;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use drawer::Drawer;
 pub use events::Events;
+pub use mark::{BadMark, Mark};
 use stream::{Arrival, Stream};
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
@@ -29,9 +31,11 @@ const MAX_UNSAVED: usize = 256;
 /// A payment received.
 #[derive(Clone, Debug)]
 pub struct Taking {
-    /// Its place in this till, from zero. Save it with whatever the payment bought, and open the till at the
-    /// next: then each payment is acted on exactly once, across crashes too.
+    /// Its place in this till, from zero.
     pub number: u64,
+    /// Save this with whatever the payment bought, and open the till at it: then each payment is acted on exactly once,
+    /// across crashes too, and an old copy of the till's folder is refused.
+    pub mark: Mark,
     /// The payment and its verified receipt.
     pub paid: Paid,
 }
@@ -39,20 +43,22 @@ pub struct Taking {
 /// Watches for payments to one account.
 pub struct Till {
     drawer: Drawer,
-    next: u64,
+    mark: Mark,
+    /// The streams have gone past what a failed write lost, so no later cursor may be saved.
+    has_failed: bool,
     arrivals: mpsc::Receiver<Arrival>,
     saving: Option<JoinHandle<Result<(), TablesError>>>,
     _streams: JoinSet<()>,
 }
 
 impl Till {
-    /// Opens or makes the till of `account` under `folder`. It reports takings from number `from` on, first
+    /// Opens or makes the till of `account` under `folder`. It reports the takings after `from`, first
     /// those that it has and then those that it missed while closed. Needs a Tokio runtime.
     pub fn open(
         folder: impl AsRef<Path>,
         network: Arc<Network>,
         account: Account,
-        from: u64,
+        from: impl Into<Mark>,
     ) -> Result<Self, Error> {
         if network.file().archives.is_empty() {
             return Err(Error::NoArchive);
@@ -63,6 +69,9 @@ impl Till {
                 TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
                 error => error.into(),
             })?;
+        let from = from.into();
+        let fits = |own: &Mark| from.digest.is_none() || *own == from;
+        let mark = drawer.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let mut streams = JoinSet::new();
@@ -71,20 +80,24 @@ impl Till {
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
             streams.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
         }
-        Ok(Self { drawer, next: from, arrivals, saving: None, _streams: streams })
+        Ok(Self { drawer, mark, has_failed: false, arrivals, saving: None, _streams: streams })
     }
 
     /// The next payment from someone else. Cancel-safe.
     pub async fn next(&mut self) -> Result<Taking, Error> {
+        if self.has_failed {
+            return Err(Error::TillStopped);
+        }
         loop {
             if let Some(saving) = &mut self.saving {
                 let saved = saving.await;
-                self.saving = None;
-                saved.map_err(|_| Error::Stopped)??;
+                (self.saving, self.has_failed) = (None, !matches!(saved, Ok(Ok(()))));
+                saved.map_err(|_| Error::TillStopped)??;
             }
-            if let Some(paid) = self.drawer.taking(self.next)? {
-                self.next += 1;
-                return Ok(Taking { number: self.next - 1, paid });
+            let number = self.mark.next;
+            if let Some(paid) = self.drawer.taking(number)? {
+                self.mark = self.mark.after(paid.confirmation.id());
+                return Ok(Taking { number, mark: self.mark, paid });
             }
             let mut arrivals = Vec::new();
             self.arrivals.recv_many(&mut arrivals, MAX_UNSAVED).await;

@@ -1,5 +1,6 @@
 //! A key, a durable purse and a courier, behind one handle.
 
+mod anchor;
 mod keeper;
 mod storage;
 
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use tallyline_protocol::{Account, Amount, BankIndex, Network, PaymentId, Reference, Retry, SecretKey, wire};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -33,6 +34,9 @@ pub struct Wallet {
     log: LogReader,
     saved: watch::Receiver<u64>,
     funds_patience: Duration,
+    archive_patience: Duration,
+    /// Set once the archives have been asked whether the purse is behind.
+    glimpsed: Arc<OnceCell<()>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
     _keeper: Arc<AbortOnDropHandle<()>>,
@@ -51,6 +55,9 @@ pub struct WalletOptions {
     pub lock_patience: Duration,
     /// How long a payment waits for money that the bank may be about to credit.
     pub funds_patience: Duration,
+    /// How long the first bill after opening waits for the archives to show a payment that the purse does not know. That is
+    /// the only sign of a disk that was put back from a snapshot. Zero does not ask.
+    pub archive_patience: Duration,
 }
 
 impl Default for WalletOptions {
@@ -61,6 +68,7 @@ impl Default for WalletOptions {
             resume: true,
             lock_patience: Duration::from_secs(10),
             funds_patience: Duration::from_secs(2),
+            archive_patience: Duration::from_millis(250),
         }
     }
 }
@@ -112,6 +120,8 @@ impl Wallet {
             log: log.reader(),
             saved,
             funds_patience: options.funds_patience,
+            archive_patience: options.archive_patience,
+            glimpsed: Arc::default(),
             asking: Arc::default(),
             _keeper: AbortOnDropHandle::new(tokio::spawn(
                 Keeper::new(shared.clone(), courier, progress).run(log),
@@ -137,6 +147,9 @@ impl Wallet {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Error> {
+        if !reference.as_bytes().is_empty() {
+            self.glimpsed.get_or_init(|| self.glimpse()).await;
+        }
         let attempt = || self.shared.purse.lock().pay(SystemClock.now(), payee, amount, reference);
         let id = match attempt() {
             Err(Declined::Insufficient { .. } | Declined::NotWhole) => self.ask_and_retry(attempt).await?,
@@ -225,6 +238,13 @@ impl Wallet {
     /// The wallet's account.
     pub fn account(&self) -> Account {
         self.shared.purse.lock().account()
+    }
+
+    async fn glimpse(&self) {
+        if !self.archive_patience.is_zero() && self.shared.purse.lock().is_whole() {
+            let payments = self.shared.inquirer.glimpse(&self.account(), self.archive_patience).await;
+            self.shared.purse.lock().handle_glimpse(&payments);
+        }
     }
 
     /// Refreshes until `attempt` has what it lacked, or patience runs out.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
 
+use super::anchor;
 use crate::{Entry, Error, Fate, Misfit, Purse};
 
 const FOLDER: &str = "purse";
@@ -26,6 +27,15 @@ pub(super) fn open(folder: &Path) -> Result<Log, Error> {
             log.append(&wire::encode(&Entry::Whole(false)), &[])?;
         }
         log.sync()?;
+    }
+    let (folder, failed) = (folder.join(FOLDER), |error: std::io::Error| Error::Purse(error.into()));
+    if !anchor::holds(&folder).map_err(failed)? {
+        if log.next() > 0 {
+            tracing::warn!("the purse may be an old copy; it will restore itself before it pays");
+            log.append(&wire::encode(&Entry::Whole(false)), &[])?;
+            log.sync()?;
+        }
+        anchor::set(&folder).map_err(failed)?;
     }
     Ok(log)
 }

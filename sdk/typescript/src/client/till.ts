@@ -3,7 +3,8 @@
 // It follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone can show an
 // old receipt again, so each id counts once, by the journal, and is saved there before it is reported.
 
-import { base64 } from "@scure/base";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { base64, hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { type Journal, Scribe } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
@@ -18,8 +19,11 @@ export interface TillOptions {
   account: Account;
   /** The till closes it when the loop ends. */
   journal: Journal;
-  /** The first taking to report: 0 unless told. */
-  from?: number;
+  /**
+   * The `mark` of the last taking that was acted on. A journal that does not lead to it is refused with `other_till`.
+   * It may be just the number of the first taking to report, but then only a journal with too few is refused.
+   */
+  from?: string | number;
   /** Base URLs. By default, the network file's archives. */
   archives?: readonly string[];
   /** Ends the loop, by throwing. */
@@ -29,11 +33,13 @@ export interface TillOptions {
 }
 
 export interface Taking extends Paid {
-  /**
-   * Its place in this till, from zero. Save it with whatever the payment bought, and start `from` the next: then
-   * each payment is acted on exactly once, across crashes too.
-   */
+  /** Its place in this till, from zero. */
   number: number;
+  /**
+   * Save it with whatever the payment bought, and start `from` it: then each payment is acted on exactly once, across
+   * crashes too, and an old copy of the journal is refused.
+   */
+  mark: string;
 }
 
 /** A receipt that an archive sent. `proof` is there the first time only. */
@@ -51,6 +57,7 @@ interface Arrival {
 }
 
 const MAX_CURSOR_CHARACTERS = 256;
+const START = `0-${"0".repeat(32)}`;
 
 /** Every payment to the account from someone else: those in the journal, those it missed, then each as it comes. */
 export async function* watchIncoming(options: TillOptions): AsyncGenerator<Taking> {
@@ -60,12 +67,17 @@ export async function* watchIncoming(options: TillOptions): AsyncGenerator<Takin
   try {
     parseAccount(account);
     ensure(archives.length > 0, "no_archive", "there is no archive to watch");
+    let [mark, hasPassed] = [START, false];
     for (const { archive, cursor, id, proof } of await scribe.read()) {
       cursors.set(archive, cursor);
       if (proof === undefined) continue;
+      hasPassed ||= isAt(mark, from);
+      mark = markAfter(mark, id);
       const number = taken.add(id).size - 1;
-      if (number >= from) yield { ...receiptFor(options, proof), number };
+      if (hasPassed) yield { ...receiptFor(options, proof), number, mark };
     }
+    const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
+    ensure(hasPassed || isAt(mark, from), "other_till", `the journal does not lead to ${from}: ${advice}`);
     const streams = archives.map((archive) =>
       follow(options, archive, cursors.get(archive) ?? "", scope.signal),
     );
@@ -77,14 +89,25 @@ export async function* watchIncoming(options: TillOptions): AsyncGenerator<Takin
       if (isCancel(paid.payment.terms) || (!isNew && written >= taken.size)) continue;
       writes.set(archive, written + 1);
       await scribe.write({ archive, cursor, id, proof: isNew ? base64.encode(paid.proof) : undefined });
-      const number = taken.add(id).size - 1;
-      if (isNew && number >= from) yield { ...paid, number };
+      if (!isNew) continue;
+      mark = markAfter(mark, id);
+      yield { ...paid, number: taken.add(id).size - 1, mark };
     }
     options.signal?.throwIfAborted();
   } finally {
     scope.end();
     await scribe.close();
   }
+}
+
+/** The number of the next taking, a dash, and a digest of all before it. */
+function markAfter(mark: string, id: Hex): string {
+  const [next, digest] = mark.split("-");
+  return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
+}
+
+function isAt(mark: string, from: string | number): boolean {
+  return mark === from || mark.startsWith(`${from}-`);
 }
 
 function receiptFor({ network, account }: TillOptions, proof: unknown): Paid {

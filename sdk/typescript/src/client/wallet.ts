@@ -25,6 +25,11 @@ export interface WalletOptions extends CourierOptions {
   bank: number;
   /** The wallet closes it. A key must have one journal only, or its payments will compete. */
   journal: Journal;
+  /**
+   * How long the first bill after opening waits for the archives to show a payment that the journal lacks, which is
+   * the only sign that it is an old copy. It is 250 unless told, and 0 does not ask.
+   */
+  archivePatienceMs?: number;
 }
 
 /** A signal stops the waiting, not the payment: that goes on until the wallet is closed. */
@@ -34,6 +39,10 @@ export interface Waiting {
 
 type Entry = { signed: string } | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string };
 
+type Page = { payments: { payment: string }[]; next: string | null };
+
+/** A payment that sits in several bundles takes a place in a page for each. */
+const GLIMPSE = "8";
 /** Empty pages cost a lying archive nothing. */
 const MAX_EMPTY_PAGES = 100;
 
@@ -45,6 +54,8 @@ export class Wallet {
   readonly #courier: Courier;
   readonly #proofs = new Map<Hex, string>();
   readonly #pursuits = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
+  readonly #archivePatienceMs: number;
+  #isBehind: Promise<boolean> | undefined;
   #closed = false;
 
   private constructor(options: WalletOptions) {
@@ -53,6 +64,7 @@ export class Wallet {
     this.#purse = new Purse(options.network, options.key, this.account);
     this.#scribe = new Scribe(options.journal);
     this.#courier = new Courier(options.network, options);
+    this.#archivePatienceMs = options.archivePatienceMs ?? 250;
   }
 
   /** Reads the journal, and sends nothing. Call `resume` to finish what an earlier run began. */
@@ -90,6 +102,7 @@ export class Wallet {
 
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
+    if (bill.reference?.length) await this.#catchUp(waiting);
     const sign = () => this.#hold(this.#purse.pay(Date.now(), bill));
     try {
       return await sign();
@@ -172,15 +185,40 @@ export class Wallet {
     }
   }
 
+  /** An old copy of the journal would pay a bill again. Once that is suspected, no bill is signed until it is restored. */
+  async #catchUp(waiting: Waiting): Promise<void> {
+    this.#isBehind ??= this.#glimpse();
+    if (!(await this.#isBehind)) return;
+    await this.restore(waiting);
+    this.#isBehind = Promise.resolve(false);
+  }
+
+  /** Whether an archive is quick to show a payment of this account that the purse does not know. */
+  async #glimpse(): Promise<boolean> {
+    if (this.#archivePatienceMs === 0) return false;
+    const scope = new Scope().endAfter(this.#archivePatienceMs);
+    const isNews = (payment: Payment) =>
+      payment.terms.payer === this.account && !this.#purse.has(verifyPayment(this.#network, payment));
+    const asked = this.#courier.archives.map(async (archive) =>
+      (await this.#page(archive, { limit: GLIMPSE }, scope.signal)).payments.some(isNews),
+    );
+    const answers = await Promise.allSettled(asked).finally(scope.end);
+    return answers.some((answer) => answer.status === "fulfilled" && answer.value);
+  }
+
+  async #page(archive: string, choice: Record<string, string>, signal?: AbortSignal) {
+    const query = new URLSearchParams({ direction: "outgoing", ...choice });
+    const page: Page = await call(archive, `/v1/accounts/${this.account}/payments?${query}`, { signal });
+    const payments = page.payments.map((listed) => decode(Payment, fromBase64(listed.payment)));
+    return { payments, next: page.next };
+  }
+
   async #restoreFrom(archive: string, signal?: AbortSignal): Promise<void> {
-    type Page = { payments: { payment: string }[]; next: string | null };
     const seen = new Set<Hex>();
     for (let cursor: string | null = "", empty = 0; cursor !== null; ) {
-      const query = new URLSearchParams({ direction: "outgoing", cursor });
-      const page: Page = await call(archive, `/v1/accounts/${this.account}/payments?${query}`, { signal });
+      const page = await this.#page(archive, { cursor }, signal);
       const before = seen.size;
-      for (const listed of page.payments) {
-        const payment = decode(Payment, fromBase64(listed.payment));
+      for (const payment of page.payments) {
         seen.add(verifyPayment(this.#network, payment));
         await this.#hold(payment);
       }

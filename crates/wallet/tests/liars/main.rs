@@ -1,5 +1,7 @@
 //! Couriers, wallets and tills on real sockets, against servers that lie or refuse.
 
+mod disks;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,8 +13,8 @@ use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{
-    Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, Payment, ProofFile, Receipt, ReceiptBatch,
-    Reference, SecretKey, ServiceInfo,
+    Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, NetworkFile, Payment, ProofFile, Receipt,
+    ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms,
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Incoming};
@@ -20,7 +22,8 @@ use tallyline_service::api::bank::Standing;
 use tallyline_service::api::text::Base64;
 use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
-    Courier, CourierOptions, Error, Full, Outcome, Route, Submission, Till, Wallet, WalletOptions,
+    Courier, CourierOptions, Error, Full, Mark, Outcome, Route, Submission, Taking, Till, Wallet,
+    WalletOptions,
 };
 use tokio::time::timeout;
 
@@ -72,8 +75,8 @@ async fn serve_routes(routes: Router) -> String {
     url
 }
 
-/// Wallet 0, whose bank hands out the allowance of wallet `funded`.
-async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wallet {
+/// A network in which wallet 0's bank hands out the allowance of wallet `funded`.
+async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
     let (account, allowance) = (sample.account(0), sample.terms(funded, 1, 0, 1).allowance);
     let (limit, signature) = (allowance.limit.0, allowance.signature);
     let standing = Standing {
@@ -87,7 +90,12 @@ async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wa
     };
     let mut file = sample.network.file().clone();
     file.banks[0].http = Some(serve(serde_json::to_string(&standing).unwrap()).await);
-    Wallet::create(folder, account.bank, &sample.wallet(0)).unwrap();
+    file
+}
+
+async fn wallet(sample: &Sample, folder: &Path, funded: u64, route: Route) -> Wallet {
+    let file = with_bank(sample, funded).await;
+    Wallet::create(folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
     let options = WalletOptions { routes: vec![route], ..WalletOptions::default() };
     Wallet::open(folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap()
 }
