@@ -18,7 +18,7 @@ anywhere, so no record is large, and books from before this change stay valid. I
 
 **Mending.** The log could already write a record's contents over a damaged copy, but not its header, since headers are chained. Cutting the
 copy there and refilling it would destroy good records that the other copy may lack. But both copies begin new files at the same records, and
-chains do not cross files. So `store::Twins` mends contents record by record, in both directions, and then copies a file whose chain is broken.
+chains do not cross files. So `store::MirroredLog` mends contents record by record, in both directions, and then copies a file whose chain is broken.
 Refilling an empty folder is the same step. The length is noted in both folders once both have synced, which tells damage from a torn write.
 
 **Scrubbing** begins with the bank and runs beside it, using a twentieth of the time, with a minute between rounds. Reading everything before the

@@ -8,7 +8,7 @@ use tallyline_protocol::{Account, Allowance, BankIndex, Network, PublicKey, Secr
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::Standing;
 use tallyline_service::{ConfigError, NodeKeys, load_network};
-use tallyline_store::TwinsError;
+use tallyline_store::MirrorError;
 
 use crate::database::{Database, Position};
 use crate::journal::{Entry, Journal};
@@ -108,7 +108,7 @@ impl Bank {
     pub fn scrub(&self, number: u64) -> Result<Option<(Condition, u64)>, Error> {
         let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
         let mend = |journal: &mut Journal| match journal.mend(&pair) {
-            Err(TwinsError::Lost(record)) => Ok(Condition::Lost(record)),
+            Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
             mended => Ok(mended.map(|()| Condition::Mended)?),
         };
         let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(mend)? };

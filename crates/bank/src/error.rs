@@ -2,7 +2,7 @@
 
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
-use tallyline_store::{TablesError, TwinsError};
+use tallyline_store::{MirrorError, TablesError};
 
 /// Why a bank stops. Each needs its operator; starting it again unchanged is unlikely to help.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum Error {
     )]
     EarlierBooks,
     #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
-    Journal(TwinsError),
+    Journal(MirrorError),
     #[error("the bank's disk cannot be trusted: {0}")]
     Inconsistent(&'static str),
     #[error("cannot make an HTTP client: {0}")]
@@ -32,10 +32,10 @@ pub enum Error {
     Io(#[from] std::io::Error),
 }
 
-impl From<TwinsError> for Error {
-    fn from(error: TwinsError) -> Self {
+impl From<MirrorError> for Error {
+    fn from(error: MirrorError) -> Self {
         match error {
-            TwinsError::Foreign => Self::Inconsistent("it belongs to another bank, or another network"),
+            MirrorError::Foreign => Self::Inconsistent("it belongs to another bank, or another network"),
             error => Self::Journal(error),
         }
     }

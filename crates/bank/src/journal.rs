@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{Options, Pair, RealDisk, Record, Twins, TwinsError};
+use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
 
 use crate::Error;
 use crate::ledger::{News, Order};
@@ -19,7 +19,7 @@ const NEWS_PER_ENTRY: usize = 2048;
 
 pub struct Journal {
     folders: [PathBuf; 2],
-    twins: Twins,
+    log: MirroredLog,
 }
 
 /// An order is a record's head, and news is its payload.
@@ -31,20 +31,20 @@ pub enum Entry {
 impl Journal {
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
-        let twins = Twins::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
-        let journal = Self { folders, twins };
+        let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        let journal = Self { folders, log };
         journal.report_mending([0; 2]);
         Ok(journal)
     }
 
     /// How many entries there are.
     pub fn count(&self) -> u64 {
-        self.twins.next() - 1
+        self.log.next() - 1
     }
 
     /// The entry that had `earlier` entries before it.
     pub fn read(&self, earlier: u64) -> Result<Entry, Error> {
-        let Record { head, payload } = self.twins.read(earlier + 1)?;
+        let Record { head, payload } = self.log.read(earlier + 1)?;
         let entry = match head.is_empty() {
             true => wire::decode(&payload).map(Entry::News),
             false => wire::decode(&head).map(Entry::Order),
@@ -52,27 +52,27 @@ impl Journal {
         entry.map_err(|_| Error::Inconsistent("its journal has an entry that this version cannot read"))
     }
 
-    pub fn append_order(&mut self, order: &Order) -> Result<(), TwinsError> {
-        self.twins.append(&[Record { head: wire::encode(order), payload: Default::default() }])
+    pub fn append_order(&mut self, order: &Order) -> Result<(), MirrorError> {
+        self.log.append(&[Record { head: wire::encode(order), payload: Default::default() }])
     }
 
-    pub fn append_news(&mut self, news: &[News]) -> Result<(), TwinsError> {
+    pub fn append_news(&mut self, news: &[News]) -> Result<(), MirrorError> {
         let record = |news| Record { head: Default::default(), payload: wire::encode(&news) };
-        self.twins.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())
+        self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())
     }
 
-    /// See [`Twins::pair_at`].
+    /// See [`MirroredLog::pair_at`].
     pub fn pair_at(&self, number: u64) -> Option<Pair> {
-        self.twins.pair_at(number)
+        self.log.pair_at(number)
     }
 
-    pub fn mend(&mut self, pair: &Pair) -> Result<(), TwinsError> {
-        let before = self.twins.mended();
-        self.twins.mend(pair).inspect(|()| self.report_mending(before))
+    pub fn mend(&mut self, pair: &Pair) -> Result<(), MirrorError> {
+        let before = self.log.mended();
+        self.log.mend(pair).inspect(|()| self.report_mending(before))
     }
 
     fn report_mending(&self, before: [u64; 2]) {
-        for ((folder, now), before) in self.folders.iter().zip(self.twins.mended()).zip(before) {
+        for ((folder, now), before) in self.folders.iter().zip(self.log.mended()).zip(before) {
             if now > before {
                 let (folder, records) = (folder.display(), now - before);
                 tracing::warn!(%folder, records, "mended one copy of the journal from the other");

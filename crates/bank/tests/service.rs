@@ -344,6 +344,23 @@ async fn a_bank_whose_only_copy_is_damaged_refuses_to_start_and_leaves_it_alone(
     assert_eq!(std::fs::read(first_file(&rig.config.mirror)).unwrap(), damaged);
 }
 
+/// Emptying the other copy would lose every deposit.
+#[tokio::test]
+async fn a_bank_names_the_copy_that_its_disk_cannot_read() {
+    let mut rig = Rig::start().await;
+    let copies = [rig.config.data.join("orders"), rig.config.mirror.clone()];
+    for (failing, sound) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
+        rig.stop().await;
+        std::fs::remove_file(first_file(failing))
+            .and_then(|()| std::fs::create_dir(first_file(failing)))
+            .unwrap();
+        let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+        let names = |folder: &Path| refusal.contains(folder.to_str().unwrap());
+        assert!(names(failing) && !names(sound) && !refusal.contains("empty"), "{refusal}");
+        rig.restart_without(&[failing]).await;
+    }
+}
+
 #[tokio::test]
 async fn a_bank_takes_nothing_back_though_its_disk_and_every_archives_history_are_lost() {
     let mut rig = Rig::start().await;

@@ -8,7 +8,7 @@
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
 //! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
 //!
-//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings. [`Twins`] keeps one in two folders.
+//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings. [`MirroredLog`] keeps one in two folders.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -36,6 +36,7 @@ mod log;
 mod mark;
 mod memory_disk;
 mod merging;
+mod mirrored;
 mod name;
 mod pruner;
 mod reader;
@@ -44,7 +45,6 @@ mod record;
 mod recovery;
 mod segment;
 mod tables;
-mod twins;
 
 pub use disk::{Disk, File};
 pub use engine::{find_damage, is_damage};
@@ -53,9 +53,9 @@ pub use folder::{FolderLock, create_folder_durably, sync_folders};
 pub use log::{Log, Options};
 pub use memory_disk::{MemoryDisk, Snapshot};
 pub use merging::make_room_to_ingest;
+pub use mirrored::{MirrorError, MirroredLog, Pair};
 pub use pruner::Pruner;
 pub use reader::LogReader;
 pub use real_disk::RealDisk;
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};
 pub use tables::{Batch, Layout, Tables, TablesError};
-pub use twins::{Pair, Twins, TwinsError};

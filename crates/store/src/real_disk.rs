@@ -23,21 +23,27 @@ impl RealDisk {
     /// Opens the folder, making it if need be. Fails with [`io::ErrorKind::ResourceBusy`] if it is in use.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        Ok(Self { folder: FolderLock::acquire(&path).map_err(named)?, path })
+        Ok(Self { folder: FolderLock::acquire(&path).map_err(at(&path))?, path })
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new().read(true).write(true).create_new(create).open(self.path.join(name))?;
-        Ok(Arc::new(RealFile { file, reserved: AtomicU64::new(0) }))
+        let path = self.path.join(name);
+        let file =
+            OpenOptions::new().read(true).write(true).create_new(create).open(&path).map_err(at(&path))?;
+        Ok(Arc::new(RealFile { file, path, reserved: AtomicU64::new(0) }))
     }
+}
+
+/// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
+        for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
+            let entry = entry.map_err(at(&self.path))?;
             if !entry.file_type()?.is_dir() {
                 names.extend(entry.file_name().into_string());
             }
@@ -54,11 +60,11 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.path.join(name)).map_err(at(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder.0.sync_all()
+        self.folder.0.sync_all().map_err(at(&self.path))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -69,6 +75,7 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: fs::File,
+    path: PathBuf,
     /// How far blocks have been asked for.
     reserved: AtomicU64,
 }
@@ -95,23 +102,23 @@ impl RealFile {
 impl File for RealFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.reserve(offset..offset + bytes.len() as u64);
-        self.file.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset).map_err(at(&self.path))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset).map_err(at(&self.path))
     }
 
     fn len(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.file.metadata().map_err(at(&self.path))?.len())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.reserved.store(0, Ordering::Relaxed);
-        self.file.set_len(len)
+        self.file.set_len(len).map_err(at(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().map_err(at(&self.path))
     }
 }

@@ -1,9 +1,9 @@
-//! Twin logs through damage, lost and old folders, and crashes while they are being mended.
+//! A mirrored log through damage, lost and old folders, and crashes while they are being mended.
 
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Disk, MemoryDisk, Options, Record, Twins, TwinsError};
+use tallyline_store::{Disk, MemoryDisk, MirrorError, MirroredLog, Options, Record};
 
 /// About five records a file.
 const OPTIONS: Options = Options { segment_bytes: 250 };
@@ -13,26 +13,26 @@ fn record(number: u64) -> Record {
     Record { head: number.to_be_bytes().to_vec().into(), payload: vec![7; number as usize % 9].into() }
 }
 
-fn open(disks: &[MemoryDisk; 2]) -> Result<Twins, TwinsError> {
-    Twins::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours")
+fn open(disks: &[MemoryDisk; 2]) -> Result<MirroredLog, MirrorError> {
+    MirroredLog::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours")
 }
 
-fn extend(twins: &mut Twins, to: u64) -> Result<(), TwinsError> {
-    (twins.next()..to).try_for_each(|number| twins.append(&[record(number)]))
+fn extend(log: &mut MirroredLog, to: u64) -> Result<(), MirrorError> {
+    (log.next()..to).try_for_each(|number| log.append(&[record(number)]))
 }
 
-fn filled() -> ([MemoryDisk; 2], Twins) {
+fn filled() -> ([MemoryDisk; 2], MirroredLog) {
     let disks = [MemoryDisk::new(), MemoryDisk::new()];
-    let mut twins = open(&disks).unwrap();
-    extend(&mut twins, RECORDS).unwrap();
-    (disks, twins)
+    let mut log = open(&disks).unwrap();
+    extend(&mut log, RECORDS).unwrap();
+    (disks, log)
 }
 
-fn scrub(twins: &mut Twins) -> Result<(), TwinsError> {
+fn scrub(log: &mut MirroredLog) -> Result<(), MirrorError> {
     let mut number = 0;
-    while let Some(pair) = twins.pair_at(number) {
+    while let Some(pair) = log.pair_at(number) {
         if !pair.is_whole()? {
-            twins.mend(&pair)?;
+            log.mend(&pair)?;
         }
         number = pair.end();
     }
@@ -54,9 +54,9 @@ fn flip(disk: &MemoryDisk, name: &str, at: u64) {
 
 fn assert_each_does_alone(disks: &[MemoryDisk; 2], records: u64) {
     for disk in disks {
-        let twins = open(&[MemoryDisk::new(), disk.clone()]).unwrap();
-        assert_eq!(twins.next(), records);
-        (1..records).for_each(|number| assert_eq!(twins.read(number).unwrap(), record(number)));
+        let log = open(&[MemoryDisk::new(), disk.clone()]).unwrap();
+        assert_eq!(log.next(), records);
+        (1..records).for_each(|number| assert_eq!(log.read(number).unwrap(), record(number)));
     }
 }
 
@@ -66,18 +66,18 @@ fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
         for (at, side, is_open) in
             (0..=length).flat_map(|at| [(at, 0, false), (at, 1, false), (at, 0, true), (at, 1, true)])
         {
-            let (disks, mut twins) = filled();
+            let (disks, mut log) = filled();
             if at < length {
                 flip(&disks[side], &name, at)
             } else {
                 disks[side].remove(&name).unwrap()
             }
             if !is_open {
-                twins = open(&disks).unwrap();
+                log = open(&disks).unwrap();
             }
-            scrub(&mut twins).unwrap();
-            assert!(twins.mended()[side] > 0 && twins.mended()[1 - side] == 0);
-            extend(&mut twins, RECORDS + 2).unwrap();
+            scrub(&mut log).unwrap();
+            assert!(log.mended()[side] > 0 && log.mended()[1 - side] == 0);
+            extend(&mut log, RECORDS + 2).unwrap();
             assert_each_does_alone(&disks, RECORDS + 2);
         }
     }
@@ -85,23 +85,23 @@ fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
 
 #[test]
 fn each_copy_mends_the_other_though_both_are_damaged_in_one_file() {
-    let (disks, mut twins) = filled();
+    let (disks, mut log) = filled();
     let (name, length) = files(&disks[0]).remove(1);
     flip(&disks[0], &name, 41);
     flip(&disks[1], &name, length - 30);
     flip(&disks[0], &files(&disks[0]).pop().unwrap().0, 3);
-    scrub(&mut twins).unwrap();
+    scrub(&mut log).unwrap();
     assert_each_does_alone(&disks, RECORDS);
 }
 
 #[test]
 fn what_neither_copy_has_is_named() {
     for (name, _) in files(&filled().0[0]) {
-        let (disks, mut twins) = filled();
+        let (disks, mut log) = filled();
         disks.iter().for_each(|disk| flip(disk, &name, 3));
-        assert!(matches!(scrub(&mut twins), Err(TwinsError::Lost(_))));
+        assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(_))));
         disks[1].remove(&name).unwrap();
-        assert!(matches!(open(&[MemoryDisk::new(), disks[1].clone()]), Err(TwinsError::Lost(_))));
+        assert!(matches!(open(&[MemoryDisk::new(), disks[1].clone()]), Err(MirrorError::Lost(_))));
     }
 }
 
@@ -110,9 +110,10 @@ fn a_fork_or_anothers_log_is_refused_and_not_copied() {
     let (ours, theirs, empty) = (filled().0, [MemoryDisk::new(), MemoryDisk::new()], MemoryDisk::new());
     open(&theirs).unwrap().append(&[(); 30].map(|()| record(0))).unwrap();
     let before = (files(&ours[0]), files(&theirs[0]));
-    assert!(matches!(open(&[ours[0].clone(), theirs[0].clone()]), Err(TwinsError::Diverged(_))));
-    let foreign = Twins::open([Arc::new(empty.clone()), Arc::new(ours[0].clone())], OPTIONS, b"another");
-    assert!(matches!(foreign, Err(TwinsError::Foreign)));
+    assert!(matches!(open(&[ours[0].clone(), theirs[0].clone()]), Err(MirrorError::Diverged(_))));
+    let foreign =
+        MirroredLog::open([Arc::new(empty.clone()), Arc::new(ours[0].clone())], OPTIONS, b"another");
+    assert!(matches!(foreign, Err(MirrorError::Foreign)));
     assert_eq!(((files(&ours[0]), files(&theirs[0])), files(&empty)), (before, Vec::new()));
 }
 
@@ -127,16 +128,16 @@ proptest! {
         let (mut backup, mut appended) = (disks[old].snapshot(), 1);
         for (side, changes, seed, rolls_back) in lives {
             disks[side].fail_after(changes);
-            let lived = open(&disks).and_then(|mut twins| {
-                assert!(twins.next() >= appended);
+            let lived = open(&disks).and_then(|mut log| {
+                assert!(log.next() >= appended);
                 for _ in 0..6 {
-                    let next = twins.next() + 1;
-                    extend(&mut twins, next)?;
+                    let next = log.next() + 1;
+                    extend(&mut log, next)?;
                     appended = next;
                 }
                 Ok(())
             });
-            prop_assert!(matches!(lived, Ok(()) | Err(TwinsError::Disk(_))), "{lived:?}");
+            prop_assert!(matches!(lived, Ok(()) | Err(MirrorError::Disk(_))), "{lived:?}");
             disks.iter().for_each(|disk| disk.crash(seed));
             if rolls_back {
                 disks[old].restore(&backup);

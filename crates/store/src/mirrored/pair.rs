@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use super::{Result, TwinsError};
+use super::{MirrorError, Result};
 use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::{Disk, Error, Record};
@@ -46,7 +46,7 @@ impl Pair {
         loop {
             match [halves[0].read(end)?, halves[1].read(end)?] {
                 [None, None] => break,
-                [Some(one), Some(other)] if one != other => return Err(TwinsError::Diverged(end)),
+                [Some(one), Some(other)] if one != other => return Err(MirrorError::Diverged(end)),
                 [Some(_), Some(_)] => {}
                 [Some(record), None] => rotten.extend(halves[1].indexes(end).then_some((1, end, record))),
                 [None, Some(record)] => rotten.extend(halves[0].indexes(end).then_some((0, end, record))),
@@ -54,7 +54,7 @@ impl Pair {
             end += 1;
         }
         if end < self.end {
-            return Err(TwinsError::Lost(end));
+            return Err(MirrorError::Lost(end));
         }
         // A killed predecessor may not have synced what is about to be relied on.
         halves.iter().flat_map(|half| &half.0).try_for_each(|segment| segment.file.sync())?;
@@ -110,7 +110,7 @@ impl Half {
         let segment = self.0.as_ref().expect("it has the record's header");
         let offset =
             segment.place_for(number, &record.head, &record.payload).map_err(|error| match error {
-                Error::Corrupt { number } => TwinsError::Diverged(number),
+                Error::Corrupt { number } => MirrorError::Diverged(number),
                 error => error.into(),
             })?;
         segment.file.write_at(offset, &[&record.head[..], &record.payload].concat())?;

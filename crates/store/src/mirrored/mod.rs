@@ -1,6 +1,6 @@
 //! One log kept in two folders, either of which may be lost, rolled back or damaged.
 //!
-//! A record is durable in both before [`Twins::append`] returns. Only then is the length noted, so a note in either
+//! A record is durable in both before [`MirroredLog::append`] returns. Only then is the length noted, so a note in either
 //! folder speaks of records that someone may have acted on. If neither copy reaches it, the log is refused.
 //!
 //! Both copies begin new files at the same records, and no file depends on another. So each [`Pair`] of files is
@@ -17,12 +17,12 @@ use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::{Disk, Error, Log, Options, Record};
 
-type Result<T> = std::result::Result<T, TwinsError>;
+type Result<T> = std::result::Result<T, MirrorError>;
 
-/// Why twin logs cannot be used. Retrying cannot help, unless the disk was full.
+/// Why a mirrored log cannot be used. Retrying cannot help, unless the disk was full.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum TwinsError {
+pub enum MirrorError {
     #[error("record {0} is damaged or missing in both copies")]
     Lost(u64),
     #[error("the two copies have gone different ways at record {0}")]
@@ -33,21 +33,21 @@ pub enum TwinsError {
     Disk(#[from] Error),
 }
 
-impl From<std::io::Error> for TwinsError {
+impl From<std::io::Error> for MirrorError {
     fn from(error: std::io::Error) -> Self {
         Self::Disk(error.into())
     }
 }
 
-/// Two copies of a log whose record 0 says whose it is. After [`TwinsError::Disk`], open them again.
-pub struct Twins {
+/// Two copies of a log whose record 0 says whose it is. After [`MirrorError::Disk`], open them again.
+pub struct MirroredLog {
     disks: [Arc<dyn Disk>; 2],
     logs: [Log; 2],
     options: Options,
     mended: [u64; 2],
 }
 
-impl Twins {
+impl MirroredLog {
     /// Opens or makes the log, and fills each copy from the other. It checks only the newest files and those that one
     /// folder lacks: see [`Self::pair_at`] for the rest. The options must never change.
     pub fn open(disks: [Arc<dyn Disk>; 2], options: Options, owner: &[u8]) -> Result<Self> {
@@ -56,7 +56,7 @@ impl Twins {
         let is_odd = |id: &SegmentId| one.0.contains(id) != other.0.contains(id);
         let (noted, mut mended) = (one.1.max(other.1), [0; 2]);
         if files.first().map_or(noted > 0, |oldest| oldest.first > 0) {
-            return Err(TwinsError::Lost(0));
+            return Err(MirrorError::Lost(0));
         }
         // Oldest first, so that a crash leaves each copy with no hole, and a fork is found before it is copied.
         for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
@@ -65,11 +65,11 @@ impl Twins {
                 pair.mend(&mut mended)?;
             }
         }
-        let mut twins = Self { logs: open_logs(&disks, options)?, disks, options, mended };
-        if twins.next() == 0 {
-            twins.append(&[Record { head: owner.to_vec().into(), payload: Default::default() }])?;
+        let mut log = Self { logs: open_logs(&disks, options)?, disks, options, mended };
+        if log.next() == 0 {
+            log.append(&[Record { head: owner.to_vec().into(), payload: Default::default() }])?;
         }
-        twins.note_length().map(|()| twins)
+        log.note_length().map(|()| log)
     }
 
     /// The number that the next record will get.
@@ -99,7 +99,7 @@ impl Twins {
                 read => return Ok(read?),
             }
         }
-        Err(TwinsError::Lost(number))
+        Err(MirrorError::Lost(number))
     }
 
     /// The files that hold a record, if there is such a record. They can be checked while the log is being written.
@@ -137,7 +137,7 @@ fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
     if files.contains(&SegmentId::default())
         && Segment::open(disk, SegmentId::default())?.head(0).is_ok_and(|head| head != owner)
     {
-        return Err(TwinsError::Foreign);
+        return Err(MirrorError::Foreign);
     }
     Ok((files, Mark::recover(disk, &names, "owed")?.value))
 }
@@ -146,5 +146,5 @@ fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
 fn open_logs([one, other]: &[Arc<dyn Disk>; 2], options: Options) -> Result<[Log; 2]> {
     let logs = [Log::open(one.clone(), options)?, Log::open(other.clone(), options)?];
     let (one, other) = (logs[0].next(), logs[1].next());
-    if one == other { Ok(logs) } else { Err(TwinsError::Lost(one.min(other))) }
+    if one == other { Ok(logs) } else { Err(MirrorError::Lost(one.min(other))) }
 }
