@@ -12,13 +12,15 @@ later ones land beyond the old ones in the same way.
 |---|---|
 | Restore at every opening | Sound, but then no payment can be made while the archives are down. |
 | Send one payment first, and wait for it | It misses the free range. |
-| **Notice that the files are copies** | Free. No copying tool can set a file's change time, so the folder notes that of one empty file. A copy must restore before it signs. It misses a snapshot of the whole disk. |
+| **Notice that the files are copies** | Free. A copy of a file is born anew, so the folder notes when its log's newest file was born. A copy must restore before it signs. It misses a snapshot of the whole disk. |
 | **Ask the archives for the highest payments, before the first bill** | It catches a snapshot too. It waits 250 ms at most and then goes on, so it is sound only if an honest archive is that quick. |
 
 Both are used, and the SDK, whose journal may be anywhere, has the second. It costs a query to each archive at every opening that pays a named bill, and that
 bill waits for the answers: one more round trip for a one-off `pay --reference`, and the whole 250 ms if an archive hangs. That was not measured. `archive_patience` turns it off.
 
-**Left.** A snapshot that is put back while no archive answers in time, or one of a running process.
+The first anchor was the change time of an empty file. A tool that puts back only what differs would have left that file alone, and a hard link moves that time.
+
+**Left.** A snapshot, or a copy written over the very same files that also removes the newer ones, that is put back while no archive answers in time, or one of a running process.
 
 ## The till
 

@@ -272,12 +272,34 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
 }
 
 #[test]
+fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again() {
+    let mut rig = Rig::whole();
+    let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&purse, &aside]).status().unwrap().success());
+    rig.kill(Role::Archive, 0..2);
+    let paid = rig.pay("--amount 10 --reference rent").json();
+    fs::remove_dir_all(&purse).and_then(|()| fs::rename(&aside, &purse)).unwrap();
+
+    assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
+    rig.restart(Role::Archive, 0..2);
+    rig.wait_ready();
+    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
+    rig.assert_spendable("alice", START - 10);
+}
+
+#[test]
 fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
     let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));
     assert!(std::process::Command::new("cp").arg("-a").args([&purse, &aside]).status().unwrap().success());
     rig.pay("--amount 10").expect(0);
-    fs::remove_dir_all(&purse).and_then(|()| fs::rename(&aside, &purse)).unwrap();
+    // As a snapshot of the whole disk would, this leaves no sign that the files are copies.
+    for name in fs::read_dir(&purse).unwrap().map(|file| file.unwrap().file_name()) {
+        if !aside.join(&name).exists() {
+            fs::remove_file(purse.join(name)).unwrap();
+        }
+    }
+    assert!(std::process::Command::new("cp").arg("-rT").args([&aside, &purse]).status().unwrap().success());
 
     assert!(rig.pay("--amount 25").expect(1).stderr.contains("the bill can be paid again"));
     rig.pay("--amount 25").expect(0);

@@ -3,6 +3,7 @@
 //! A killed process loses nothing, since the kernel has its writes. So `power.c` records what each sync made durable,
 //! and a cut rebuilds the folder from that alone: every byte and every name that was not synced is gone.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -57,24 +58,33 @@ impl Power {
     pub fn cut(&self) {
         for folder in &self.folders {
             let inode = folder.metadata().unwrap().ino();
-            fs::remove_dir_all(folder).unwrap();
             self.rebuild(folder, inode);
         }
         fs::remove_dir_all(self.synced()).unwrap();
         self.sync_all();
     }
 
+    /// In place, as a real cut is, since a wallet can tell one from its copy.
     fn rebuild(&self, folder: &Path, inode: u64) {
-        fs::create_dir(folder).unwrap();
+        fs::create_dir_all(folder).unwrap();
+        let mut unsynced: BTreeSet<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
         for line in fs::read_to_string(self.synced().join(inode.to_string())).unwrap_or_default().lines() {
             let [inode, mode, name] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else { panic!("{line}") };
             let (path, mode) = (folder.join(name), u32::from_str_radix(mode, 8).unwrap());
+            unsynced.remove(&path);
             if mode & IS_FOLDER != 0 {
                 self.rebuild(&path, inode.parse().unwrap());
-            } else {
-                fs::rename(self.synced().join(inode), &path).or_else(|_| fs::write(&path, [])).unwrap();
+            } else if let synced = fs::read(self.synced().join(inode)).unwrap_or_default()
+                && !fs::read(&path).is_ok_and(|present| present == synced)
+            {
+                fs::write(&path, synced).unwrap();
             }
-            fs::set_permissions(path, Permissions::from_mode(mode & 0o777)).unwrap();
+            if path.metadata().unwrap().mode() != mode {
+                fs::set_permissions(path, Permissions::from_mode(mode & 0o777)).unwrap();
+            }
+        }
+        for path in unsynced {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
         }
     }
 

@@ -24,6 +24,7 @@ fn a_cut_loses_what_was_not_synced_but_not_a_new_wallets_key() {
     let (dir, power) = (folder.path(), Power::on(&[folder.path()]));
     let made = finish(power.tallyline(dir, "wallet create --dir . --name carol --bank 0 --json")).json();
     std::fs::write(dir.join("unsynced"), "gone").unwrap();
+    std::fs::write(dir.join("wallets/carol/key.toml"), "overwritten, and not synced").unwrap();
     power.cut();
     assert!(!dir.join("unsynced").exists());
     assert_eq!(

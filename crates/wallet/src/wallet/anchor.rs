@@ -1,38 +1,42 @@
 //! Telling a purse's folder from a copy of it, which may be an old one.
 //!
-//! No tool that copies files can set the time at which a file's status last changed. So the folder has an empty file that
-//! is never touched, and another whose name holds that time. A change of owner looks like a copy too, which costs only
-//! a restore. A snapshot of the whole disk does not.
+//! A copy of a file is born anew. So the name of an empty file notes when the log's newest file was born. It has to be that
+//! one, since a tool that puts back only what differs leaves the others alone. An old copy that is written over the same file
+//! leaves the note of the log's length behind, which gives it away too. A snapshot of the whole disk leaves no sign.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
-const ANCHOR: &str = "anchor";
+const EXTENSION: &str = "anchor";
 
-/// Whether these are the very files for which [`set`] was last called.
+/// Whether the log's newest file is the very one for which [`set`] was last called.
 pub(super) fn holds(folder: &Path) -> io::Result<bool> {
-    match note(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        note => note?.try_exists(),
-    }
+    note(folder)?.try_exists()
 }
 
-/// A crash part-way leaves a folder that looks like a copy.
+/// Does nothing if the anchor holds. A crash part-way leaves a folder that looks like a copy.
 pub(super) fn set(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with(ANCHOR) {
-            fs::remove_file(entry.path())?;
-        }
+    let note = note(folder)?;
+    if !note.try_exists()? {
+        files(folder, EXTENSION)?.into_iter().try_for_each(fs::remove_file)?;
+        File::create(note)?;
+        File::open(folder)?.sync_all()?;
     }
-    File::create(folder.join(ANCHOR))?.sync_all()?;
-    File::create(note(folder)?)?;
-    File::open(folder)?.sync_all()
+    Ok(())
 }
 
+/// Where the file system keeps no time of birth, the inode's number has to do.
 fn note(folder: &Path) -> io::Result<PathBuf> {
-    let anchor = folder.join(ANCHOR).metadata()?;
-    Ok(folder.join(format!("{ANCHOR}-{}-{}", anchor.ctime(), anchor.ctime_nsec())))
+    let newest = files(folder, "log")?.into_iter().max().ok_or(io::ErrorKind::NotFound)?.metadata()?;
+    let born = newest.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    Ok(folder.join(format!("{}.{EXTENSION}", born.map_or(newest.ino().into(), |born| born.as_nanos()))))
+}
+
+fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let mut files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|file| file.extension().is_some_and(|it| it == extension));
+    Ok(files)
 }

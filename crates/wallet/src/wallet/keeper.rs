@@ -3,6 +3,7 @@
 //! Whatever is decided during one write goes into the next, so many payments share one fsync.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,7 @@ use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Purse, Su
 #[derive(Debug)]
 pub(super) struct Shared {
     pub network: Arc<Network>,
+    pub folder: PathBuf,
     pub inquirer: Inquirer,
     pub purse: Mutex<Purse>,
     /// Who waits for each payment's end; `None` once the keeper has stopped. Locked after the purse.
@@ -67,9 +69,10 @@ impl Keeper {
                 (purse.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()))
             };
             if !unsaved.is_empty() {
-                let network = self.shared.network.clone();
+                let (folder, network) = (self.shared.folder.clone(), self.shared.network.clone());
                 // A crash here loses only payments that nobody has seen, and proofs that can be had again.
-                let write = move || storage::save(&mut log, &network, &unsaved).map(|()| (log, unsaved));
+                let write =
+                    move || storage::save(&mut log, &folder, &network, &unsaved).map(|()| (log, unsaved));
                 let saved;
                 (log, saved) = spawn_blocking(write).await.map_err(std::io::Error::other)??;
                 self.saved.send_replace(log.next());

@@ -110,6 +110,7 @@ impl Wallet {
         let shared = Arc::new(Shared {
             inquirer: Inquirer::new(network.clone()),
             network,
+            folder: std::path::absolute(folder).map_err(tallyline_store::Error::from)?,
             resumed: Mutex::new(if options.resume { purse.open() } else { Vec::new() }),
             purse: Mutex::new(purse),
             waiting: Mutex::new(Some(Default::default())),

@@ -63,6 +63,7 @@ pub(super) fn replay(log: &LogReader, network: &Network, purse: &mut Purse) -> R
 /// Makes these entries durable. A crash part-way keeps a prefix of them.
 pub(super) fn save(
     log: &mut Log,
+    folder: &Path,
     network: &Network,
     entries: &[(Entry, Option<Fate>)],
 ) -> Result<(), StoreError> {
@@ -71,6 +72,8 @@ pub(super) fn save(
         log.append(&wire::encode(entry), &[&proof])?;
     }
     log.sync()?;
+    // The log may have begun a new file.
+    anchor::set(&folder.join(FOLDER))?;
     log.note_length()
 }
 
