@@ -77,6 +77,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       journal,
       gateways: [spy],
       archives: [spy],
+      archivePatienceMs: 0,
     });
     const lunch = bill(1n, "lunch");
     for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
@@ -196,7 +197,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("learns from a proof of death that its key was used elsewhere", async () => {
     const [key, lunch] = [await devnet.customer(), bill(300n, "lunch")];
     await (await devnet.wallet(key)).pay(bill(100n));
-    const twin = await devnet.wallet(key, { journal: await devnet.journal("twin") });
+    // As if no archive had answered in time.
+    const twin = await devnet.wallet(key, { journal: await devnet.journal("twin"), archivePatienceMs: 0 });
     const id = await twin.prepare(lunch);
     await rejects(twin.pay(lunch), { code: "dead" });
     equal((await twin.pay(lunch)).payment.terms.offset, 300n);
