@@ -4,7 +4,8 @@
 // That alone would make each thread seem FACTOR times faster too. So a thread pays for its work: before it looks at
 // the time, sends or sleeps, it waits until its CPU time has passed on the slow clock. Only the share CHARGE of that
 // time is counted, since hundreds of processes spoil each other's caches as they would not on machines of their own. A
-// process has CORES of such time to share out, and a sync takes SYNC_US.
+// process has CORES of such time to share out, and a sync takes SYNC_US. It has half of the cores if the file name
+// that ends its command line is listed in CRAMPED.
 //
 // "Story" time is what the process is told. All times are nanoseconds on the monotonic clock.
 
@@ -17,6 +18,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -95,7 +97,7 @@ static void pay(void) {
 // Time spent waiting pays for nothing that comes after it.
 #define WAIT(call) ({ typeof(call) result = (call); if (counted_at) counted_at = real_now(); result; })
 
-__attribute__((constructor)) static void read_settings(void) {
+__attribute__((constructor)) static void read_settings(int count, char **words) {
     long long slower, first_s, story_ms, sync_us;
     const char *text = getenv("SLOW_MOTION");
     const char *form = "%lld %lld %lld %lf %lf %lld";
@@ -103,6 +105,8 @@ __attribute__((constructor)) static void read_settings(void) {
         fputs("set SLOW_MOTION to `FACTOR FROM_UNIX_S FOR_STORY_MS CORES CHARGE SYNC_US`\n", stderr);
         _exit(2);
     }
+    const char *cramped = getenv("CRAMPED"), *name = strrchr(words[count - 1], '/');
+    if (cramped && name && strstr(cramped, name)) cores /= 2;
     // The quickest of a few readings, in case the process is interrupted between the two clocks.
     wall_offset = INT64_MIN;
     for (int tries = 0; tries < 8; tries++) {

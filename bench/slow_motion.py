@@ -62,6 +62,7 @@ def catalogue(n, seconds):
         "reference": {},
         "frozen": {"faults": frozen, "host": skews(n, f)},
         "starved": {"faults": frozen + stutters(n, 4, seconds), "host": skews(n, f)},
+        "cramped": {"faults": frozen + stutters(n, 4, seconds), "host": skews(n, f), "cramped": range(n - 8, n)},
         "killed": {"faults": [fault("kill", range(f), **strike)]},
         "cut": {"faults": [fault("cut", range(f), **strike)]},
         "liars": {"faults": lies, "load": MISCHIEF},
@@ -82,6 +83,7 @@ class Run:
             **os.environ,
             "LD_PRELOAD": str(folder / "slow_motion.so"),
             "SLOW_MOTION": f"{args.factor} {self.slow_from} {story_ms} {args.cores} {args.charge} {args.sync_us}",
+            "CRAMPED": " ".join(f"/validator-{index}.toml" for index in scenario.get("cramped", ())),
         }
 
     def lab(self, name, *options):
