@@ -5,7 +5,7 @@
     bench/long-outage.py --wallets 1200000 --down 15 --after 15    # a rehearsal
 
 Every wallet pays once, then validator 0 is killed, and later started with its log out of the page cache. Four
-validators are the fewest that go on without one. It needs Linux, some 24 cores, and 15 minutes.
+validators are the fewest that go on without one. It needs Linux, 16 quiet cores or more, 15 GB of disk, and 15 minutes.
 It exits as the lab does, and never fails for slowness: read the figures.
 """
 
@@ -113,6 +113,7 @@ def summarise(report, phases):
     start_s = report["start"] / 1e6
     print(f"confirmed {report['honest_confirmed']:,} of {report['honest']:,}; violations {report['violations']}")
     print(f"the reader confirmed {report['readers'][0]['confirmed']:,}; crashed {report['crashed']}")
+    print(f"the load was sent late by a p99 of {report['fleet_lateness']['p99_ms']} ms, which is in every latency")
     comeback = report["comeback"]
     vote = comeback and "{first_vote_s:.2f} s after its process started, with {accounts:,} accounts".format(**comeback)
     print(f"first vote: {vote or 'NONE'}")
@@ -150,7 +151,7 @@ def main():
         (folder / "faults.json").write_text(json.dumps(faults))
         options = (
             f"run --validators {given.validators} --archives 0 --readers 1 --rate {given.rate} --seconds {end}"
-            f" --wallets {given.wallets} --shape in-turn --sample 500 --presign 1000000"
+            f" --wallets {given.wallets} --shape in-turn --sample 500"
             " --set validator.retention_s=10 --json"
         ).split()
         paths = ["--dir", folder, "--history", folder / "history", "--faults", folder / "faults.json"]

@@ -38,6 +38,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
 - [Seals in flight](seals-in-flight.md): pacing them over a distant witness's round trip.
 - [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
+- [Restart time](restart-time.md): loading shards as they lie in memory, and not replaying what they already hold.
 - [The log on disk](log-on-disk.md): its format, and making syncs cheap.
 - [A validator's CPU](validator-cpu.md): larger batches when behind, and checking no copy twice.
 

@@ -26,7 +26,7 @@ replay sees every shard. The witness, the refill of either copy, torn writes and
 checkpoints at all. The table has 2,048 shards, so a slice is about 150 kB and no seal waits long for one.
 
 The spacing is the trade-off. A slice is followed by four times its size in payments: 25% more bytes written,
-for a replay of about 1.5 GB at 14 million accounts. Small tables are spread over 256 MB of log instead.
+for a replay of about 1.5 GB at 14 million accounts. Holes make that [up to 50%](restart-time.md). Small tables are spread over 256 MB of log instead.
 
 ## Details that mattered
 
@@ -53,4 +53,4 @@ on disk with a retention of 10 s.
 
 On a slower machine the same start took 10.7 s, over the 10 s allowed. The disk was the suspect, but reading the whole log cold took 2 s, and the process had used exactly one
 core throughout. Decoding and hashing need no state, so four threads now do them ahead of the one that fills the tables: 13.5 → 8.7 s on that log, one run each, and 6.3–6.9 → 3.2–3.8 s in three runs each on an idle machine. What is left is
-probably that one thread, and first touches of 1.1 GiB. Filling shards side by side is the next step, and was not built.
+probably that one thread, and first touches of 1.1 GiB. [Shards are now loaded side by side](restart-time.md), in another form.

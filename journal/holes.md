@@ -24,7 +24,7 @@ Missing a tenth, it reached 2.7 GiB. (The hour's figures are a sixteenth of the 
 | A floor that passes confirmed payments after two minutes | It kept the old table at 1.05 GiB, with a third missed. Written, and dropped: see below. |
 | The same, once an archive has confirmed them | Safe enough, but at the peak it is a query for nearly every payment. Not built. |
 | One budget of holes, and none for each account | A few million payments would use it up for ever, and every honest payer whose payments arrive out of order would be refused. |
-| **Make holes cheap, and lend them to the few accounts that need many** | A checkpoint grows with them. |
+| **Make holes cheap, and allow many** | A checkpoint grows with them. |
 
 **Why a floor waits an hour, even for a confirmed payment.** A receipt may hold votes that liars put in no log. A reader, and so the payee's bank, then
 confirms it by sending it to the honest validators that missed it, and a floor makes those refuse for ever. Sparing makes that likelier, since
@@ -34,23 +34,23 @@ money, and the first design here did just that until it was pointed out. The flo
 ## What was built
 
 - **Ranges are packed** as distances, about five bytes a hole. Accounts lie end to end in buckets of four to eight, so nothing is spent on empty slots.
-  An account with over 32 ranges has pages of them, and a payment unpacks two or three. The checkpoint's form is the same, so old logs are read.
-- **Every account has 4,096 holes of its own, and may borrow up to 524,288** from a stock of 4 million. That is an hour of 145 new holes a second, where 10 to 40
-  were seen. It is no higher because an account's ranges must fit in one entry of the log.
+  An account with over 32 ranges has pages of them, and a payment unpacks two or three. Old logs are still read.
+- **Every account may have 524,288 holes.** That is an hour of 145 new holes a second, where 10 to 40 were seen. It is no higher because an account's
+  ranges must fit in one entry of the log. At first all but 4,096 were borrowed from [a common stock](#the-stock-was-removed).
 - **A refusal names the highest holes**, which the wallet still has. The lab's fleet and the simulator's wallet now refill by the same rule.
 
 | | Before | After |
 |---|---|---|
 | The next 20,000 payments, after 240 s of holes | None in 60 s | All; no refusal; slowest 543 ms, at a load average of 130 |
-| The same after 150 s, with nothing to borrow | None in 60 s | All; 38,144 refusals; slowest 101 ms |
+| The same after 150 s, with a limit of 4,096 | None in 60 s | All; 38,144 refusals; slowest 101 ms |
 | The table, 14 million accounts, no holes | 1,135 MiB | 397 MiB |
-| The table, missing a third of the peak | 5.0 GiB after the hour | 970 MiB after the hour, 992 ten minutes later; none refused, 2.3 million borrowed |
+| The table, missing a third of the peak | 5.0 GiB after the hour | 970 MiB after the hour, 992 ten minutes later; none refused |
 
 The table was measured alone (`ranges/footprint.rs`). The rest of a validator was some 330 MiB at most, so the whole should stay near 1.3 GiB. No process was run for that hour.
 
 ## Refilling
 
-Refilling now matters only when the stock is empty. To try it, the lab set `most_holes = 32` and kept pausing one of six validators under a payer of 2,400 a second, and then killed another.
+Refilling now matters only to an account that reaches its limit. To try it, the lab set `most_holes = 32` and kept pausing one of six validators under a payer of 2,400 a second, and then killed another.
 It took three tries, since a validator at its limit takes only a payment that adjoins one it has.
 
 | | 30 s after the load |
@@ -71,17 +71,51 @@ since liars could use those to push out the re-sends whose answers matter.
 The first version of the table took about 1.5 µs a payment, three times the old table's, waiting for one cache line after another. Touching a whole bundle's buckets before
 claiming any brought that to 0.26 µs.
 
-With 14 million accounts at the peak, a whole validator took 738 MiB against 1,480, in one run each. **But a restart takes longer, even with no holes**, which was found only afterwards. Under that load it took 9.7 s against 4.1.
-Started alternately on one log with no load, it took about 6.5 s against about 4. A profile shows one thread adding accounts one at a time, and allocating their bucket anew for each. Building a whole shard from its slice at once,
-on the threads that already read ahead, should mend it. That is not done.
+With 14 million accounts at the peak, a whole validator took 738 MiB against 1,480, in one run each. But a restart took longer, 9.7 s against 4.1, which was found only
+afterwards and is [mended](restart-time.md).
+
+## The stock was removed
+
+Holes beyond 4,096 were lent from a stock of 4 million. Nine accounts that never raised a floor could empty it for good, and send every busy payer back to refilling.
+
+| | What is wrong with it |
+|---|---|
+| Take holes back from an idle borrower | That closes holes, which can strand honest money. |
+| An equal share for each borrower | Honest payers are too unequal: the busiest would be refused with nobody attacking. By arithmetic. |
+| So many places at each size, halving as the size doubles | 1,024 accounts still empty it, with the same four million payments. Not built. |
+| **No stock** | Fewer accounts are needed to fill memory. |
+
+The stock never bounded memory: a hole costs one payment with it or without, and a new account takes ten times the memory for the same one payment. What it did was to make
+a gigabyte of holes take some 90,000 accounts, where now it takes some 700. Either way that is about 370 million payments, or 50 minutes of the whole network's peak, all in the public
+log and under allowances that a bank can stop raising. (These figures are arithmetic.) In exchange, whether a payer is refused depends on no other account. The stock is last in `58aa202`.
+
+## Holes that are not there
+
+A wallet joined the holes that it was told of, and sent 2,048 payments, highest hole first. So one liar who named a long hole above a real one, or around it, got the whole refill every time, and
+the real one never closed. `wallet/tests/refill.rs` failed in both ways. Now each hole named also gets an equal share of another 2,048, counted from its own start.
+Equal shares alone would have slowed the highest hole, which the third try above showed to matter.
+
+## Refills starved the readers
+
+Only one validator stamps a refill, and readers ration such bodies to 256 kB a second. In the run above two readers ended without some 13,500 payments each. The first guess was
+that the lab had merely stopped waiting. But refills can outrun the ration for as long as the load lasts, every payee waits behind that one log, and after a minute a reader jumps over it and loses its votes.
+[Logs that a quorum needs now share a reserve](reader-following.md).
+
+The runs had six validators, `most_holes = 32`, and 4,000 payments a second, 60% from one payer. One validator was paused again and again, and another killed. How much is refilled varies greatly from run to run.
+
+| | Refilled | Payer's p99 | Payee's p99 |
+|---|---|---|---|
+| Before, 34 s | 106,411 | 13.2 s | 25.2 s |
+| Before, 34 s, longer pauses | 90,112 | 2.4 s | Each reader lacked 33,105 of 136,000 |
+| Before, 180 s, longer pauses | 564,112 | 1.3 s | The reader lacked 442,710 of 720,000, and the archive more |
+| After, as the first | 71,138 | 3.7 s | 3.7 s |
+| After, as the second and third | 2,594 and 524 | 44 and 40 ms | 50 and 44 ms, but these refilled too little to show anything |
 
 ## Limits
 
-- Memory is bounded for each account and by the stock, as before by the account alone: not by a constant. Whoever has many accounts can make 4,096 holes in each, at a payment a hole.
-- Nine accounts and four million payments can empty the stock for good. Busy payers are then back at 4,096, and refill.
+- Memory is bounded for each account, not by a constant. Whoever has many accounts can fill each with holes, at a payment a hole.
 - Refilling fails if the validator has been refusing for so long that even its highest holes are over 100,000 payments old. The wallet does not search its log for them.
-- At the limit, P4 can still be missed, as above. Payees then wait far longer: only one validator stamps a refill, and readers ration such bodies. In that run two readers fell 7 s behind, and ended without some 13,500 payments each; the archive took 24 s more.
-- A liar can name a hole that is not there, and so use up a wallet's refills. Not tried.
+- At its limit a payer can still miss P4, as above.
+- Liars can still slow a refill. If 29 each name 16 holes, a real one is sure of only four payments every 250 ms.
 - An archive fills holes by the same code and budgets as a reader, but from its whole history. The TypeScript wallet refills only confirmed payments.
-- Holes lengthen the checkpoint, and so a restart. With an hour's holes it is 1,087 MB and not 308, and took 33 s to load on a very busy machine, against 2 or 3. The 10 s for a restart will not hold then.
 - The fleet signs ahead and never raises a floor. That differs from a wallet only in runs of over an hour.

@@ -29,6 +29,11 @@ Now each validator's last 256 charges are remembered, and each is given back whe
 let liars push the others' charges out with small invented bundles.) The same run
 then passed, but on a quieter machine, so that shows little.
 
+**A log that a quorum needs cannot be left in debt.** A [refill](holes.md#refills-starved-the-readers) is a bundle that only one validator stamps, and so is anything else that a client
+sends to one alone. With another validator down, every payee waited behind that debt. Now, while the logs that are moving make a quorum only with those in
+debt, the debtors share a reserve of 8 MB a second. It is one reserve, so liars gain no more by being many, and nothing while the others are a quorum.
+A log that is needed only because liars withhold their votes, while keeping their own logs current, gets none of it.
+
 ## Two connections to each validator
 
 With one, a reader that is behind cannot stop reading records, because the bodies that it waits for are queued behind
