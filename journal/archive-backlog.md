@@ -61,6 +61,25 @@ with all 225,000 payments in both archives and both readers.
 The lab's check had a blind spot: an archive's count includes confirmed double spends, which could stand in for as many missing honest payments. `run` now
 expects those too, unless a validator lied or stayed down.
 
+## Starving an archive on purpose
+
+To see whether falling behind can ever lose a payment, the archive was stopped with a signal for 90 to 98% of the time, through a load of 10 to 12 s and for 4 to 6 s after it. Meanwhile f validators were
+frozen and three more stalled in turn; in the last three runs the gateways did too. Each row is one run on a shared machine, and the first two are of `4690bb8`.
+
+| Validators | A second | Hedges | Also | Complete after the load |
+|---|---|---|---|---|
+| 11 | 15,000 | 6,897 | | 4.7 s |
+| 16 | 10,000 | 2,297 | one busy payer | 9.8 s |
+| 31 | 6,000 | 64 | 30% retries and cheats | 0.2 s |
+| 11 | 15,000 | 97 | room for 4 open bundles | 3.5 s |
+| 11 | 15,000 | 612 | | 0.2 s |
+| 11 | 20,000 | 17,024 | room for 4 open bundles | 17.4 s |
+| 31 | 6,000 | 1,954 | | 5.7 s |
+
+Every run ended with every payment, though the archive had been up to 24 s behind. **So the shortfall was not reproduced, and is still not traced.** The count did stand still for up to 9 s and then go on, and the lab
+gives up after 15 s without progress, which is less than the docket's longest pause. So what those two runs reported does not show a loss. The one way to a real loss that was found needs hidden votes: a validator
+that refused the re-sent payment for its holes. An archive now [fills them](holes.md).
+
 ## What remains
 
 - Copies more than one to two seconds apart, or either side of a restart, still wait their turn in the docket.

@@ -16,7 +16,7 @@ later ones land beyond the old ones in the same way.
 | **Ask the archives for the highest payments, before the first bill** | It catches a snapshot too. It waits 250 ms at most and then goes on, so it is sound only if an honest archive is that quick. |
 
 Both are used, and the SDK, whose journal may be anywhere, has the second. It costs a query to each archive at every opening that pays a named bill, and that
-bill waits for the answers: one more round trip for a one-off `pay --reference`, and the whole 250 ms if an archive hangs. That was not measured. `archive_patience` turns it off.
+bill waits for the answers: one more round trip for a one-off `pay --reference`, and the whole 250 ms if an archive hangs. On a local network and a shared machine, the whole command's median went from 61 to 69 ms (30 payments each), and to 271 ms with one archive frozen (10). `archive_patience` turns it off.
 
 The first anchor was the change time of an empty file. A tool that puts back only what differs would have left that file alone, and a hard link moves that time.
 
