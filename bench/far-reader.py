@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures a full reader that is 20, 40 and 80 ms from the validators, with real processes and real TCP on one machine.
 
-    bench/far-reader.py --reader target/release steady killed frozen stalls
+    bench/far-reader.py --reader target/release steady faults
 
 It runs in a network namespace of its own, so it needs root, `ip`, `tc` and /dev/net/tun. The packets that validators send
 the reader pass through this script, which holds each for the whole round trip. The gateways are next to the validators, so a
@@ -16,7 +16,6 @@ import json
 import math
 import multiprocessing
 import os
-import random
 import re
 import select
 import signal
@@ -30,11 +29,10 @@ from pathlib import Path
 ROUND_TRIPS_S = (0.020, 0.040, 0.080)
 #: The validators' address as the reader knows it.
 FAR = "127.0.0.2"
-#: The nearest validators are struck this often, for this long. The first time is not a round one, so as to meet nothing else.
-FAULT_AT_S, FAULT_EVERY_S, FAULT_FOR_S = 3.3, 8, 3
-#: In `stalls`, one connection to a near validator stops this often, for 0.2 to 1.5 s.
-STALL_EVERY_S = 2
-FAULTS = {"steady": None, "killed": "kill", "frozen": "pause", "stalls": None}
+#: In `faults`, the nearest validators are killed and later frozen. Then one connection to a near one stalls at a time.
+#: Nothing strikes after the 18th second, so that what the reader does to itself shows.
+FAULTS = [{"kind": "kill", "at_s": 3, "for_s": 2}, {"kind": "pause", "at_s": 7, "for_s": 2}]
+STALLS_S = [(11, 12.5), (13, 13.2), (14, 14.8), (16, 17.2)]
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 
 
@@ -77,9 +75,9 @@ def carry(device, round_trips, stalls):
             os.write(device, heapq.heappop(on_the_way)[2])
 
 
-def plan_stalls(ports, start, seconds):
-    draw, connections = random.Random(1), itertools.cycle(itertools.product(ports, (0, 1)))
-    return [(start + at, start + at + draw.uniform(0.2, 1.5), *next(connections)) for at in range(1, seconds, STALL_EVERY_S)]
+def plan_stalls(ports, start):
+    connections = itertools.cycle(itertools.product(ports, (0, 1)))
+    return [(start + begins, start + ends, *connection) for (begins, ends), connection in zip(STALLS_S, connections)]
 
 
 def percentile_ms(histograms, share):
@@ -120,16 +118,14 @@ def run(args, device, case, folder):
     ports = [int(port) for port in re.findall(r'\[\[validators\]\][^[]*?address = ".*:(\d+)"', network)]
     (folder / "far.toml").write_text(re.sub("127.0.0.1(?=:({})\")".format("|".join(map(str, ports))), FAR, network))
 
-    nearest = list(range((args.validators - 1) // 5))
-    times = itertools.takewhile(lambda at: at < args.seconds, itertools.count(FAULT_AT_S, FAULT_EVERY_S))
-    faults = [{"kind": FAULTS[case], "validators": nearest, "at_s": at, "for_s": FAULT_FOR_S} for at in times]
-    (folder / "faults.json").write_text(json.dumps(faults if FAULTS[case] else []))
+    struck = [{**fault, "validators": list(range((args.validators - 1) // 5))} for fault in FAULTS]
+    (folder / "faults.json").write_text(json.dumps(struck if case == "faults" else []))
     host = lab("host", "--dir=net", "--host=127.0.0.1", "--faults=faults.json", "--kill-at-end")
     host.stdout.readline()
 
     start = math.ceil(time.time() + args.lead_s)
     round_trips = {port: ROUND_TRIPS_S[3 * index // len(ports)] for index, port in enumerate(ports)}
-    stalls = plan_stalls(ports[: len(ports) // 3], start, args.seconds) if case == "stalls" else []
+    stalls = plan_stalls(ports[: len(ports) // 3], start) if case == "faults" else []
     carrier = multiprocessing.get_context("fork").Process(target=carry, args=(device, round_trips, stalls), daemon=True)
     carrier.start()
     watch = lab("watch", "--network=far.toml", "--until-told", "--save=watch.json", programs=args.reader or args.programs)
@@ -153,7 +149,7 @@ def main():
     if "IN_NAMESPACE" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cases", nargs="+", choices=FAULTS)
+    parser.add_argument("cases", nargs="+", choices=["steady", "faults"])
     parser.add_argument("--programs", type=lambda text: Path(text).resolve(), default="target/release")
     parser.add_argument("--reader", type=lambda text: Path(text).resolve(), help="other programs, for the reader alone")
     parser.add_argument("--validators", type=int, default=6)

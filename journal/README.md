@@ -55,7 +55,8 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
 - [The pipeline](reader-pipeline.md): keeping up on real machines.
-- [Payees and liars](payees-and-liars.md): why logs that came back late put readers seconds behind.
+- [Stalls](reader-stalls.md): the slow seconds that were blamed on bodies, and were tables growing.
+- [Payees and liars](payees-and-liars.md): why logs that came back late put readers seconds behind, and when a payment is re-sent early.
 
 ## Archives
 

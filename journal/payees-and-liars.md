@@ -26,7 +26,7 @@ that came 1.25 s after the first vote.
 - The two large tables are touched for a whole bundle before they are changed, so that the cache misses overlap. With a cheaper look at decided disputes,
   that took the serial thread from 0.43 to 0.31 of a core, in one run of each.
 - A payment that lacks no more than β votes was re-sent 350 ms after its first vote, by readers (`0ee5f17`) and archives (`04bb770`). **That was taken out again**, because
-  [it fed an overload](retry-order.md#what-made-it-marginal).
+  [it fed an overload](retry-order.md#what-made-it-marginal). A [narrower rule](#an-early-re-send-that-cannot-feed-an-overload) came later.
 
 ## Figures
 
@@ -48,3 +48,23 @@ Only gateways can cure that, by still giving the spared a bundle that finished w
 - That was also the first model's mistake: it hid the logs for 10 s, which is when a reader hangs up.
 
 [Charges for lone bundles](reader-following.md), which could stop an honest log for seconds, were mended separately. They may have added to the tail.
+
+## An early re-send that cannot feed an overload
+
+To a reader, a payment whose votes are hidden looks just like one that an overloaded validator has shed. Signs that were thought of, and not built:
+
+- **The missing validators' heads have moved on.** They do in an overload too.
+- **They answer a re-send promptly, with a new vote.** Senders take turns, so a light one such as a reader is served promptly in any overload.
+- **Waiting has lately been futile.** That needs some payments to wait as a control. With under 1% of them, an overload would be fed for many seconds before it showed.
+
+What does differ is how many there are. So a payment that lacks no more than β votes goes once more after 350 ms, only to validators that have stamped a later bundle,
+and **only while such payments are rare**: under a fiftieth of those confirmed, and about two small bundles a second. Every late payment counts against that, sent or not, so an overload turns it off.
+Readers and archives share the rule (`reader/src/haste.rs`, `161654a`). The re-sends after a second are unchanged.
+
+In virtual time, ten seconds in which half of all payments are late get fewer than ten early re-sends, all in the first second. The black-box `overload` passed in its one run: the crowd was served by 49 s, and the slowest waited 29.
+
+With real processes (11 validators, 200 a second, two withholding, two others frozen for half a second), a payee's p99 was 1.3 s in 3 runs of 11 before, and in none of 11 after, though in one the slowest still took 1.3 s.
+The other runs gave 0.42 to 0.58 s. Whether a gateway counts on the liars is chance, so that is weak evidence.
+
+**It does not help when liars hide votes wholesale,** which looks like an overload. In the lab case of the table above, payees' p99 was 1.75 s in both runs in which the liars were counted on. Nor does it help in a trickle,
+where there is no later bundle. Such a payee waits up to 2 s, unless the payer shows it the receipt.

@@ -30,7 +30,8 @@ over TLS, and has cases for skew, frozen validators, stalled links, duplicates a
   p99 went from 124 to 89 ms, and the lag's from 123 to 81 ms.
 - **Reviews are spread over turns.** A link that came back after 1.5 s made some 3,750 bundles due at once. Spreading them
   took p99 with stalling links from 330 to 164 ms.
-- **The tables of ids and payers keep no keys.** A slot is 8 or 12 bytes, so they need no shards, and are sized once. The
+- **The tables of ids and payers keep no keys.** A slot is 8 or 12 bytes, so they need no shards, and are sized once
+  ([which was wrong](reader-stalls.md)). The
   memory limit went from 768 to 672 MiB, which holds as many payments as before.
 
 ## Figures

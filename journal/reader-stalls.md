@@ -1,0 +1,56 @@
+# Why readers stalled for single seconds
+
+**Problem.** With 29 validators at 120,000 a second, payers' p99 was 120 ms, but payees' was 124 and 202 with no fault, and up to 688 with faults.
+Readers fell up to 870 ms behind, worst as the nearest validators were killed.
+
+**The wrong guess** was bodies: they come from the nearest validators, so when those die everything would wait on cold links.
+
+## What the record says
+
+Each reader's p99 in some seconds of two runs, in ms. In the second run the nearest five validators were dead from second 10 to 20.
+
+| Second | 8 | **9** | 10 | 11 | 12 | 15 | 19 | 20 | **22** |
+|---|---|---|---|---|---|---|---|---|---|
+| No fault | 121, 123 | **232, 272** | 140, 143 | 121, 124 | 123, 123 | 121, 122 | 120, 122 | 120, 121 | **153, 268** |
+| Killed | 121, 120 | **540, 856** | 294, 704 | 246, 245 | 197, 198 | 176, 174 | 202, 203 | 227, 219 | **266, 264** |
+| Its payers | 118 | 121 | 227 | 244 | 193 | 171 | 200 | 217 | 116 |
+
+While the validators were dead, payees kept pace with payers. The stalls came at 9.7 and 22.9 s, at both readers, with or without a fault. And at 9.7 s
+each reader's memory leapt by 200 MB. Most faults begin at second 10, which is why they got the blame.
+
+## The cause
+
+The view kept its payments in one slab, with room reserved for 1.16 million, which is 9.7 s of the peak. With 150 validators the memory limit holds fewer than that, so
+no benchmark showed it. With 29 it holds more, and the slab doubled: a copy of 200 MB into fresh pages, on the one thread that reports.
+
+The later stalls fit the two hash tables. Removals leave dead slots, and when those use up a table's room it is rebuilt whole, however much was reserved. That is inferred from the
+code, and was not timed apart.
+
+## Options
+
+- Reserve more. That moves the first stall, and leaves the rebuilds. Not built.
+- **Never move anything large.** Slabs grow by pages of 1,024. Each table is 256 shards, of unequal sizes so that they do not fall due together. The ids of forgotten
+  payments, whose number payers choose, are in trees. Nothing is reserved any more. Kept.
+- Fetch bodies differently: spread over more links, or ask a second source sooner. Not built, since the model below leaves almost nothing to gain.
+
+## Figures
+
+All on a shared machine. "Before" is `4690bb8`.
+
+`peak core 40 small` runs the decisions for 29 validators at the peak, in virtual time. The CPU time of its longest turn was 89, 101 and 90 ms before, always
+at 9.7 s. It is now 11, 10 and 7 ms. CPU in all (0.36 to 0.42 of a core) and memory are the same.
+
+That model now has TCP's slow start, and can freeze the nearest fifth of the validators. It loses no packets. Bodies are fetched as they were. Over 8 s from cold, in ms:
+
+| Payee's p99 / slowest / lag's p99 | No fault | Nearest frozen | Links stall for 0.2 to 1.5 s |
+|---|---|---|---|
+| 150 validators | 89 / 92 / 66 | 91 / 136 / 90 | 89 / 92 / 67 |
+| 29 validators | 94 / 127 / 84 | 100 / 130 / 94 | 98 / 127 / 90 |
+
+REAL
+
+## What is left
+
+- Nothing was run again on separate machines.
+- With f validators frozen and clocks 2 s slow, the past-perfect lag is 2 s. That is the bound itself, which then rests on a slow clock, and no reader can better it.
+- A run's first seconds on new virtual machines were slow too (352 and 403 ms). That run's record was not kept, and it is not explained.
