@@ -31,7 +31,7 @@ code, and was not timed apart.
 - Reserve more. That moves the first stall, and leaves the rebuilds. Not built.
 - **Never move anything large.** Slabs grow by pages of 1,024. Each table is 256 shards, of unequal sizes so that they do not fall due together. The ids of forgotten
   payments, whose number payers choose, are in trees. Nothing is reserved any more. Kept.
-- Fetch bodies differently: spread over more links, or ask a second source sooner. Not built, since the model below leaves almost nothing to gain.
+- Fetch bodies differently: spread over more links, or ask a second source sooner. Not built, since the record and the model below leave almost nothing to gain.
 
 ## Figures
 
@@ -47,10 +47,24 @@ That model now has TCP's slow start, and can freeze the nearest fifth of the val
 | 150 validators | 89 / 92 / 66 | 91 / 136 / 90 | 89 / 92 / 67 |
 | 29 validators | 94 / 127 / 84 | 100 / 130 / 94 | 98 / 127 / 90 |
 
-REAL
+`bench/far-reader.py --rate 60000 --seconds 22 faults` uses real processes and real TCP. Six validators are 20, 40 and 80 ms from the reader, and the nearest are killed, frozen
+and stalled in turn. The slab's limit comes in second 19, after the faults. The machine could not carry 120,000 a second, and its load average was 60 to 140, so **most of these
+runs measure the machine**. Payers have no delay here, and their p99 shows how starved each run was. These are all six pairs, in ms, in the order run:
+
+| | Payers' p99 | Payee's p99 | In second 19 | Lag's p99 |
+|---|---|---|---|---|
+| Before | 134, 11,600, 261, 684, 606, 815 | 565, 12,517, 415, 1,409, 1,138, 1,146 | 745, 12,582, 231, 389, 290, 651 | 565, 2,293, 327, 1,023, 1,023, 933 |
+| After | 1,122, 467, **42**, 179, **61**, 350 | 1,622, 1,105, **153**, 356, **171**, 489 | 1,630, 372, **110**, 215, **120**, 477 | 1,105, 794, **142**, 327, **159**, 415 |
+
+Only the two in bold had payers under 100 ms. The old reader's quietest runs were earlier, with one kind of fault each: with payers at 53 to 87 ms, payees had 250 to 266, and second 19 was 299 to 428.
+The new tables then gave 182, 223 and, with payers at 187, 380. In two of those three pairs a kill fell in second 19 too, by the same bad luck.
+
+To give each link the packets of the peak, 11 validators were also run at 24,000 a second with `--mtu 360`. Payees' p99 was 148 ms in one run, with payers at 51. In another, with payers at 140, it was
+1,916, and a quarter of the bodies came twice. Starvation is the likely cause, but asking a second source while every link is too narrow would look the same, and was not ruled out.
 
 ## What is left
 
 - Nothing was run again on separate machines.
+- With real TCP, a load that starts at once on cold links has a first second of 180 to 215 ms at best. A stalled link among only two near ones costs about as much.
 - With f validators frozen and clocks 2 s slow, the past-perfect lag is 2 s. That is the bound itself, which then rests on a slow clock, and no reader can better it.
 - A run's first seconds on new virtual machines were slow too (352 and 403 ms). That run's record was not kept, and it is not explained.
