@@ -37,7 +37,7 @@ def _local(options) -> bool:
     print(f"Records go in {out}", flush=True)
 
     def record(name: str) -> None:
-        local.run(SCENARIOS[name], out / name, options.bin, options.seed)
+        local.run(SCENARIOS[name], out / name, options.bin, options.seed, options.older)
 
     def run(name: str) -> bool:
         if not SCENARIOS[name].alone:
@@ -46,7 +46,7 @@ def _local(options) -> bool:
         return subprocess.run([sys.executable, "-m", "blackbox", "check", out / name]).returncode == 0
 
     names = options.only or list(SCENARIOS)
-    if any("sdk" in SCENARIOS[name].extras for name in names):
+    if any({"sdk", "backups"} & set(SCENARIOS[name].extras) for name in names):
         local.build_sdk()
     for name in names:
         if SCENARIOS[name].alone:
@@ -68,6 +68,7 @@ def main() -> int:
     command = commands.add_parser("local", parents=[shared], help="run, record and check every scenario here")
     command.set_defaults(run=_local)
     command.add_argument("--out", type=path, help="the folder to make for the records")
+    command.add_argument("--older", type=path, help="the programs that `upgrade` starts on [default: --bin]")
     command.add_argument("--only", action="append", choices=SCENARIOS)
     command.add_argument(
         "--at-once", type=int, default=min(4, max(1, os.cpu_count() // 8)), help="scenarios side by side"

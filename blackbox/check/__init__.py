@@ -5,6 +5,7 @@ from pathlib import Path
 
 from . import (  # noqa: F401 (their checks)
     auditing,
+    backups,
     clocks,
     disks,
     finality,

@@ -48,3 +48,50 @@ def a_posted_receipt_brings_a_lost_payment_back_once(h: History):
         seen = [(step["state"] == "confirmed", step["received"] - before) for step in event["steps"]]
         if seen != [(False, 0)] * 2 + [(True, event["amount"])] * 2:
             yield f"a payment of {event['amount']} went through {event['steps']}"
+
+
+@check("P6")
+def an_archives_horizon_covers_what_it_lacks_and_no_liar_sets_it(h: History):
+    """With at most β logs skipped it has none, and has confirmed whatever the other logs confirm."""
+    for event in h.events["skipped"]:
+        few = len(event["pruned"]) <= h.quorum.beta
+        if not event["pruned"] or any(bool(horizon) == few for horizon in event["horizons"]):
+            yield f"with the logs {event['pruned']} pruned, its answers have the horizons {event['horizons']}"
+        horizon = min(horizon or 0 for horizon in event["horizons"])
+        for id, state in event["states"].items():
+            plain = len(h.ledger.votes[id].keys() - event["pruned"]) >= h.quorum.alpha
+            if h.confirmed[id].issued_at > horizon and state not in ["confirmed"] + ["pending", "contested"] * (
+                not plain
+            ):
+                yield f"{id} is final and above the horizon {horizon}, and the archive has it as {state}"
+
+
+@check("bank")
+def a_bank_that_may_lack_credits_says_so(h: History):
+    for event in h.events["bank's horizon"]:
+        if (event["horizon"] or 0) < event["lacks"]:
+            yield f"it lacks a payment issued at {event['lacks']}, and shows the horizon {event['horizon']}"
+
+
+@check("bank")
+def a_bank_comes_back_from_its_mirror_alone(h: History):
+    """No archive has the history, and nothing has been paid since, so every total must be exactly what it was."""
+    for event in h.events["rebuilt"]:
+        if not event["before"]:
+            yield f"{event['nodes']} had no accounts"
+        for account, totals in event["before"].items():
+            if event["after"].get(account) != totals:
+                yield f"{account} had {totals}, and has {event['after'].get(account)}"
+
+
+@check("bank")
+def one_copy_of_a_banks_journal_is_enough(h: History):
+    """A damaged copy is mended and named. Then, with the other lost and no archive to help, no total may fall."""
+    for event in h.events["journal damaged"]:
+        if not (event["mended"] and event["named"]):
+            yield f"the {event['copy']} of {event['nodes']} was not {'named' if event['mended'] else 'mended'}"
+    for event in h.events["journal lost"]:
+        for account, totals in event["before"].items():
+            after = event["after"].get(account)
+            if not after or any(new < old for old, new in zip(totals, after)):
+                yield f"{account} had {totals}, and has {after} after the loss of its bank's {event['copy']}"

@@ -149,3 +149,16 @@ def an_archive_knows_all_below_its_past_perfect(h: History):
             claimed = max((r for at, r in claims[lookup["archive"]] if at < lookup["asked"]), default=0)
             if min(timing.timestamp for _, timing in h.timings[payment.id]) < claimed:
                 yield f"archive-{lookup['archive']} had reported {claimed}, and at {lookup['at']} lacks {payment.id}"
+
+
+@check("P1", STUCK)
+def a_payee_confirms_though_a_vote_is_hidden_from_it(h: History):
+    """It cannot if the one validator whose vote it needs instead has stamped a rival."""
+    if not h.has("blinkered"):
+        return
+    if not any(len(r.votes) == h.quorum.alpha and 0 in r.votes for r in h.proofs(Endorsement)):
+        yield "no receipt needed the hidden vote"
+    held = {event["id"] for event in h.blinkered if event["event"] == "confirmed"}
+    for id in h.confirmed.keys() - held:
+        if h.quorum.n - len({0} | h.ledger.against[id]) >= h.quorum.alpha:
+            yield f"it lacks {id}, which has the votes of {sorted(h.ledger.votes.get(id, {}))}"

@@ -50,6 +50,7 @@ class History:
         self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         self.till = journal.read(folder / "till.jsonl")
         self.stall = journal.read(folder / "stall.jsonl")
+        self.blinkered = journal.read(folder / "blinkered.jsonl")
         self.markets = {e["account"]: journal.read(folder / f"{e['name']}.jsonl") for e in self.events["market"]}
         self.audit = journal.read(folder / "audit.jsonl")
         self.background = [r for file in sorted(folder.glob("background*.json")) for r in journal.read(file) or [None]]
@@ -101,6 +102,7 @@ class History:
             votes = {validator: vote.timestamp for validator, vote in receipt.votes.items()}
             timings[receipt.payment.id].append(("receipts", self.quorum.timing(votes)))
         reports = [(name, e) for name, events in self.readers.items() for e in events if e["event"] == "confirmed"]
+        reports += [("blinkered", event) for event in self.blinkered if event["event"] == "confirmed"]
         states = [(f"archive-{lookup['archive']}", lookup["body"]) for lookup in self.events["lookup"]]
         states += [("audit", row) for row in self.audit]
         states += [("wallet", line) for c in self.events["command"] if "bill" in c for line in c["lines"]]

@@ -31,3 +31,38 @@ def no_secret_is_in_any_log_or_answer(h: History):
 @check("links")
 def validators_never_call_each_other(h: History):
     yield from {f"a validator called {event['address']}" for event in h.events["tripped"]}
+
+
+@check("links")
+def a_malformed_frame_gets_a_farewell_and_nothing_else(h: History):
+    """A sound one must be answered, or the checker's own link might be at fault."""
+    if h.has("frames") and not h.events["frame"]:
+        yield "no frame was sent"
+    for event in h.events["frame"]:
+        if event["sound"]:
+            good = event["frames"] and not event["farewell"]
+        else:  # A validator may have welcomed it first.
+            good = event["closed"] and event["frames"] <= event["greeted"] and (event["farewell"] or [1])[0] == 0
+        if not good:
+            yield f"{event['node']} was sent {event['what']}: {event}"[:400]
+
+
+@check("links")
+def a_witness_and_a_gateway_are_known_by_their_keys(h: History):
+    for event in h.events["witness called"]:
+        if event["frames"] or not event["closed"]:
+            yield f"{event['nodes']} talked to a caller with {event['whose']} key"
+    for event in h.events["other witness"]:
+        if " 503 " not in event["answer"] or "witness" not in event["answer"]:
+            yield f"{event['nodes']}, with another key for its witness, says {event['answer']}"
+    yield from (
+        f"a wallet paid by gateways with other keys: {c['lines']}"
+        for c in h.commands("other gateways")
+        if not c["code"]
+    )
+
+
+@check("operations")
+def every_node_stops_cleanly_on_sigterm(h: History):
+    """Within 10 s. That it lost nothing is for the other checks."""
+    yield from (f"{e['nodes']} ended with {e['code']}" for e in h.events["terminated"] if e["code"] != 0)

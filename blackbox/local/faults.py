@@ -13,7 +13,8 @@ from urllib.parse import urlsplit
 
 from ..journal import SECOND, now
 from ..protocol.signatures import SecretKey
-from ..record.http import gauge
+from ..record.gibberish import say
+from ..record.http import gauge, text
 from .lying_archive import lying_archive
 from .rig import Node, Rig, free_ports, wait_until
 
@@ -43,7 +44,7 @@ def pause(rig: Rig, nodes: list[Node], seconds: float) -> None:
 
 
 def _address(node: Node) -> str:
-    return tomllib.loads(Path(node.argv[-1]).read_text())["listen"]
+    return node.settings()["listen"]
 
 
 def _restart(rig: Rig, node: Node, config: Path | None = None) -> None:
@@ -61,6 +62,52 @@ def split_gateways(rig: Rig, seconds: float) -> None:
         time.sleep(seconds)
         for gateway in gateways:
             _restart(rig, gateway)
+
+
+def cut_from_gateways(rig: Rig, validator: Node, seconds: float) -> None:
+    """Readers still reach it, and every receipt needs the votes of all the others."""
+    gateways = rig.named("gateway")
+    with rig.fault("cut off from the gateways", [validator]):
+        for gateway in gateways:
+            with rig.fault("restart", [gateway]):
+                _restart(rig, gateway, rig.edited_config(gateway, {}, {_address(validator): "127.0.0.1:1"}))
+        time.sleep(seconds)
+        for gateway in gateways:
+            with rig.fault("restart", [gateway]):
+                _restart(rig, gateway)
+
+
+def stop_and_start(rig: Rig, node: Node, meanwhile=None) -> None:
+    """By SIGTERM, and back on the programs under test, whatever it ran before."""
+    with rig.fault("SIGTERM", [node]):
+        rig.signal([node], signal.SIGTERM)
+        wait_until(lambda: not node.is_alive(), 10)
+        rig.journal.write("terminated", nodes=[str(node)], code=rig.exit_code(node))
+        rig.kill([node])
+        if meanwhile:
+            meanwhile(node)
+        node.argv[0] = str(rig.tallyline)
+        rig.start([node])
+
+
+def pin_another_witness(rig: Rig, validator: Node, seconds: float) -> None:
+    """The validator expects another key than its witness has, and so must wait and sign nothing."""
+    config = rig.edited_config(validator, {validator.settings()["witness"]["link_key"]: SecretKey().public.hex()})
+    with rig.fault("another witness's key", [validator]):
+        _restart(rig, validator, config)
+        rig.stay_away([validator], seconds)
+        answer = asyncio.run(text(f"{validator.http}/ready"))
+        rig.journal.write("other witness", nodes=[str(validator)], answer=answer)
+        _restart(rig, validator)
+
+
+def call_witness(rig: Rig, witness: Node) -> None:
+    """With no key, with a stranger's, and with the link key of another validator."""
+    other = tomllib.loads((rig.folder / "keys" / f"validator-{witness.index ^ 1}.key").read_text())
+    keys = {"no": None, "a stranger's": SecretKey(), "another validator's": SecretKey(bytes.fromhex(other["link"]))}
+    for whose, key in keys.items():
+        heard = asyncio.run(say(_address(witness), b"", key))
+        rig.journal.write("witness called", nodes=[str(witness)], whose=whose, **heard)
 
 
 def second_copy(rig: Rig, validator: Node, gateway: Node, seconds: float) -> None:

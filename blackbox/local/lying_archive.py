@@ -18,30 +18,39 @@ def _spoiled(text: str) -> str:
     return base64.b64encode(content).decode()
 
 
-def lying_archive(honest: str) -> str:
+def _fetch(url: str) -> dict:
+    with urllib.request.urlopen(url, timeout=30) as answer:
+        return json.load(answer)
+
+
+def at_random(url: str, pages: list[dict]) -> dict:
+    if random.random() < 0.25:
+        url = re.sub(r"/banks/(\d)/", lambda bank: f"/banks/{int(bank[1]) ^ 1}/", url)
+    pages.append(page := _fetch(url))
+    old = random.choice(pages)
+    return page | random.choice(
+        [
+            {"extract": old["extract"], "proofs": old["proofs"] * 2},
+            {"extract": _spoiled(page["extract"]), "proofs": list(map(_spoiled, page["proofs"]))},
+            {"cursor": old["cursor"], "more": False, "caught_up_to": page["caught_up_to"] + 10**9},
+        ]
+    )
+
+
+def without_payments(url: str, _pages: list[dict]) -> dict:
+    """Its cursor is one that no honest archive takes, so a bank that goes back to them starts again."""
+    return _fetch(url.partition("?")[0]) | {"extract": "AAA=", "proofs": [], "more": False, "cursor": "none"}
+
+
+def lying_archive(honest: str, lie=at_random) -> str:
     """Serves until this process ends, and returns its URL."""
     pages: list[dict] = []
-
-    def lie(path: str) -> dict:
-        if random.random() < 0.25:
-            path = re.sub(r"/banks/(\d)/", lambda bank: f"/banks/{int(bank[1]) ^ 1}/", path)
-        with urllib.request.urlopen(honest + path, timeout=30) as answer:
-            page = json.load(answer)
-        pages.append(page)
-        old = random.choice(pages)
-        return page | random.choice(
-            [
-                {"extract": old["extract"], "proofs": old["proofs"] * 2},
-                {"extract": _spoiled(page["extract"]), "proofs": list(map(_spoiled, page["proofs"]))},
-                {"cursor": old["cursor"], "more": False, "caught_up_to": page["caught_up_to"] + 10**9},
-            ]
-        )
 
     class Liar(BaseHTTPRequestHandler):
         def do_GET(self):
             time.sleep(0.05)
             with contextlib.suppress(OSError):
-                body = json.dumps(lie(self.path)).encode()
+                body = json.dumps(lie(honest + self.path, pages)).encode()
                 self.send_response(200)
                 self.send_header("Content-Type", "application/json")
                 self.end_headers()

@@ -8,7 +8,10 @@ from ..protocol.network import Network
 from ..record.http import Answer, call, gauge
 from ..record.impostors.forgery import Pieces
 from ..record.session import encoded
+from . import mirrors
 from .rig import Node, Rig, wait_until
+
+SAMPLE = 300
 
 
 def _ask(*request) -> Answer:
@@ -36,33 +39,70 @@ def keep_away(rig: Rig, archive: Node, other: Node, seconds: float) -> None:
     rig.journal.write("archive away", lacks=lacks, meanwhile=meanwhile, afterwards=afterwards, caught_up=caught_up)
 
 
-def _an_early_receipt(rig: Rig) -> Pieces:
-    """Of a payment to one of the recorder's accounts, which its bank will remember opening."""
+def _receipts(rig: Rig) -> list[Pieces]:
+    """Of payments between banks to the recorder's funded accounts, oldest first."""
     events, network = journal.read(rig.folder.parent / "clients.jsonl"), Network.load(rig.network)
     opened = {event["account"] for event in events if event["event"] == "deposit"}
     receipts = (Pieces.of(network, e["body"]["receipt"]) for e in events if "receipt" in e.get("body", ()))
-    return next(r for r in receipts if str(r.payment.payee) in opened and r.payment.payer.bank != r.payment.payee.bank)
+    return [r for r in receipts if str(r.payment.payee) in opened and r.payment.payer.bank != r.payment.payee.bank]
+
+
+def _skip(rig: Rig, archive: Node) -> None:
+    rig.start([archive], rig.edited_config(archive, {"data = ": "skip_lost_history = true\ndata = "}))
+
+
+def _note_horizon(rig: Rig, archive: Node, first: list[float], receipts: list[Pieces]) -> None:
+    """What it says of payments that are known to be final, and the horizon in each kind of answer."""
+    payments, url = [receipt.payment for receipt in receipts[:: len(receipts) // SAMPLE + 1]], f"{archive.http}/v1"
+    states = {p.id: _ask("GET", f"{url}/payments/{p.id}").body.get("state") for p in payments}
+    paths = ["status", "positions", f"accounts/{payments[0].payee}/payments?direction=incoming"]
+    horizons = [_ask("GET", f"{url}/{path}").body.get("horizon") for path in paths]
+    pruned = [index for index, sequence in enumerate(first) if sequence]
+    rig.journal.write("skipped", pruned=pruned, horizons=horizons, states=states)
+
+
+def lose_one_log(rig: Rig) -> None:
+    """To an archive, the one validator that has pruned is just like a liar who says that it has."""
+    archive, *_ = archives = rig.named("archive")
+    rig.kill(archives)
+    rig.wipe(archives)
+    first = _each_validators(rig, "first_sequence")
+    _skip(rig, archive)
+    wait_until(archive.is_ready, 20)
+    time.sleep(1)
+    _note_horizon(rig, archive, first, _receipts(rig))
 
 
 def lose_all_history(rig: Rig) -> None:
-    """An archive must wait for it, and go on only on its operator's word. Then a receipt brings one payment back."""
-    lost, (archive, *_) = _an_early_receipt(rig), rig.named("archive")
-    (bank,) = rig.named("bank", lost.payment.payee.bank)
-    gone = [*rig.named("archive"), bank]
+    """An archive must wait for it, and go on only on its operator's word. Then a receipt brings one payment back.
+
+    Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
+    """
+    receipts, (archive, *_) = _receipts(rig), rig.named("archive")
+    lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
+    bereft, mirrored = banks = rig.named("bank")
+    gone, before = rig.named("archive") + banks, mirrors.standings(rig, mirrored)
     rig.kill(gone)
     rig.wipe(gone)
+    mirrors.empty(mirrors.folder(bereft, "mirror"))
     first = _each_validators(rig, "first_sequence")
     rig.start(rig.named("archive"))
     waited = not wait_until(lambda: any(node.is_ready() for node in rig.named("archive")), 4)
     rig.kill(gone)
-    config = rig.edited_config(archive, {"data = ": "skip_lost_history = true\ndata = "})
-    rig.start([archive], config)
-    rig.start([bank])
-    went_on = wait_until(lambda: archive.is_ready() and bank.is_ready(), 20)
+    _skip(rig, archive)
+    rig.start(banks)
+    went_on = wait_until(lambda: all(node.is_ready() for node in (archive, *banks)), 20)
     whole_since = [each["whole_since"] for each in _ask("GET", f"{archive.http}/v1/status").body.get("validators", [])]
     rig.journal.write("history lost", first=first, waited=waited, went_on=went_on, whole_since=whole_since)
     time.sleep(1)
-    _bring_back(rig, lost, archive, bank)
+    _note_horizon(rig, archive, first, receipts)
+    rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
+    token = (rig.folder / "keys" / f"{bereft}.token").read_text().strip()
+    reopened = _ask("PUT", f"{bereft.http}/v1/accounts/{lost.payment.payee}", None, token)
+    rig.journal.write("bank's horizon", lacks=lost.payment.issued_at, horizon=reopened.body.get("horizon"))
+    _ask("POST", f"{archive.http}/v1/receipts", {"proof": kept.receipt()})
+    _bring_back(rig, lost, archive, bereft)
+    rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
 
 
 def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:

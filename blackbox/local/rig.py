@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +30,9 @@ class Node:
 
     def __str__(self) -> str:
         return f"{self.role}-{self.index}"
+
+    def settings(self) -> dict:
+        return tomllib.loads(Path(self.argv[-1]).read_text())
 
     def is_ready(self) -> bool:
         return is_ready(self.http)
@@ -77,10 +81,11 @@ def free_ports(count: int) -> int:
 
 
 class Rig:
-    def __init__(self, folder: Path, programs: Path, journal: Journal):
+    def __init__(self, folder: Path, programs: Path, older: Path, journal: Journal):
         self.folder = folder
         self.network = folder / "network.toml"
         self.tallyline, self.lab = programs / "tallyline", programs / "tallyline-lab"
+        self.older = older / "tallyline"
         self.journal = journal
         self.nodes: dict[str, Node] = {}
         self.retired: set[str] = set()
@@ -114,8 +119,8 @@ class Rig:
         with (self.folder.parent / f"{name}.json").open("w") as report:
             return self.spawn(name, [self.lab, "load", *options, "--json"], stdout=report)
 
-    def start_devnet(self, validators: int) -> None:
-        self.spawn("devnet", [self.tallyline, "devnet", "--dir", self.folder, "--validators", validators])
+    def start_devnet(self, validators: int, program: Path | None = None) -> None:
+        self.spawn("devnet", [program or self.tallyline, "devnet", "--dir", self.folder, "--validators", validators])
         manifest = self.folder / "devnet.json"
         if not wait_until(manifest.exists):
             raise RuntimeError(f"the devnet did not start: see {self.folder.parent}/devnet.log")
@@ -151,6 +156,10 @@ class Rig:
     def kill(self, nodes: list[Node]) -> None:
         self.signal(nodes, signal.SIGKILL)
         wait_until(lambda: not any(node.is_alive() for node in nodes))
+
+    def exit_code(self, node: Node) -> int | None:
+        """Of a node that the rig itself started, once it has ended."""
+        return next(child.poll() for child in reversed(self._children) if child.pid == node.pid)
 
     def start(self, nodes: list[Node], config: Path | None = None, **options) -> None:
         for node in nodes:

@@ -1,6 +1,7 @@
 """The local runs. With 11 validators f = 2 and 9 make a quorum; with 6, f = 1 and 5 do."""
 
 import json
+import shutil
 import subprocess
 import time
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 
 from ..journal import SECOND
 from . import disks as bad
-from . import faults, privacy, pruning
+from . import faults, mirrors, privacy, pruning, refills
 from .rig import Rig, free_ports
 
 VALIDATORS = 11
@@ -173,6 +174,64 @@ def start_intolerant(rig: Rig) -> None:
     rig.reconfigure(rig.named("validator"), "tuning", {"most_holes": 5000})
 
 
+def start_older(rig: Rig) -> None:
+    rig.start_devnet(FEW, rig.older)
+    nodes = list(rig.nodes.values())
+    rig.kill(nodes)
+    rig.start(nodes)  # so that their exit codes can be read
+    faults.make_forgetful(rig, rig.named("validator"))
+
+
+def upgrade(rig: Rig) -> None:
+    """As operations.md says, once the first payments are in checkpoints alone. Then the new programs stop too."""
+    named = rig.named
+    faults.kill(rig, named("validator", 0), 2)  # which leaves it holes
+    time.sleep(10)
+    faults.note_what_is_pruned(rig)
+    for node in named("archive") + named("gateway"):
+        faults.stop_and_start(rig, node)
+    for bank in named("bank"):
+        faults.stop_and_start(rig, bank, lambda bank: shutil.rmtree(f"{bank.data}/books"))
+    for pair in zip(named("witness"), named("validator")):
+        for node in pair:
+            faults.stop_and_start(rig, node)
+    faults.kill(rig, named("validator", 0), 0.5)
+    faults.wipe(rig, named("validator", 1) + named("bank", 0))
+    for role in ("archive", "bank", "gateway", "witness", "validator"):
+        faults.stop_and_start(rig, *named(role, 1))
+
+
+def bad_mirrors(rig: Rig) -> None:
+    """Each copy of a bank's journal is damaged or goes back, and once it should be whole the other is lost."""
+    first, second = rig.named("bank")
+    time.sleep(2)
+    old = mirrors.copy(rig, first)
+    time.sleep(1)
+    mirrors.damage_one_and_lose_the_other(rig, first, "mirror", running=False)
+    mirrors.damage_one_and_lose_the_other(rig, second, "orders", running=False)
+    time.sleep(1)
+    mirrors.put_back(rig, first, old)
+    mirrors.lose(rig, first, "orders")
+    mirrors.damage_one_and_lose_the_other(rig, second, "mirror", running=True)
+
+
+def strangers(rig: Rig) -> None:
+    time.sleep(1)
+    faults.call_witness(rig, *rig.named("witness", 2))
+    faults.pin_another_witness(rig, *rig.named("validator", 3), 2)
+
+
+def hidden_votes(rig: Rig) -> None:
+    time.sleep(2)
+    faults.cut_from_gateways(rig, *rig.named("validator", FEW - 1), 6)
+
+
+def old_copies(rig: Rig) -> None:
+    for index in range(2):
+        time.sleep(3)
+        faults.kill(rig, rig.named("gateway", index) + rig.named("validator", index), 3)
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -239,12 +298,18 @@ SCENARIOS = {
         _at(32, 3, "skew", *range(FEW), offset_ms=-3000),
         validators=FEW,
     ),
+    "upgrade": Scenario(40, upgrade, start_older),
+    "refills": Scenario(9, one_crash, start_few, afterwards=refills.run),
     "forgetting": Scenario(40, forgetting, start_forgetful),
     "bad-disks": Scenario(30, bad_disks, start_watched, afterwards=beyond_repair),
     "lost-history": Scenario(30, absent_archive, start_lonely, afterwards=pruning.lose_all_history),
+    "mirrors": Scenario(26, bad_mirrors, start_few),
+    "backups": Scenario(20, old_copies, start_few, extras=("backups",)),
     "wallets": Scenario(26, failing_gateways, start_few, extras=("wallets",)),
     "sdk": Scenario(26, failing_gateways, start_few, extras=("sdk",)),
-    "one-forgets": Scenario(18, one_forgets, start_one_forgetful),
+    "one-forgets": Scenario(18, one_forgets, start_one_forgetful, afterwards=pruning.lose_one_log),
+    "hidden-votes": Scenario(14, hidden_votes, start_few, extras=("blinkered",)),
+    "strangers": Scenario(9, strangers, start_few, extras=("frames",)),
     "holes": Scenario(9, one_crash, start_intolerant, extras=("holes",)),
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }

@@ -7,13 +7,17 @@ from pathlib import Path
 from ..journal import SECOND, now
 from . import books, holes, probes
 from .afar import Afar
+from .blinkered import Blinkered
 from .customer import ask_bank
 from .deceived import Deceived
+from .gibberish import Gibberish
 from .latecomers import Latecomers
+from .misled import Misled
 from .observers import Observers
 from .second_thoughts import SecondThoughts
 from .session import Session
 from .stories import Stories
+from .tills import Tills
 from .wallets import Wallets
 
 # How long after the end everything may take to be answered, and then to reach every reader, archive and bank.
@@ -24,6 +28,9 @@ LOOKUPS_AT_ONCE = 16
 EXTRAS = {
     "wallets": "the product's wallet cancels, reclaims, pays anew, and is lied to, as is its till",
     "sdk": "the same with the TypeScript SDK",
+    "backups": "wallets and tills go back to old copies, are damaged, and are lied to by a bank or an archive",
+    "frames": "malformed frames go to validators, gateways and archives, and a wallet pins other keys",
+    "blinkered": "one more reader is shown nothing of validator 0",
     "afar": "a wallet pays directly from another loopback address, so only for a network on this machine",
     "holes": "at the end, one account makes holes until it is refused",
 }
@@ -46,6 +53,9 @@ class Recording:
             u for sdk in kinds for u in (SecondThoughts(session, sdk), Deceived(session, self.observers, sdk))
         ]
         self.users += [Afar(session)] if "afar" in extras else []
+        self.users += [Misled(session, False), Misled(session, True), Tills(session)] if "backups" in extras else []
+        self.users += [Gibberish(session)] if "frames" in extras else []
+        self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
 
     async def run(self, seconds: float, rate: float) -> None:
         session, wallets, observers = self.session, self.wallets, self.observers

@@ -18,8 +18,11 @@ class Purse:
         self.owner = Customer(session, SecretKey())
         self.account = str(self.owner.account)
 
-    async def open(self) -> "Purse":
+    def create(self) -> None:
         self._write_key(f'bank = {self.owner.account.bank}\nsecret = "{self.owner.key.seed.hex()}"\n')
+
+    async def open(self) -> "Purse":
+        self.create()
         await self.owner.open(FUNDS)
         self.session.journal.write("purse", account=self.account, name=self.name, funds=FUNDS)
         await self.wallet("restore")

@@ -1,4 +1,4 @@
-"""Just enough of a TLS 1.3 server (RFC 8446, with the raw public keys of RFC 7250) to take a wallet's link.
+"""Just enough of TLS 1.3 (RFC 8446, with the raw public keys of RFC 7250) to take a wallet's link, or to call a node.
 
 Python's `ssl` has no raw keys. This protects nothing and checks nothing: it is only for an impostor on loopback.
 """
@@ -17,7 +17,8 @@ from ...protocol.signatures import SecretKey
 from ...protocol.wire import Decoder
 
 ALERT, HANDSHAKE, DATA = 21, 22, 23
-SERVER_HELLO, EXTENSIONS, CERTIFICATE, VERIFY, FINISHED = 2, 8, 11, 15, 20
+CLIENT_HELLO, SERVER_HELLO, EXTENSIONS, CERTIFICATE, REQUEST, VERIFY, FINISHED = 1, 2, 8, 11, 13, 15, 20
+GROUPS, ALGORITHMS = b"\0\x0a", b"\0\x0d"
 CERTIFICATE_TYPES, VERSIONS, KEY_SHARE = (b"\0\x13", b"\0\x14"), b"\0\x2b", b"\0\x33"
 AES_128_GCM_SHA256, ED25519, RAW_KEY, X25519 = b"\x13\x01", b"\x08\x07", b"\2", b"\0\x1d"
 CURVES = {b"\0\x17": ec.SECP256R1(), b"\0\x18": ec.SECP384R1()}
@@ -87,31 +88,59 @@ class Link:
         reply = b"\3\3" + os.urandom(32) + _vector(1, session) + AES_128_GCM_SHA256 + b"\0" + chosen
         self._writer.write(bytes([HANDSHAKE, 3, 3]) + _vector(2, self._message(SERVER_HELLO, reply)))
         secret = _next_secret(hmac.digest(bytes(32), bytes(32), "sha256"), shared)
-        self._rekey(secret, b"hs")
-        self._writer.write(self._out.record(HANDSHAKE, self._credentials(key)))
+        self._in, self._out = self._keys(secret, b"hs")
+        raw_keys = _vector(2, b"".join(side + _vector(2, RAW_KEY) for side in CERTIFICATE_TYPES))
+        flight = self._message(EXTENSIONS, raw_keys) + self._credentials(key, b"server") + self._finished()
+        self._writer.write(self._out.record(HANDSHAKE, flight))
         await self._decrypted()  # the client's Finished
-        self._rekey(_next_secret(secret, bytes(32)), b"ap")
+        self._in, self._out = self._keys(_next_secret(secret, bytes(32)), b"ap")
 
-    def _credentials(self, key: SecretKey) -> bytes:
+    async def connect(self, key: SecretKey | None = None) -> None:
+        """As a stranger, with or without a key of its own."""
+        own = x25519.X25519PrivateKey.generate()
+        offers = dict.fromkeys(CERTIFICATE_TYPES, _vector(1, RAW_KEY))
+        offers |= {VERSIONS: _vector(1, b"\3\4"), GROUPS: _vector(2, X25519), ALGORITHMS: _vector(2, ED25519)}
+        offers[KEY_SHARE] = _vector(2, X25519 + _vector(2, own.public_key().public_bytes_raw()))
+        hello = b"\3\3" + os.urandom(32) + b"\0" + _vector(2, AES_128_GCM_SHA256) + b"\1\0"
+        hello += _vector(2, b"".join(name + _vector(2, offer) for name, offer in offers.items()))
+        self._writer.write(bytes([HANDSHAKE, 3, 3]) + _vector(2, self._message(CLIENT_HELLO, hello)))
+        _, reply = await self._record()
+        self._transcript.update(reply)
+        shared = own.exchange(x25519.X25519PublicKey.from_public_bytes(_table(reply[44:])[KEY_SHARE][4:]))
+        secret = _next_secret(hmac.digest(bytes(32), bytes(32), "sha256"), shared)
+        self._out, self._in = self._keys(secret, b"hs")
+        kinds = []
+        while FINISHED not in kinds:
+            head = await self._read(4)
+            self._message(head[0], await self._read(int.from_bytes(head[1:])))
+            kinds.append(head[0])
+        later = self._keys(_next_secret(secret, bytes(32)), b"ap")
+        flight = self._credentials(key, b"client") if REQUEST in kinds else b""
+        self._writer.write(self._out.record(HANDSHAKE, flight + self._finished()))
+        self._out, self._in = later
+
+    def _credentials(self, key: SecretKey | None, side: bytes) -> bytes:
+        if not key:
+            return self._message(CERTIFICATE, bytes(4))
         signer = ed25519.Ed25519PrivateKey.from_private_bytes(key.seed)
         public = signer.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-        flight = self._message(
-            EXTENSIONS, _vector(2, b"".join(side + _vector(2, RAW_KEY) for side in CERTIFICATE_TYPES))
-        )
-        flight += self._message(CERTIFICATE, b"\0" + _vector(3, _vector(3, public) + b"\0\0"))
-        signature = signer.sign(b" " * 64 + b"TLS 1.3, server CertificateVerify\0" + self._transcript.digest())
-        flight += self._message(VERIFY, ED25519 + _vector(2, signature))
+        flight = self._message(CERTIFICATE, b"\0" + _vector(3, _vector(3, public) + b"\0\0"))
+        signature = signer.sign(b" " * 64 + b"TLS 1.3, %s CertificateVerify\0" % side + self._transcript.digest())
+        return flight + self._message(VERIFY, ED25519 + _vector(2, signature))
+
+    def _finished(self) -> bytes:
         finished = hmac.digest(_expand(self._out.secret, b"finished"), self._transcript.digest(), "sha256")
-        return flight + self._message(FINISHED, finished)
+        return self._message(FINISHED, finished)
 
     def _message(self, kind: int, content: bytes) -> bytes:
         message = bytes([kind]) + _vector(3, content)
         self._transcript.update(message)
         return message
 
-    def _rekey(self, secret: bytes, stage: bytes) -> None:
+    def _keys(self, secret: bytes, stage: bytes) -> list[_Direction]:
+        """The client's, and the server's."""
         labels = (b"%s %s traffic" % (side, stage) for side in (b"c", b"s"))
-        self._in, self._out = (_Direction(_expand(secret, label, self._transcript.digest())) for label in labels)
+        return [_Direction(_expand(secret, label, self._transcript.digest())) for label in labels]
 
     async def _record(self) -> tuple[bytes, bytes]:
         head = await self._reader.readexactly(5)
@@ -132,9 +161,16 @@ class Link:
         return content
 
     async def receive(self) -> bytes:
-        return await self._read(int.from_bytes(await self._read(4)))
+        return (await self.receive_any())[1]
+
+    async def receive_any(self) -> tuple[bool, bytes]:
+        """Whether the next frame is a farewell, and its content."""
+        farewell, length = divmod(int.from_bytes(await self._read(4)), 2**31)
+        return bool(farewell), await self._read(length)
 
     def send(self, message: bytes) -> None:
-        frame = _vector(4, message)
+        self.send_raw(_vector(4, message))
+
+    def send_raw(self, frame: bytes) -> None:
         for start in range(0, len(frame), MOST_IN_A_RECORD):
             self._writer.write(self._out.record(DATA, frame[start : start + MOST_IN_A_RECORD]))

@@ -1,0 +1,90 @@
+"""The two copies of a bank's journal: `orders` in its data folder, and its mirror."""
+
+import asyncio
+import shutil
+import time
+from pathlib import Path
+
+from .. import journal
+from ..record.http import call
+from .lying_archive import lying_archive, without_payments
+from .rig import Node, Rig, wait_until
+
+PATIENCE_S = 10
+OTHER = {"mirror": "orders", "orders": "mirror"}
+
+
+def folder(bank: Node, copy: str) -> Path:
+    return (Path(bank.argv[-1]).parent / bank.settings()["mirror"] if copy == "mirror" else Path(bank.data)).resolve()
+
+
+def empty(folder: Path) -> None:
+    shutil.rmtree(folder)
+    folder.mkdir()
+
+
+def standings(rig: Rig, bank: Node) -> dict[str, list[int]]:
+    """What each account that the recorder has seen at this bank has had deposited, received and refunded."""
+    events = journal.read(rig.folder.parent / "clients.jsonl")
+    known = {e["account"] for e in events if e["event"] == "bank" and e["status"] == 200}
+    own = [account for account in known if account.startswith(f"{bank.index}:")]
+    answers = {account: asyncio.run(call("GET", f"{bank.http}/v1/accounts/{account}")) for account in own}
+    totals = ("deposited", "received", "refunded")
+    return {name: [int(a.body[total]) for total in totals] for name, a in answers.items() if a.status == 200}
+
+
+def copy(rig: Rig, bank: Node) -> Path:
+    with rig.fault("kill", [bank]):
+        rig.kill([bank])
+        old = shutil.copytree(folder(bank, "mirror"), rig.folder / "data" / f"mirror-of-{bank}.old")
+        rig.start([bank])
+    return old
+
+
+def put_back(rig: Rig, bank: Node, old: Path) -> None:
+    with rig.fault("old mirror", [bank]):
+        rig.kill([bank])
+        shutil.rmtree(folder(bank, "mirror"))
+        old.rename(folder(bank, "mirror"))
+        rig.start([bank])
+
+
+def lose(rig: Rig, bank: Node, copy: str) -> None:
+    """The books go too. At first its archives hide every payment, so all that it shows is from the other copy."""
+    hiding = {archive.http: lying_archive(archive.http, without_payments) for archive in rig.named("archive")}
+    with rig.fault(f"lost {copy}", [bank]):
+        before = standings(rig, bank)
+        rig.kill([bank])
+        shutil.rmtree(Path(bank.data) / "books")
+        empty(folder(bank, copy))
+        rig.start([bank], rig.edited_config(bank, {}, hiding))
+        wait_until(bank.is_ready, PATIENCE_S)
+        rig.journal.write("journal lost", nodes=[str(bank)], copy=copy, before=before, after=standings(rig, bank))
+        rig.kill([bank])
+        rig.start([bank])
+
+
+def damage_one_and_lose_the_other(rig: Rig, bank: Node, copy: str, running: bool) -> None:
+    """One bit in the middle of what has been written."""
+    log, hurt = rig.folder / "logs" / f"{bank}.log", folder(bank, copy) / ("orders" if copy == "orders" else "")
+    with rig.fault(f"damaged {copy}", [bank]):
+        if not running:
+            rig.kill([bank])
+        logged, file = log.stat().st_size, min(hurt.glob("*.log"))
+        content = file.read_bytes().rstrip(b"\0")
+        at = len(content) // 2
+        with file.open("r+b") as opened:
+            opened.seek(at)
+            opened.write(bytes([content[at] ^ 1]))
+        if not running:
+            rig.start([bank])
+
+    def is_mended() -> bool:
+        return any(content[at - 8 : at + 8] in file.read_bytes() for file in hurt.glob("*.log"))
+
+    mended = wait_until(is_mended, PATIENCE_S)
+    time.sleep(0.5)
+    lines = log.read_bytes()[logged:].decode().splitlines()
+    named = any("mended one copy of the journal" in line and "/".join(hurt.parts[-2:]) in line for line in lines)
+    rig.journal.write("journal damaged", nodes=[str(bank)], copy=copy, running=running, mended=mended, named=named)
+    lose(rig, bank, OTHER[copy])

@@ -1,0 +1,106 @@
+"""A validator at its limit on holes, which the quorum comes to need. It is after the last cut, with a load of its own.
+
+Three accounts are stuck. One has a wallet; the others' payers walk away, with first a reader and then the archives up.
+"""
+
+import asyncio
+import base64
+import time
+
+from .. import journal
+from ..protocol.payment import Payment
+from ..record import new_session
+from ..record.customer import Customer
+from ..record.http import call, gauge
+from ..record.purse import Purse
+from ..record.session import Session
+from .rig import Rig, wait_until
+
+MOST_HOLES, MADE = 32, 48
+PATIENCE_S, LOAD_S = 15, 15
+
+
+def run(rig: Rig) -> None:
+    rig.reconfigure(rig.named("validator", 5), "tuning", {"most_holes": MOST_HOLES})
+    session = new_session(rig.network, rig.folder / "keys", rig.folder.parent / "refills", str(rig.tallyline), 1)
+    load = rig.load("background-refills", "--network", rig.network, "--rate", 300, "--seconds", LOAD_S, "--seed", 2)
+    asyncio.run(_Stuck(rig, session).run())
+    load.wait()
+
+
+async def _eventually(ask):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (answer := await ask()) and time.monotonic() < deadline:
+        await asyncio.sleep(0.1)
+    return answer
+
+
+class _Stuck:
+    def __init__(self, rig: Rig, session: Session):
+        self.rig, self.session = rig, session
+        self.purses = {name: Purse(session, name, sdk=False) for name in ("wallet", "reader", "archive")}
+        self.payee = Customer(session).account
+        (self.holed,), self.archives = rig.named("validator", 5), rig.named("archive")
+
+    async def run(self) -> None:
+        rig = self.rig
+        await asyncio.gather(*(purse.open() for purse in self.purses.values()))
+        rig.kill([self.holed])
+        await self._pay_every_other_point(0)
+        await asyncio.sleep(3)  # The gateways drop what they held for it.
+        rig.start([self.holed])
+        wait_until(self.holed.is_ready)
+        await asyncio.sleep(2)
+        await self._pay_every_other_point(1)
+        await asyncio.sleep(1)
+        await self.purses["wallet"].wallet("restore")
+        rig.kill(rig.named("validator", 0) + self.archives)
+        await self._by_the_wallet()
+        await self._by_a_reader()
+        await self._by_the_archives()
+        rig.start(rig.named("validator", 0))
+
+    async def _pay_every_other_point(self, first: int) -> None:
+        for point in range(first, 2 * MADE, 2):
+            payments = [purse.owner.sign(self.payee, point, 1) for purse in self.purses.values()]
+            await asyncio.gather(*map(self.session.deliver, payments))
+
+    async def _by_the_wallet(self) -> None:
+        purse, file = self.purses["wallet"], self.session.folder / "wallet.receipt"
+        before = await gauge(self.holed.http, "tallyline_validator_refusals_total")
+        await purse.pay(self.payee, 1, "stuck", PATIENCE_S)
+        refused = await gauge(self.holed.http, "tallyline_validator_refusals_total") > before
+        (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["offset"] == 2 * MADE]
+        await purse.wallet("proof", id, file)
+        receipt = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
+        self.rig.journal.write("refill", by="wallet", id=id, refused=refused, receipt=receipt)
+
+    async def _walk_away(self, name: str) -> tuple[Payment, bool]:
+        payment = self.purses[name].owner.sign(self.payee, 2 * MADE, 1)
+        return payment, (await self.session.submit(payment, 0)).body.get("code") == "too_many_holes"
+
+    async def _by_a_reader(self) -> None:
+        payment, refused = await self._walk_away("reader")
+        seen = self.session.folder / "reader.jsonl"
+        with seen.open("w") as out:
+            argv = [self.rig.tallyline, "follow", "--network", self.rig.network, "--payee", self.payee, "--json"]
+            reader = self.rig.spawn("refilling-reader", argv, stdout=out)
+
+        async def is_confirmed() -> bool:
+            return any(e["event"] == "confirmed" and e["id"] == payment.id for e in journal.read(seen))
+
+        confirmed = await _eventually(is_confirmed)
+        reader.terminate()
+        reader.wait()
+        receipt = (await self.session.submit(payment, 0)).body.get("receipt") if confirmed else None
+        self.rig.journal.write("refill", by="reader", id=payment.id, refused=refused, receipt=receipt)
+
+    async def _by_the_archives(self) -> None:
+        payment, refused = await self._walk_away("archive")
+        self.rig.start(self.archives)
+
+        async def receipt() -> str | None:
+            return (await call("GET", f"{self.archives[0].http}/v1/payments/{payment.id}/receipt")).body.get("proof")
+
+        found = await _eventually(receipt)
+        self.rig.journal.write("refill", by="archive", id=payment.id, refused=refused, receipt=found)
