@@ -42,3 +42,12 @@ def a_misled_wallet_knows_its_payments_and_pays_again(h: History):
             yield f"{name} could not pay {command['reference']}: {command['error']}"
         if "deceived_by" in command and (command["purse"], command["deceived_by"]) not in heard:
             yield f"{name} never asked the lying {command['deceived_by']}"
+
+
+@check("P8")
+def a_wallet_sends_nothing_that_it_could_not_save(h: History):
+    sent = {(str(payment.payer), payment.reference) for payment in h.ledger.payments.values()}
+    for command in h.events["command"]:
+        if command.get("no_room") and command["action"] == "pay":
+            if command["code"] == 0 or (command["purse"], command["reference"].encode()) in sent:
+                yield f"{command['arguments'][-1]} sent a payment with no room to save it"

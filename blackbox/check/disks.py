@@ -1,5 +1,6 @@
 """Full and damaged disks, and pruning. That nothing was lost by them is for all the other checks."""
 
+from ..protocol.proof import Endorsement
 from .history import History
 from .registry import STUCK, check
 
@@ -95,3 +96,13 @@ def one_copy_of_a_banks_journal_is_enough(h: History):
             after = event["after"].get(account)
             if not after or any(new < old for old, new in zip(totals, after)):
                 yield f"{account} had {totals}, and has {after} after the loss of its bank's {event['copy']}"
+
+
+@check("archive")
+def a_damaged_archive_gives_a_true_receipt_or_none(h: History):
+    """It may stop, or say that it is damaged or behind, but not that a final payment is unknown or unconfirmed."""
+    for event in h.events["from a damaged journal"]:
+        receipt = h.verified(event["body"].get("proof"))
+        true = isinstance(receipt, Endorsement) and receipt.payment.id == event["id"]
+        if not true and event["status"] // 100 not in (0, 5):
+            yield f"{event['nodes']} answered {event['status']} {event['body'].get('code')} for {event['id']}"

@@ -1,6 +1,6 @@
 """Bad input, pinned keys, secrets, and whom validators talk to."""
 
-from .history import History
+from .history import History, indexes
 from .registry import check
 
 
@@ -66,3 +66,13 @@ def a_witness_and_a_gateway_are_known_by_their_keys(h: History):
 def every_node_stops_cleanly_on_sigterm(h: History):
     """Within 10 s. That it lost nothing is for the other checks."""
     yield from (f"{e['nodes']} ended with {e['code']}" for e in h.events["terminated"] if e["code"] != 0)
+
+
+@check("operations")
+def status_names_what_is_down_and_fails_without_a_quorum(h: History):
+    """Without a quorum, other nodes than the dead may rightly say that they are not ready."""
+    for event in h.events["health"]:
+        down, named = set(event["down"]), set(event["not_ready"])
+        stalled = h.quorum.n - len(indexes(event["down"], "validator")) < h.quorum.alpha
+        if event["code"] != stalled or not (down <= named if stalled else down == named):
+            yield f"with {sorted(down)} down, it names {sorted(named)} and exits with {event['code']}"

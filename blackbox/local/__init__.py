@@ -10,6 +10,9 @@ from .privacy import look_for_secrets
 from .rig import Rig
 from .scenarios import Scenario
 
+# Its customers insist for ever, so a bank that never comes back would hang the run.
+HUNG_AFTER_S = 300
+
 
 def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path | None = None) -> None:
     """Leaves the record in `folder`, with the nodes' own logs under `net`."""
@@ -24,7 +27,7 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
             raise RuntimeError(f"the recording did not start: see {rig.folder}/logs/record.log")
         rig.load("background", *shared, "--rate", scenario.background_rate, "--mischief-percent", 5)
         scenario.faults(rig)
-        recorder.wait()
+        recorder.wait(scenario.seconds + HUNG_AFTER_S)
         rig.note_who_is_not_ready()
         scenario.afterwards(rig)
         look_for_secrets(rig)

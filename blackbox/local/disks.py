@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -13,11 +14,13 @@ from pathlib import Path
 
 from ..protocol.network import Network
 from ..record.http import call, gauge
+from .pruning import receipts_of
 from .rig import Node, Rig, wait_until
 
 OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
 COMPLAINT = re.compile("cannot mend|is damaged")
 PATIENCE_S = 10
+FLIPS = 200
 
 
 class SmallDisk:
@@ -185,3 +188,22 @@ def damage_what_is_derived(rig: Rig, archive: Node, bank: Node) -> None:
         rig.kill([bank])
         shutil.rmtree(books)
         rig.start([bank])
+
+
+def damage_journals(rig: Rig) -> None:
+    """Bits flip all through each archive's journal, and one loses its index too. Then both are asked for receipts."""
+    archives, payments = rig.named("archive"), [receipt.payment for receipt in receipts_of(rig)]
+    rig.kill(archives)
+    for archive in archives:
+        for file in Path(archive.data).glob("journal/*"):
+            content = bytearray(file.read_bytes())
+            written = len(content.rstrip(b"\0"))
+            for at in range(written // 4, 3 * written // 4, written // FLIPS + 1):
+                content[at] ^= 1
+            file.write_bytes(content)
+    shutil.rmtree(Path(archives[0].data) / "index")
+    rig.start(archives)
+    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), PATIENCE_S)
+    for archive, payment in itertools.product(archives, payments[:: len(payments) // FLIPS + 1]):
+        answer = asyncio.run(call("GET", f"{archive.http}/v1/payments/{payment.id}/receipt", timeout_s=1))
+        rig.journal.write("from a damaged journal", nodes=[str(archive)], id=payment.id, **vars(answer))

@@ -5,6 +5,7 @@ import json
 import resource
 import signal
 import socket
+import subprocess
 import time
 import tomllib
 from dataclasses import replace
@@ -243,3 +244,10 @@ def note_what_is_pruned(rig: Rig, *indexes: int) -> None:
     for node in rig.named("validator", *indexes):
         first = asyncio.run(gauge(node.http, "tallyline_validator_first_sequence"))
         rig.journal.write("pruned", validator=node.index, first=first or 0)
+
+
+def ask_for_status(rig: Rig, down: list[Node]) -> None:
+    argv = [rig.tallyline, "status", "--network", rig.network, "--json"]
+    done = subprocess.run(argv, capture_output=True, text=True)
+    not_ready = [f"{node['role']}-{node['index']}" for node in json.loads(done.stdout)["nodes"] if not node["ready"]]
+    rig.journal.write("health", down=list(map(str, down)), not_ready=not_ready, code=done.returncode)

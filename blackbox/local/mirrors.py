@@ -11,7 +11,8 @@ from .lying_archive import lying_archive, without_payments
 from .rig import Node, Rig, wait_until
 
 PATIENCE_S = 10
-OTHER = {"mirror": "orders", "orders": "mirror"}
+# A running bank rereads its journal once a minute.
+ROUND_S = 60
 
 
 def folder(bank: Node, copy: str) -> Path:
@@ -64,7 +65,7 @@ def lose(rig: Rig, bank: Node, copy: str) -> None:
         rig.start([bank])
 
 
-def damage_one_and_lose_the_other(rig: Rig, bank: Node, copy: str, running: bool) -> None:
+def damage(rig: Rig, bank: Node, copy: str, running: bool) -> None:
     """One bit in the middle of what has been written."""
     log, hurt = rig.folder / "logs" / f"{bank}.log", folder(bank, copy) / ("orders" if copy == "orders" else "")
     with rig.fault(f"damaged {copy}", [bank]):
@@ -80,11 +81,10 @@ def damage_one_and_lose_the_other(rig: Rig, bank: Node, copy: str, running: bool
             rig.start([bank])
 
     def is_mended() -> bool:
-        return any(content[at - 8 : at + 8] in file.read_bytes() for file in hurt.glob("*.log"))
+        return file.read_bytes().startswith(content[: at + 1])
 
-    mended = wait_until(is_mended, PATIENCE_S)
+    mended = wait_until(is_mended, PATIENCE_S + ROUND_S * running)
     time.sleep(0.5)
     lines = log.read_bytes()[logged:].decode().splitlines()
     named = any("mended one copy of the journal" in line and "/".join(hurt.parts[-2:]) in line for line in lines)
     rig.journal.write("journal damaged", nodes=[str(bank)], copy=copy, running=running, mended=mended, named=named)
-    lose(rig, bank, OTHER[copy])

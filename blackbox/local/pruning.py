@@ -39,7 +39,7 @@ def keep_away(rig: Rig, archive: Node, other: Node, seconds: float) -> None:
     rig.journal.write("archive away", lacks=lacks, meanwhile=meanwhile, afterwards=afterwards, caught_up=caught_up)
 
 
-def _receipts(rig: Rig) -> list[Pieces]:
+def receipts_of(rig: Rig) -> list[Pieces]:
     """Of payments between banks to the recorder's funded accounts, oldest first."""
     events, network = journal.read(rig.folder.parent / "clients.jsonl"), Network.load(rig.network)
     opened = {event["account"] for event in events if event["event"] == "deposit"}
@@ -70,7 +70,7 @@ def lose_one_log(rig: Rig) -> None:
     _skip(rig, archive)
     wait_until(archive.is_ready, 20)
     time.sleep(1)
-    _note_horizon(rig, archive, first, _receipts(rig))
+    _note_horizon(rig, archive, first, receipts_of(rig))
 
 
 def lose_all_history(rig: Rig) -> None:
@@ -78,7 +78,7 @@ def lose_all_history(rig: Rig) -> None:
 
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
     """
-    receipts, (archive, *_) = _receipts(rig), rig.named("archive")
+    receipts, (archive, *_) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
     bereft, mirrored = banks = rig.named("bank")
     gone, before = rig.named("archive") + banks, mirrors.standings(rig, mirrored)

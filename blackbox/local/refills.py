@@ -1,23 +1,25 @@
 """A validator at its limit on holes, which the quorum comes to need. It is after the last cut, with a load of its own.
 
-Three accounts are stuck. One has a wallet; the others' payers walk away, with first a reader and then the archives up.
+Three accounts are stuck in turn, each with only one party that can help: a reader, its own wallet, or the archives.
 """
 
 import asyncio
 import base64
+import contextlib
+import subprocess
 import time
 
 from .. import journal
 from ..protocol.payment import Payment
 from ..record import new_session
 from ..record.customer import Customer
-from ..record.http import call, gauge
+from ..record.http import call
 from ..record.purse import Purse
 from ..record.session import Session
 from .rig import Rig, wait_until
 
 MOST_HOLES, MADE = 32, 48
-PATIENCE_S, LOAD_S = 15, 15
+PATIENCE_S, LOAD_S = 15, 20
 
 
 def run(rig: Rig) -> None:
@@ -39,26 +41,36 @@ class _Stuck:
     def __init__(self, rig: Rig, session: Session):
         self.rig, self.session = rig, session
         self.purses = {name: Purse(session, name, sdk=False) for name in ("wallet", "reader", "archive")}
+        self.seen = session.folder / "reader.jsonl"
         self.payee = Customer(session).account
         (self.holed,), self.archives = rig.named("validator", 5), rig.named("archive")
 
     async def run(self) -> None:
         rig = self.rig
         await asyncio.gather(*(purse.open() for purse in self.purses.values()))
-        rig.kill([self.holed])
-        await self._pay_every_other_point(0)
-        await asyncio.sleep(3)  # The gateways drop what they held for it.
-        rig.start([self.holed])
-        wait_until(self.holed.is_ready)
-        await asyncio.sleep(2)
+        with self.seen.open("w") as out:
+            argv = [rig.tallyline, "follow", "--network", rig.network, "--payee", self.payee, "--json"]
+            reader = rig.spawn("refilling-reader", argv, stdout=out)
+        async with self._unseen():
+            await self._pay_every_other_point(0)
         await self._pay_every_other_point(1)
-        await asyncio.sleep(1)
-        await self.purses["wallet"].wallet("restore")
+        async with self._unseen():  # Restoring sends the payments again, which would fill the holes.
+            await asyncio.sleep(1)
+            await self.purses["wallet"].wallet("restore")
         rig.kill(rig.named("validator", 0) + self.archives)
+        await self._by_a_reader(reader)
         await self._by_the_wallet()
-        await self._by_a_reader()
         await self._by_the_archives()
         rig.start(rig.named("validator", 0))
+
+    @contextlib.asynccontextmanager
+    async def _unseen(self):
+        self.rig.kill([self.holed])
+        yield
+        await asyncio.sleep(3)  # The gateways drop what they held for it.
+        self.rig.start([self.holed])
+        wait_until(self.holed.is_ready)
+        await asyncio.sleep(2)
 
     async def _pay_every_other_point(self, first: int) -> None:
         for point in range(first, 2 * MADE, 2):
@@ -67,27 +79,22 @@ class _Stuck:
 
     async def _by_the_wallet(self) -> None:
         purse, file = self.purses["wallet"], self.session.folder / "wallet.receipt"
-        before = await gauge(self.holed.http, "tallyline_validator_refusals_total")
+        _, refused = await self._walk_away("wallet", 10 * MADE)
         await purse.pay(self.payee, 1, "stuck", PATIENCE_S)
-        refused = await gauge(self.holed.http, "tallyline_validator_refusals_total") > before
         (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["offset"] == 2 * MADE]
         await purse.wallet("proof", id, file)
         receipt = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
         self.rig.journal.write("refill", by="wallet", id=id, refused=refused, receipt=receipt)
 
-    async def _walk_away(self, name: str) -> tuple[Payment, bool]:
-        payment = self.purses[name].owner.sign(self.payee, 2 * MADE, 1)
+    async def _walk_away(self, name: str, point: int = 2 * MADE) -> tuple[Payment, bool]:
+        payment = self.purses[name].owner.sign(self.payee, point, 1)
         return payment, (await self.session.submit(payment, 0)).body.get("code") == "too_many_holes"
 
-    async def _by_a_reader(self) -> None:
+    async def _by_a_reader(self, reader: subprocess.Popen) -> None:
         payment, refused = await self._walk_away("reader")
-        seen = self.session.folder / "reader.jsonl"
-        with seen.open("w") as out:
-            argv = [self.rig.tallyline, "follow", "--network", self.rig.network, "--payee", self.payee, "--json"]
-            reader = self.rig.spawn("refilling-reader", argv, stdout=out)
 
         async def is_confirmed() -> bool:
-            return any(e["event"] == "confirmed" and e["id"] == payment.id for e in journal.read(seen))
+            return any(e["event"] == "confirmed" and e["id"] == payment.id for e in journal.read(self.seen))
 
         confirmed = await _eventually(is_confirmed)
         reader.terminate()

@@ -207,18 +207,28 @@ def bad_mirrors(rig: Rig) -> None:
     time.sleep(2)
     old = mirrors.copy(rig, first)
     time.sleep(1)
-    mirrors.damage_one_and_lose_the_other(rig, first, "mirror", running=False)
-    mirrors.damage_one_and_lose_the_other(rig, second, "orders", running=False)
+    mirrors.damage(rig, first, "mirror", running=False)
+    mirrors.lose(rig, first, "orders")
+    mirrors.damage(rig, second, "orders", running=False)
+    mirrors.lose(rig, second, "mirror")
     time.sleep(1)
     mirrors.put_back(rig, first, old)
     mirrors.lose(rig, first, "orders")
-    mirrors.damage_one_and_lose_the_other(rig, second, "mirror", running=True)
+    mirrors.damage(rig, second, "mirror", running=True)
 
 
 def strangers(rig: Rig) -> None:
     time.sleep(1)
     faults.call_witness(rig, *rig.named("witness", 2))
     faults.pin_another_witness(rig, *rig.named("validator", 3), 2)
+
+
+def sicken(rig: Rig) -> None:
+    """`status` is asked with nothing down, with a quorum left, and with none."""
+    down = []
+    for nodes in ([], rig.named("validator", 0) + rig.named("bank", 1), rig.named("validator", 1)):
+        rig.kill(nodes)
+        faults.ask_for_status(rig, down := down + nodes)
 
 
 def hidden_votes(rig: Rig) -> None:
@@ -303,13 +313,13 @@ SCENARIOS = {
     "forgetting": Scenario(40, forgetting, start_forgetful),
     "bad-disks": Scenario(30, bad_disks, start_watched, afterwards=beyond_repair),
     "lost-history": Scenario(30, absent_archive, start_lonely, afterwards=pruning.lose_all_history),
-    "mirrors": Scenario(26, bad_mirrors, start_few),
+    "mirrors": Scenario(22, bad_mirrors, start_few, afterwards=bad.damage_journals),
     "backups": Scenario(20, old_copies, start_few, extras=("backups",)),
     "wallets": Scenario(26, failing_gateways, start_few, extras=("wallets",)),
     "sdk": Scenario(26, failing_gateways, start_few, extras=("sdk",)),
     "one-forgets": Scenario(18, one_forgets, start_one_forgetful, afterwards=pruning.lose_one_log),
     "hidden-votes": Scenario(14, hidden_votes, start_few, extras=("blinkered",)),
-    "strangers": Scenario(9, strangers, start_few, extras=("frames",)),
+    "strangers": Scenario(9, strangers, start_few, extras=("frames",), afterwards=sicken),
     "holes": Scenario(9, one_crash, start_intolerant, extras=("holes",)),
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
 }

@@ -1,4 +1,4 @@
-"""Wallets that are wrong about their own past: put back from a copy, or lied to by a bank or an archive.
+"""Wallets that are wrong about their own past: put back from a copy, unable to write, or lied to.
 
 Each story has a new account, which has paid an earlier bill. It ends by asking for every bill to be paid again.
 """
@@ -15,14 +15,15 @@ from .session import Session
 
 BILLS = {"one bill": 30, "another bill": 100}
 ARCHIVES_HEAR_S = 1
-STORY_EVERY_S = {False: 1.0, True: 2.5}  # Node is slow to start.
+STORY_EVERY_S = {False: 1.0, True: 2.0}  # Node is slow to start.
 
 
 class Misled:
     def __init__(self, session: Session, sdk: bool):
         self.session, self.sdk = session, sdk
         self.payee, self.purses = Customer(session), []
-        stories = [self.old_copy, self.old_snapshot, self.false_allowances, self.false_histories]
+        self.first_lie = itertools.count(int(sdk))
+        stories = [self.old_copy, self.old_snapshot, self.false_allowances, self.false_histories, self.no_room]
         # The SDK's journal does not show that it is a copy.
         self.stories = enumerate(itertools.cycle(stories if sdk else [*stories, self.old_copy_alone]))
 
@@ -40,7 +41,7 @@ class Misled:
         number, story = next(self.stories)
         purse = await Purse(self.session, f"{story.__name__}-{number}", self.sdk).open()
         await purse.insist(self.payee.account, 5, "an earlier bill")
-        await story(purse, number)
+        await story(purse)
         for bill, amount in [*reversed(BILLS.items()), ("a later bill", 5)]:
             # If it cannot pay at all, its balance will show it.
             await purse.pay(self.payee.account, amount, bill, owed=True, misled=True)
@@ -51,20 +52,20 @@ class Misled:
             await purse.insist(self.payee.account, amount, bill)
         await asyncio.sleep(ARCHIVES_HEAR_S)
 
-    async def old_copy(self, purse: Purse, _number: int) -> None:
+    async def old_copy(self, purse: Purse) -> None:
         copy, folder = self.session.folder / purse.copy(), self.session.folder / purse.name
         await self._pay_the_bills(purse)
         shutil.rmtree(folder)
         copy.rename(folder)
 
-    async def old_copy_alone(self, purse: Purse, number: int) -> None:
+    async def old_copy_alone(self, purse: Purse) -> None:
         """No archive can be reached at first."""
-        await self.old_copy(purse, number)
+        await self.old_copy(purse)
         network = self.session.network_with(f"{purse.name}-alone", archives=None)
         await purse.pay(self.payee.account, BILLS["another bill"], "another bill", 2, network=network)
         await purse.wallet("list", network=network, may_list=1)
 
-    async def old_snapshot(self, purse: Purse, _number: int) -> None:
+    async def old_snapshot(self, purse: Purse) -> None:
         """The same files get their old contents back, as when a whole disk is rolled back."""
         folder = self.session.folder / purse.name
         old = {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
@@ -74,7 +75,12 @@ class Misled:
         for file, content in old.items():
             file.write_bytes(content)
 
-    async def false_allowances(self, purse: Purse, _number: int) -> None:
+    async def no_room(self, purse: Purse) -> None:
+        """It cannot save this payment, so nobody may ever see it."""
+        await purse.pay(self.payee.account, 7, "unsaved", 2, no_room=True)
+        await purse.wallet("list", may_list=1)
+
+    async def false_allowances(self, purse: Purse) -> None:
         """A limit that the bank never signed, and a richer account's allowance."""
         for signature in (purse.owner.allowance, self.payee.allowance):
             liar = await false_bank(self.session, purse.owner, self.payee.limit, signature)
@@ -83,7 +89,7 @@ class Misled:
             await purse.pay(self.payee.account, 2 * FUNDS, "too dear", 1, network=network, deceived_by="bank")
             await purse.wallet("list", may_list=1)
 
-    async def false_histories(self, purse: Purse, number: int) -> None:
+    async def false_histories(self, purse: Purse) -> None:
         """It comes back from its key, and one archive of the two leaves out, kills, forges or misplaces payments."""
         session, account = self.session, self.payee.account
         paid: list[Payment] = []
@@ -95,7 +101,8 @@ class Misled:
         anothers = self.payee.sign(account, FUNDS - 5, 5, reference=b"a later bill")
         lies = [([], "dead"), (paid, "dead"), ([forged(paid[0])], "confirmed"), ([anothers], "confirmed")]
         purse.lose_all_but_the_key()
-        for turn, lie in enumerate(lies[number % 4 :] + lies[: number % 4]):
+        first = next(self.first_lie) % len(lies)
+        for turn, lie in enumerate(lies[first:] + lies[:first]):
             archives = [{}] * len(session.network.archives)
             archives[-(turn % 2)] = await false_history(session, purse.owner, *lie)
             network = session.network_with(f"{purse.name}-history", archives=archives)

@@ -16,6 +16,8 @@ from .http import Answer, call
 
 HEDGE_AFTER_S = 0.25
 RETRY_AFTER_S = 0.25
+# Runs a program whose every write to a file fails.
+NO_ROOM = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
 SDK_CLIENT = Path(__file__).with_name("sdk_client.mjs")
 
 
@@ -96,7 +98,8 @@ class Session:
         """Runs `tallyline` and records what it says. At the timeout it is killed with no warning."""
         arguments = [str(argument) for argument in arguments]
         pipe, asked = asyncio.subprocess.PIPE, now()
-        process = await self.start(*arguments, network=network, sdk=sdk, stdout=pipe, stderr=pipe)
+        how = {"network": network, "sdk": sdk, "no_room": notes.get("no_room", False)}
+        process = await self.start(*arguments, **how, stdout=pipe, stderr=pipe)
         talk = asyncio.ensure_future(process.communicate())
         try:
             await asyncio.wait([talk], timeout=timeout_s)
@@ -109,9 +112,10 @@ class Session:
         return result
 
     async def start(
-        self, *arguments, network: Path | None = None, sdk: bool = False, **streams
+        self, *arguments, network: Path | None = None, sdk: bool = False, no_room: bool = False, **streams
     ) -> asyncio.subprocess.Process:
         program = ["node", SDK_CLIENT] if sdk else [self.tallyline]
+        program = NO_ROOM * no_room + program
         arguments = [*map(str, arguments), "--network", network or self.network_file, "--json"]
         return await asyncio.create_subprocess_exec(*program, *arguments, cwd=self.folder, **streams)
 

@@ -1,4 +1,4 @@
-"""A merchant whose till is put back from an old copy, or damaged. Each story has a new shop, with six sales.
+"""A merchant whose till is put back from an old copy, damaged, or out of room. Each story has a new shop, with six sales.
 
 The merchant goes on from the last mark. If the till refuses, the merchant does as operations.md says: moves it aside,
 reads a new one from the start, and matches by id.
@@ -58,7 +58,7 @@ class Shop:
 class Tills:
     def __init__(self, session: Session):
         self.session, self.customer = session, Customer(session)
-        mishaps = [self.old_copy, self.damage, self.old_copy_that_caught_up, self.damage, self.shortened]
+        mishaps = [self.old_copy, self.damage, self.old_copy_that_caught_up, self.damage, self.shortened, self.no_room]
         self.mishaps = enumerate(itertools.cycle(mishaps))
 
     async def open(self) -> None:
@@ -107,6 +107,10 @@ class Tills:
         file = self._a_file(shop)
         content = file.read_bytes().rstrip(b"\0")
         file.write_bytes(content[: len(content) // 2])
+
+    async def no_room(self, shop: Shop, network: Path) -> None:
+        """Whatever it shows counts as acted on."""
+        await shop.take_up_to(SALES - 1, network=network, no_room=True)
 
     def _a_file(self, shop: Shop) -> Path:
         """The larger, the likelier."""

@@ -28,7 +28,7 @@ class Privacy(unittest.TestCase):
     def test_calling_a_validator_trips_its_wire(self):
         shutil.copy(VECTORS / "network.toml", self.folder)
         record = self.folder / "faults.jsonl"
-        true, wire = tripwires(Rig(self.folder, self.folder, journal.Journal(record))).popitem()
+        true, wire = tripwires(Rig(self.folder, self.folder, self.folder, journal.Journal(record))).popitem()
         socket.create_connection(wire.strip('"').split(":")).close()
         self.assertTrue(wait_until(lambda: journal.read(record)))
         self.assertEqual(journal.read(record)[0]["address"], true.strip('"'))

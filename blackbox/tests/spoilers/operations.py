@@ -9,7 +9,7 @@ from .network import receipts
 from .registry import caught_by
 
 
-def passing(h: History, check: str, name: str, **event) -> dict:
+def passing(h: History, check: str, name: str, /, **event) -> dict:
     h.events[name].append(event)
     assert not list(CHECKS[check].run(h))
     return event
