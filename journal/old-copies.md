@@ -18,6 +18,9 @@ later ones land beyond the old ones in the same way.
 Both are used, and the SDK, whose journal may be anywhere, has the second. It costs a query to each archive at every opening that pays a named bill, and that
 bill waits for the answers: one more round trip for a one-off `pay --reference`, and the whole 250 ms if an archive hangs. On a local network and a shared machine, the whole command's median went from 61 to 69 ms (30 payments each), and to 271 ms with one archive frozen (10). `archive_patience` turns it off.
 
+On a busy machine the check from outside did see those 250 ms run out. The second payment died of the first, but the wallet then advised paying the bill again. Now a
+wallet whose payment dies of an unknown rival restores itself before it answers, and gives the earlier receipt if there is one.
+
 The first anchor was the change time of an empty file. A tool that puts back only what differs would have left that file alone, and a hard link moves that time.
 
 **Left.** A snapshot, or a copy written over the very same files that also removes the newer ones, that is put back while no archive answers in time, or one of a running process.

@@ -206,6 +206,13 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await eventually("the bank refunds what the rival left", async () => (await twin.balance()) === 600n);
   });
 
+  test("answers with the first payment when it has signed a paid bill again", async () => {
+    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+    const { id } = await (await devnet.wallet(key)).pay(rent);
+    const old = await devnet.wallet(key, { journal: await devnet.journal("older"), archivePatienceMs: 0 });
+    equal((await old.pay(rent)).id, id);
+  });
+
   test("is restored from its key alone", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const paid = await (await devnet.wallet(key)).pay(lunch);

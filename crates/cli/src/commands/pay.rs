@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use serde_json::json;
 use tallyline_protocol::{Amount, PaymentId, Reference};
 use tallyline_service::write_atomic;
@@ -48,15 +48,16 @@ pub async fn run(args: Args) -> Result<()> {
     let wallet = args.place.open(&network, args.sending.options(&network)).await?;
     let (earlier, started) = (wallet.payments(), Instant::now());
     let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
-    let fate = tokio::select! {
+    let paid = tokio::select! {
         biased;
         never = warn_of_a_long_wait(id) => match never {},
-        fate = wait(&wallet, id, args.sending.patience()) => fate?,
+        paid = wait(&wallet, id, args.sending.patience(), wallet.receipt(id)) => paid,
     };
-    let paid = match fate {
-        Fate::Paid(paid) => paid,
-        Fate::Dead(proof) => bail!("payment {id} is dead: {}", Error::Dead(Box::new(proof))),
-    };
+    let paid = paid.map_err(|error| match error.downcast_ref() {
+        Some(Error::Dead(_)) => anyhow!("payment {id} is dead: {error}"),
+        _ => error,
+    })?;
+    let id = paid.confirmation.id();
     let (elapsed_ms, sway) = (started.elapsed().as_secs_f64() * 1e3, paid.confirmation.sway());
     let (votes, validators) = (paid.receipt.0.votes().count(), network.quorum().validators());
     if args.json {
@@ -87,11 +88,21 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Waits for a payment's end, and otherwise says how to go on without paying twice.
-pub async fn wait(wallet: &Wallet, id: PaymentId, patience: Duration) -> Result<Fate> {
-    match tokio::time::timeout(patience, wallet.fate(id)).await {
-        Ok(fate) => Ok(fate?),
+pub async fn wait<T>(
+    wallet: &Wallet,
+    id: PaymentId,
+    patience: Duration,
+    end: impl Future<Output = Result<T, Error>>,
+) -> Result<T> {
+    match tokio::time::timeout(patience, end).await {
+        Ok(end) => Ok(end?),
         Err(_) => {
             let state = wallet.payment(id).context("the wallet has forgotten the payment")?.state;
+            if state.is_settled() {
+                bail!(
+                    "the wallet was behind, and another payment may be for this bill; run the same command again"
+                );
+            }
             bail!("payment {id} is {state}. It is saved, and `tallyline wallet resume` sends it again")
         }
     }

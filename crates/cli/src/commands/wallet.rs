@@ -257,7 +257,7 @@ impl Errand {
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
             if wallet.payment(id).is_some_and(|held| !held.state.is_settled()) {
-                outcome = outcome.and(wait(wallet, id, patience).await.map(drop));
+                outcome = outcome.and(wait(wallet, id, patience, wallet.fate(id)).await.map(drop));
             }
             wallet.payment(id).inspect(|held| self.common.show(held));
         }

@@ -10,7 +10,7 @@ use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{Amount, Payment, PaymentId, Reference};
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, call};
-use tallyline_wallet::{Wallet, WalletOptions};
+use tallyline_wallet::{Identity, Wallet, WalletOptions};
 
 use crate::program::{Background, PATIENCE, eventually};
 use crate::rig::Rig;
@@ -285,6 +285,31 @@ fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again()
     rig.wait_ready();
     assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 10);
+}
+
+#[test]
+fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
+    let rig = Rig::whole();
+    let other = rig.devnet.dir().join("other");
+    let identity = Identity::load(&rig.devnet.wallet("alice")).unwrap();
+    Wallet::create(&other, identity.bank, &identity.key).unwrap();
+    rig.pay("--amount 10 --reference tea").expect(0);
+    let paid = rig.pay("--amount 10 --reference rent").json();
+    for archive in &rig.devnet.network().file().archives {
+        let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
+        let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
+        eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
+    }
+
+    // As if no archive had answered in time. Its rival is the tea, so the proof of death says nothing of the rent.
+    let options = WalletOptions { archive_patience: Duration::ZERO, ..WalletOptions::default() };
+    let (bob, rent) = (rig.devnet.customers().unwrap()[1].account, Reference::new(b"rent").unwrap());
+    let again = rig.runtime.block_on(async {
+        let wallet = Wallet::open(&other, rig.devnet.network().clone(), options).await?;
+        wallet.pay(bob, Amount(10), rent).await
+    });
+    assert_eq!(again.unwrap().confirmation.id().to_string(), paid["id"]);
+    rig.assert_spendable("bob", START + 20);
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub use replay::Misfit;
 pub use spending::Declined;
 use tallyline_protocol::{
     Account, Allowance, DeathProof, MAX_REFUND_PAYMENTS, Network, Offset, Payment, PaymentId, Range,
-    RangeSet, Receipt, Stamped, Timestamp,
+    RangeSet, Receipt, Reference, Stamped, Timestamp,
 };
 
 use crate::Identity;
@@ -138,6 +138,11 @@ impl Purse {
     /// One payment, if it is remembered.
     pub fn held(&self, id: PaymentId) -> Option<&Held> {
         self.held.get(&id)
+    }
+
+    /// The payment that is not dead, if there is one, to this payee with this reference.
+    pub fn payment_for(&self, payee: Account, reference: Reference) -> Option<&Held> {
+        self.bills.get(&(payee, reference.as_bytes().to_vec())).map(|id| &self.held[id])
     }
 
     /// Every payment remembered, in the order of the line.

@@ -4,7 +4,7 @@ use tallyline_protocol::{
     Account, Amount, Invalid, Offset, PaymentId, Range, RangeSet, Reference, Retry, Terms, Timestamp,
 };
 
-use super::{Balance, Entry, Purse, State};
+use super::{Balance, Entry, Held, Purse, State};
 
 /// How many payments may be unsettled at once.
 const MAX_OPEN: usize = 65_536;
@@ -53,8 +53,8 @@ impl Purse {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Declined> {
-        if let Some(&id) = self.bills.get(&(payee, reference.as_bytes().to_vec())) {
-            let same = self.held[&id].payment.terms.amount == amount;
+        if let Some(&Held { id, payment, .. }) = self.payment_for(payee, reference) {
+            let same = payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
         if !self.whole {

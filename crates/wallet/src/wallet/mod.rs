@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use keeper::{Keeper, Shared};
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, Amount, BankIndex, Network, PaymentId, Reference, Retry, SecretKey, wire};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Network, PaymentId, Reference, Retry, SecretKey, Terms, wire,
+};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
@@ -160,11 +162,26 @@ impl Wallet {
         Ok(id)
     }
 
-    /// Waits until the payment `id` is confirmed, or fails with [`Error::Dead`]. It may stay contested for ever.
-    pub async fn receipt(&self, id: PaymentId) -> Result<Paid, Error> {
-        match self.fate(id).await? {
-            Fate::Paid(paid) => Ok(paid),
-            Fate::Dead(proof) => Err(Error::Dead(Box::new(proof))),
+    /// Waits until the bill of the payment `id` is paid, or fails with [`Error::Dead`]. It may stay contested for ever.
+    ///
+    /// A payment that dies of a rival which the purse did not know shows that the purse is old. Its bill may have been
+    /// paid since, and the receipt is then that payment's.
+    pub async fn receipt(&self, mut id: PaymentId) -> Result<Paid, Error> {
+        loop {
+            let proof = match self.fate(id).await? {
+                Fate::Paid(paid) => return Ok(paid),
+                Fate::Dead(proof) => Box::new(proof),
+            };
+            let Terms { payee, amount, reference, .. } = proof.payment.terms;
+            let alive = || self.shared.purse.lock().payment_for(payee, reference).copied();
+            if !reference.as_bytes().is_empty() && alive().is_none() && !self.shared.purse.lock().is_whole() {
+                self.restore().await?;
+            }
+            let other = alive().ok_or(Error::Dead(proof))?;
+            if other.payment.terms.amount != amount {
+                return Err(Declined::ReferenceTaken(other.id).into());
+            }
+            id = other.id;
         }
     }
 

@@ -136,6 +136,12 @@ export class Purse {
     );
   }
 
+  /** The payment that is not dead, if there is one, for the same bill as a dead one. */
+  successor(id: Hex): Held | undefined {
+    const { payee, reference } = this.get(id).payment.terms;
+    return reference.length > 0 ? this.#forBill(payee, hex.encode(reference)) : undefined;
+  }
+
   #forBill(payee: Account, reference: Hex): Held | undefined {
     return this.payments.find(
       ({ state, payment: { terms } }) =>

@@ -96,8 +96,11 @@ export class Wallet {
    */
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
     const fate = await this.fate(await this.prepare(bill, waiting), waiting);
-    ensure(fate.verdict === "confirmed", "dead", `payment ${fate.id} can never be confirmed`);
-    return fate;
+    if (fate.verdict === "confirmed") return fate;
+    // If its rival was news, the journal is old, and the bill may have been paid since.
+    if (bill.reference?.length) await this.#catchUp(waiting);
+    ensure(this.#purse.successor(fate.id), "dead", `payment ${fate.id} can never be confirmed`);
+    return this.pay(bill, waiting);
   }
 
   /** Signs and saves a payment without sending it, and returns its id. */
@@ -172,7 +175,11 @@ export class Wallet {
     const fill = (holes: Range[]) => this.#fill(holes, signal);
     const fate = await this.#courier.deliver(this.#purse.get(id).payment, { signal, withheld, fill });
     // A rival that the wallet does not know was signed elsewhere. The next payment must start above it.
-    if (fate.verdict === "dead") await Promise.all(fate.rivals.map((rival) => this.#hold(rival)));
+    const rivals = fate.verdict === "dead" ? fate.rivals : [];
+    if (rivals.some(({ terms }) => !this.#purse.has(paymentId(this.#network, terms)))) {
+      this.#isBehind = Promise.resolve(true);
+    }
+    await Promise.all(rivals.map((rival) => this.#hold(rival)));
     await this.#record({ id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) });
     return fate;
   }
