@@ -6,12 +6,9 @@
 //! every held bundle that has some of those α votes. The rest are left to [`Writer::examine`].
 
 mod doubts;
+mod examination;
 mod examine;
-#[cfg(test)]
-mod hedging;
 mod holes;
-#[cfg(test)]
-mod incomplete;
 mod recover;
 mod resend;
 #[cfg(test)]

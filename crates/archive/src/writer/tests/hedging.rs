@@ -14,10 +14,10 @@ use tallyline_store::MemoryDisk;
 
 use tokio::sync::mpsc;
 
-use super::{Resend, Writer};
 use crate::address::{Bitmap, Spot};
 use crate::config::Tuning;
 use crate::drill::script::examine;
+use crate::writer::{Resend, Writer};
 
 const TICK: Duration = Duration::from_millis(10);
 

@@ -1,6 +1,9 @@
 //! The writer against a plain count of votes, through power losses that tear the journal and checkpoints that stop
 //! half way.
 
+mod hedging;
+mod incomplete;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;

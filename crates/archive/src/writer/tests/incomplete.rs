@@ -11,9 +11,9 @@ use tallyline_protocol::{
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
 
-use super::{Resend, Writer};
 use crate::config::Tuning;
 use crate::query::Inquiry;
+use crate::writer::{Resend, Writer};
 
 /// Six validators, of which five confirm and one may lie.
 struct Stage {
