@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallyline_protocol::{Gap, SealHeader, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Gap, Network, SealHeader, Sequence, Timestamp, ValidatorIndex};
 
 use super::View;
 use crate::Event;
@@ -68,23 +68,49 @@ impl Recall {
         let first = std::mem::replace(&mut self.next[after.validator.as_usize()], after.sequence.next());
         let own = self.stretches.iter().filter(|stretch| stretch.after.validator == after.validator);
         if first < after.sequence && own.count() < MAX_STRETCHES {
-            let (horizon, step, due) = (None, MAX_STEP, Timestamp::ZERO);
-            let (asked_from, turn) = (after.sequence, after.validator.as_usize());
-            self.stretches.push_back(Stretch {
-                after,
-                first,
-                horizon,
-                asked_from,
-                turn,
-                step,
-                tries: 0,
-                due,
-            });
+            self.stretches.push_back(Stretch::new(first, after));
         }
     }
 }
 
 impl Stretch {
+    fn new(first: Sequence, after: SealHeader) -> Self {
+        let (asked_from, turn) = (after.sequence, after.validator.as_usize());
+        Self { after, first, horizon: None, asked_from, turn, step: MAX_STEP, tries: 0, due: Timestamp::ZERO }
+    }
+
+    fn ask(&mut self, now: Timestamp) -> Recollection {
+        let from = Sequence(self.after.sequence.0.saturating_sub(self.step)).max(self.first);
+        let last_fell_short = self.after.sequence > self.asked_from;
+        (self.turn, self.asked_from) = (self.turn + usize::from(last_fell_short), from);
+        // If this brings nothing, the page may have been too short to reach the known seal.
+        (self.step, self.tries, self.due) = (self.step.div_ceil(2), self.tries + 1, now + RETRY_AFTER);
+        Recollection { validator: self.after.validator, from, turn: self.turn }
+    }
+
+    /// Walks back through a page for as long as the links hold, and returns the gaps passed, latest first.
+    fn walk(&mut self, network: &Network, page: &[SealHeader]) -> Vec<Gap> {
+        let (validator, known) = (self.after.validator, self.after.sequence);
+        let mut gaps: Vec<Gap> = Vec::new();
+        for header in page.iter().rev().skip_while(|header| header.sequence >= known) {
+            let is_next = header.validator == validator && header.sequence.next() == self.after.sequence;
+            if self.is_over() || !is_next || header.hash(network) != self.after.previous {
+                break;
+            }
+            // A validator with no clients declares a gap in every heartbeat. No stamp may end up inside one.
+            let is_idle = header.stamps == SealHeader::stamps_root(&[]);
+            match (header.gap, gaps.last_mut()) {
+                (Some(gap), Some(later)) if is_idle && gap.to == later.from => later.from = gap.from,
+                (gap, _) => gaps.extend(gap),
+            }
+            self.after = *header;
+        }
+        if self.after.sequence < known {
+            (self.step, self.tries, self.due) = (MAX_STEP.min(4 * self.step), 0, Timestamp::ZERO);
+        }
+        gaps
+    }
+
     fn is_over(&self) -> bool {
         self.after.sequence <= self.first
             || self.horizon.is_some_and(|horizon| self.after.timestamp <= horizon)
@@ -105,13 +131,7 @@ impl View {
         }
         stretches.retain(|stretch| !stretch.is_over());
         let mut stretch = stretches.remove(stretches.iter().position(|stretch| stretch.due <= now)?)?;
-        let from = Sequence(stretch.after.sequence.0.saturating_sub(stretch.step)).max(stretch.first);
-        stretch.turn += usize::from(stretch.after.sequence > stretch.asked_from);
-        stretch.asked_from = from;
-        // If this brings nothing, the page may have been too short to reach the known seal.
-        (stretch.step, stretch.tries, stretch.due) =
-            (stretch.step.div_ceil(2), stretch.tries + 1, now + RETRY_AFTER);
-        let recollection = Recollection { validator: stretch.after.validator, from, turn: stretch.turn };
+        let recollection = stretch.ask(now);
         stretches.push_back(stretch);
         Some(recollection)
     }
@@ -119,27 +139,9 @@ impl View {
     /// Takes the headers of a page of a log, which may be forged, and reports the skipped gaps that they prove.
     pub fn handle_recalled(&mut self, page: &[SealHeader]) {
         for stretch in &mut self.recall.stretches {
-            let (validator, known) = (stretch.after.validator, stretch.after.sequence);
-            let mut gaps: Vec<Gap> = Vec::new();
-            for header in page.iter().rev().skip_while(|header| header.sequence >= known) {
-                let is_next =
-                    header.validator == validator && header.sequence.next() == stretch.after.sequence;
-                if stretch.is_over() || !is_next || header.hash(&self.network) != stretch.after.previous {
-                    break;
-                }
-                // A validator with no clients declares a gap in every heartbeat. No stamp may end up inside one.
-                let is_idle = header.stamps == SealHeader::stamps_root(&[]);
-                match (header.gap, gaps.last_mut()) {
-                    (Some(gap), Some(later)) if is_idle && gap.to == later.from => later.from = gap.from,
-                    (gap, _) => gaps.extend(gap),
-                }
-                stretch.after = *header;
+            for gap in stretch.walk(&self.network, page).into_iter().rev() {
+                self.report.push(Event::Gap(stretch.after.validator, gap));
             }
-            if stretch.after.sequence < known {
-                (stretch.step, stretch.tries, stretch.due) =
-                    (MAX_STEP.min(4 * stretch.step), 0, Timestamp::ZERO);
-            }
-            gaps.into_iter().rev().for_each(|gap| self.report.push(Event::Gap(validator, gap)));
         }
     }
 
