@@ -1,38 +1,34 @@
 //! Ordered tables that are written together, and that show all that was written or say that they are damaged.
 //!
-//! fjall's own journal cannot promise that (see [`find_damage`]), so a write goes to a [`Log`] instead, whose checksums
+//! fjall's own journal cannot promise that (see [`crate::find_damage`]), so a write goes to a [`Log`] instead, whose checksums
 //! cover each record's place, and stays in memory. A checkpoint ingests those rows into fjall and empties the log.
 //!
 //! A log alone cannot tell a damaged end from a write that a crash cut short. So before a write returns, the log's length
 //! is also noted beside it. A log that is shorter than its note has lost a write that someone may have acted on,
 //! and is refused as it stands.
-//!
-//! The folder is made under another name, so if it is there, every part of it must be.
 
 mod batch;
 mod error;
+mod folder;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::Arc;
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, Slice};
+use fjall::{Database, Keyspace, Slice};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::batch::Batch;
 pub use self::error::TablesError;
-use crate::engine::has_journaled;
-use crate::recovery::reaches_its_note;
+use self::folder::{check, create, is_vacant, keyspaces, open_database, open_log};
 use crate::segment::MAX_RECORDS;
-use crate::{Log, MAX_PAYLOAD_BYTES, Options, RealDisk, find_damage, make_room_to_ingest, sync_folders};
+use crate::{Log, MAX_PAYLOAD_BYTES, make_room_to_ingest, sync_folders};
 
 type Result<T> = std::result::Result<T, TablesError>;
 /// The rows of one table that have changed since the last checkpoint. `None` hides an older value.
 type Recent = BTreeMap<Slice, Option<Slice>>;
 
-const LOG: &str = "log";
 /// The head of each record of a batch but the last. What a peer sends can make a batch longer than one record.
 const CONTINUED: &[u8] = b"+";
 
@@ -135,22 +131,6 @@ impl Tables {
     }
 }
 
-/// Refuses a folder that cannot be believed, before anything in it is changed. Returns its log's folder, locked.
-fn check(folder: &Path) -> Result<RealDisk> {
-    let cut_short = || TablesError::Damaged("the log of its latest writes is cut short or gone".into());
-    if !folder.join(LOG).try_exists()? {
-        return Err(if has_journaled(folder)? { TablesError::EarlierLayout } else { cut_short() });
-    }
-    let disk = RealDisk::open(folder.join(LOG))?;
-    if !reaches_its_note(&disk)? {
-        return Err(cut_short());
-    }
-    match find_damage(folder)? {
-        Some(file) => Err(TablesError::Damaged(format!("{} is missing or fails its check", file.display()))),
-        None => Ok(disk),
-    }
-}
-
 /// Applies every whole batch, and drops the start of one that a crash cut short.
 fn replay(log: &mut Log, layout: Layout) -> Result<Vec<Recent>> {
     let (mut recent, mut batch, mut whole) =
@@ -175,38 +155,4 @@ fn apply(recent: &mut [Recent], mut batch: &[u8]) -> Option<()> {
         recent.get_mut(usize::from(table))?.insert(key.into(), value.map(Slice::from));
     }
     Some(())
-}
-
-fn is_vacant(folder: &Path) -> Result<bool> {
-    Ok(!folder.try_exists()? || fs::read_dir(folder)?.next().is_none())
-}
-
-fn create(folder: &Path, layout: Layout) -> Result<()> {
-    let workshop = std::path::absolute(folder)?.with_extension("new");
-    let (_lock, draft) = (RealDisk::open(&workshop)?, workshop.join("draft"));
-    if draft.try_exists()? {
-        fs::remove_dir_all(&draft)?;
-    }
-    if is_vacant(folder)? {
-        // Numbers start at 1, so that a note of 0 is one that was lost.
-        let mut log = open_log(RealDisk::open(draft.join(LOG))?)?;
-        log.reset(1).and_then(|()| log.owe(1))?;
-        keyspaces(&open_database(&draft, layout)?, layout)?;
-        sync_folders(&draft)?;
-        fs::rename(&draft, folder)?;
-    }
-    Ok(fs::remove_dir(&workshop)?)
-}
-
-fn open_log(disk: RealDisk) -> Result<Log> {
-    Ok(Log::open(Arc::new(disk), Options { segment_bytes: u64::MAX })?)
-}
-
-fn open_database(folder: &Path, layout: Layout) -> fjall::Result<Database> {
-    // A second worker would spin whenever a compaction is queued behind another.
-    Database::builder(folder).worker_threads(1).cache_size(layout.cache_bytes).open()
-}
-
-fn keyspaces(database: &Database, layout: Layout) -> fjall::Result<Vec<Keyspace>> {
-    layout.names.iter().map(|name| database.keyspace(name, KeyspaceCreateOptions::default)).collect()
 }
