@@ -59,6 +59,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "The past-perfect point of {{ $labels.instance }} is over 5 s old" }
+      - alert: PaymentsInDoubt
+        expr: tallyline_archive_bundles_in_doubt > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} skipped votes that may have confirmed payments" }
       - alert: BankBehind
         expr: time() - tallyline_bank_caught_up_to_seconds > 60
         for: 1m
