@@ -73,17 +73,19 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       close: async () => {},
     };
     const spy = await liar(t, (response, body) => response.end(void sent.push(body)));
-    const wallet = await devnet.wallet(await devnet.customer(), {
-      journal,
-      gateways: [spy],
-      archives: [spy],
-      archivePatienceMs: 0,
-    });
-    const lunch = bill(1n, "lunch");
-    for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
-      await rejects(attempt, /full/);
-    }
+    const tryToPay = async (options: { archivePatienceMs?: number }) => {
+      const key = await devnet.customer();
+      const wallet = await devnet.wallet(key, { journal, gateways: [spy], archives: [spy], ...options });
+      const lunch = bill(1n, "lunch");
+      for (const attempt of [() => wallet.pay(lunch), () => wallet.pay(lunch), () => wallet.resume()]) {
+        await rejects(attempt, /full/);
+      }
+    };
+    await tryToPay({ archivePatienceMs: 0 });
     deepEqual(sent, []);
+    // By default it first asks the archives a question, which has no body.
+    await tryToPay({});
+    equal(sent.join(""), "");
   });
 
   test("waits without a quorum, and finishes the same payment after a restart", async () => {
