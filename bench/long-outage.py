@@ -34,7 +34,7 @@ def arguments():
     parser.add_argument("--out", type=Path, default=Path("target/reports/long-outage.json"))
     parser.add_argument("--validators", type=int, default=4, help="each takes 3.5 GB of disk, with its witness")
     parser.add_argument("--rate", type=int, default=120_000)
-    parser.add_argument("--wallets", type=int, default=14_000_000)
+    parser.add_argument("--wallets", type=int, default=14_500_000, help="a validator misses a few percent of them")
     parser.add_argument("--down", type=int, default=600, help="seconds")
     parser.add_argument("--after", type=int, default=120, help="seconds of load after the start")
     return parser.parse_args()
