@@ -114,6 +114,7 @@ The runs had six validators, `most_holes = 32`, and 4,000 payments a second, 60%
 ## Limits
 
 - Memory is bounded for each account, not by a constant. Whoever has many accounts can fill each with holes, at a payment a hole.
+- A shard's slice must fit in one 48 MiB frame to the witness, and nothing enforces that. By arithmetic it takes some 2,500 full accounts with enormous amounts, which is 18 GB of holes, so memory would end first.
 - Refilling fails if the validator has been refusing for so long that even its highest holes are over 100,000 payments old. The wallet does not search its log for them.
 - At its limit a payer can still miss P4, as above.
 - Liars can still slow a refill. If 29 each name 16 holes, a real one is sure of only four payments every 250 ms.
