@@ -106,3 +106,13 @@ def a_damaged_archive_gives_a_true_receipt_or_none(h: History):
         true = isinstance(receipt, Endorsement) and receipt.payment.id == event["id"]
         if not true and event["status"] // 100 not in (0, 5):
             yield f"{event['nodes']} answered {event['status']} {event['body'].get('code')} for {event['id']}"
+
+
+@check("pruning")
+def an_archive_destroys_nothing_that_follows_damage(h: History):
+    """It gets everything back, or else keeps the good bytes for its operator. Either way it names the damage."""
+    for event in h.events["only copy damaged"]:
+        if not (event["kept"] or event["has"] >= event["had"] > 0):
+            yield f"{event['nodes']} had {event['had']} payments, has {event['has']}, and has thrown the rest away"
+        if not event["named"]:
+            yield f"{event['nodes']} says nothing of the damage"

@@ -207,3 +207,31 @@ def damage_journals(rig: Rig) -> None:
     for archive, payment in itertools.product(archives, payments[:: len(payments) // FLIPS + 1]):
         answer = asyncio.run(call("GET", f"{archive.http}/v1/payments/{payment.id}/receipt", timeout_s=1))
         rig.journal.write("from a damaged journal", nodes=[str(archive)], id=payment.id, **vars(answer))
+
+
+def damage_the_only_copies(rig: Rig) -> None:
+    """Validators have pruned, and then one bit flips in each archive's journal, at different places."""
+    archives, validators = rig.named("archive"), rig.named("validator")
+
+    def confirmed(archive: Node) -> int:
+        return asyncio.run(call("GET", f"{archive.http}/v1/status", timeout_s=1)).body.get("confirmed", 0)
+
+    before, samples = list(map(confirmed, archives)), []
+    rig.kill(archives + validators)  # Or they would serve from memory some of what they have pruned.
+    for number, archive in enumerate(archives, 1):
+        file = max(Path(archive.data).glob("journal/*.journal"))
+        content = bytearray(file.read_bytes())
+        tenth = len(content.rstrip(b"\0")) // 10
+        content[number * tenth] ^= 1
+        file.write_bytes(content)
+        samples.append([bytes(content[n * tenth :][:1000]) for n in range(number + 1, 10)])
+        shutil.rmtree(Path(archive.data) / "index")
+    rig.start(validators + archives)
+    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), PATIENCE_S)
+    after = list(map(confirmed, archives))
+    rig.kill(archives)
+    for archive, had, has, pieces in zip(archives, before, after, samples):
+        files = [file.read_bytes() for file in Path(archive.data).rglob("*") if file.is_file()]
+        kept = all(any(piece in content for content in files) for piece in pieces)
+        named = "damage" in (rig.folder / "logs" / f"{archive}.log").read_text()
+        rig.journal.write("only copy damaged", nodes=[str(archive)], had=had, has=has, kept=kept, named=named)

@@ -308,7 +308,7 @@ SCENARIOS = {
         _at(32, 3, "skew", *range(FEW), offset_ms=-3000),
         validators=FEW,
     ),
-    "upgrade": Scenario(40, upgrade, start_older),
+    "upgrade": Scenario(40, upgrade, start_older, afterwards=bad.damage_the_only_copies),
     "refills": Scenario(9, one_crash, start_few, afterwards=refills.run),
     "forgetting": Scenario(40, forgetting, start_forgetful),
     "bad-disks": Scenario(30, bad_disks, start_watched, afterwards=beyond_repair),

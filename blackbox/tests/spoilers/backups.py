@@ -164,3 +164,8 @@ def a_damaged_archive_forgets_a_payment(h):
 def status_is_content_without_a_quorum(h):
     down = ["validator-0", "validator-1"]
     passing(h, STATUS, "health", down=down, not_ready=down, code=1)["code"] = 0
+
+
+@caught_by(TAIL := "an_archive_destroys_nothing_that_follows_damage")
+def an_archive_takes_damage_for_a_torn_tail(h):
+    passing(h, TAIL, "only copy damaged", nodes=["archive-0"], had=9, has=1, kept=True, named=True)["kept"] = False
