@@ -22,7 +22,9 @@ pub enum Error {
     Index(#[from] fjall::Error),
     #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
     DamagedIndex,
-    #[error("the journal is damaged at byte {0}; empty the data folder, and the archive refills it")]
+    #[error(
+        "the journal is damaged at byte {0}; keep the `journal` folder, whose other entries may exist nowhere else"
+    )]
     DamagedJournal(u64),
     #[error("the data folder belongs to another network, {0}")]
     WrongNetwork(NetworkId),

@@ -51,6 +51,7 @@ pub use engine::{find_damage, is_damage};
 pub use error::{Error, Result};
 pub use folder::{FolderLock, create_folder_durably, sync_folders};
 pub use log::{Log, Options};
+pub use mark::Mark;
 pub use memory_disk::{MemoryDisk, Snapshot};
 pub use merging::make_room_to_ingest;
 pub use mirrored::{MirrorError, MirroredLog, Pair};

@@ -4,8 +4,10 @@ use std::io;
 
 use crate::{Disk, Result};
 
-pub(crate) struct Mark {
+/// It has no contents that could be torn or damaged.
+pub struct Mark {
     extension: &'static str,
+    /// 0 if it was never raised.
     pub value: u64,
 }
 
@@ -23,6 +25,7 @@ impl Mark {
         Ok(mark)
     }
 
+    /// Does nothing unless `to` is higher.
     pub fn raise(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
         self.replace(disk, to, || disk.sync())
     }

@@ -2,15 +2,19 @@
 //!
 //! Any entry is two reads away given its address, however old it is, with no table in memory. An entry's
 //! checksum covers its address, so nothing stale or misplaced passes for it. A file is synced before the next
-//! is begun, so only the last can be torn, and recovery keeps the whole entries at its start.
+//! is begun, so only the last can be torn.
+//!
+//! A torn entry and a damaged one look alike, so each sync notes how far it reached before anybody is told. Only what
+//! lies beyond the note is ever cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire;
-use tallyline_store::{Disk, File};
+use tallyline_store::{Disk, File, Mark};
 
 use super::Entry;
 use crate::address::Address;
@@ -25,8 +29,15 @@ const SUFFIX: &str = ".journal";
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     files: Mutex<Files>,
+    /// Where the last finished write ended. A file's length may be in the middle of an entry.
+    written: AtomicU64,
+    synced: Mutex<Synced>,
+}
+
+struct Synced {
+    length: Mark,
     /// After a failed sync the kernel may call the lost pages clean, so a second one must not be believed.
-    sync_failed: Mutex<bool>,
+    failed: bool,
 }
 
 struct Files {
@@ -45,10 +56,17 @@ pub(crate) struct Appender {
 impl Journal {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         let start = |name: &String| u64::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok();
-        let starts: BTreeSet<_> = disk.list()?.iter().filter_map(start).collect();
+        let names = disk.list()?;
+        let starts: BTreeSet<_> = names.iter().filter_map(start).collect();
+        let length = Mark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;
         let is_new = starts.is_empty();
         let files = Mutex::new(Files { starts, open: BTreeMap::new() });
-        let journal = Self { disk, files, sync_failed: Mutex::new(false) };
+        let journal = Self {
+            disk,
+            files,
+            written: AtomicU64::new(0),
+            synced: Mutex::new(Synced { length, failed: false }),
+        };
         if is_new {
             journal.begin_file(0)?;
         }
@@ -85,6 +103,30 @@ impl Journal {
         Ok(Some((entry, Address(address.0 + (HEADER_BYTES + length) as u64))))
     }
 
+    /// The first whole entry at or after `from`, with its address and the next. After damage it is found by trying every
+    /// byte, so it could be one that a payer hid in a payment: its checksum is no reason to believe it.
+    pub fn find_whole(&self, from: Address) -> Result<Option<(Address, Entry<'static>, Address)>> {
+        let mut at = from.0;
+        loop {
+            match self.read_if_whole(Address(at)) {
+                Ok(Some((entry, next))) => return Ok(Some((Address(at), entry, next))),
+                Ok(None) | Err(Error::DamagedJournal(_)) => at += 1,
+                Err(error) => return Err(error),
+            }
+            if !self.has_byte(at)? {
+                let Some(&start) = self.files.lock().starts.range(at..).next() else { return Ok(None) };
+                at = start;
+            }
+        }
+    }
+
+    fn has_byte(&self, address: u64) -> Result<bool> {
+        match self.file_of(address) {
+            Err(Error::DamagedJournal(_)) => Ok(false),
+            found => found.and_then(|(start, file)| Ok(address < start + file.len()?)),
+        }
+    }
+
     /// The address after the last byte on disk, torn or not.
     pub fn length(&self) -> Result<u64> {
         let (start, file) = self.file_of(u64::MAX)?;
@@ -93,19 +135,28 @@ impl Journal {
 
     /// Makes all that has been written durable.
     pub fn sync(&self) -> Result<()> {
-        let mut failed = self.sync_failed.lock();
-        if std::mem::replace(&mut *failed, true) {
+        let mut synced = self.synced.lock();
+        if std::mem::replace(&mut synced.failed, true) {
             return Err(std::io::Error::other("an earlier sync of the journal failed").into());
         }
+        let written = self.written.load(Ordering::Acquire);
         self.file_of(u64::MAX)?.1.sync()?;
-        *failed = false;
+        // A crash here leaves the note behind, but nobody has yet been told of what it lacks.
+        synced.length.raise(&*self.disk, written).map_err(std::io::Error::other)?;
+        synced.failed = false;
         Ok(())
     }
 
-    /// Drops the torn tail that begins at `end`, and starts writing there.
+    /// Drops the torn tail that begins at `end`, and starts writing there. If it is damage, nothing is changed.
     pub fn append_from(self: &Arc<Self>, end: Address, file_bytes: u64) -> Result<Appender> {
         let (start, file) = self.file_of(u64::MAX)?;
-        file.truncate(end.0.checked_sub(start).ok_or(Error::DamagedJournal(end.0))?)?;
+        let noted = self.synced.lock().length.value;
+        // An earlier version left no note, and a copy may lack it.
+        if end.0 < start.max(noted) || (noted == 0 && self.find_whole(end)?.is_some()) {
+            return Err(Error::DamagedJournal(end.0));
+        }
+        file.truncate(end.0 - start)?;
+        self.written.store(end.0, Ordering::Release);
         self.sync()?;
         self.disk.sync()?;
         Ok(Appender { journal: self.clone(), file_bytes, written: end.0, buffer: Vec::new() })
@@ -154,6 +205,7 @@ impl Appender {
         let (start, file) = self.journal.file_of(self.written)?;
         file.write_at(self.written - start, &self.buffer)?;
         self.written = self.end().0;
+        self.journal.written.store(self.written, Ordering::Release);
         self.buffer.clear();
         if self.written - start >= self.file_bytes {
             self.journal.sync()?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::NetworkId;
-use tallyline_store::{Disk, MemoryDisk};
+use tallyline_store::{Disk, MemoryDisk, Snapshot};
 
 use super::table::{Layered, Table};
 use super::{Direction, Entry, Journal};
@@ -106,5 +106,66 @@ fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
         assert!(scan([0, 0]..=[u64::MAX; 2], Direction::Ascending, usize::MAX).eq(truth.iter().copied()));
         let some = [busy + 1, 100]..=[busy + 1, 9000];
         assert!(scan(some.clone(), Direction::Descending, 9).eq(truth.range(some).rev().take(9).copied()));
+    }
+}
+
+/// Whether a start is refused as damage, having changed no file.
+fn is_refused(files: &Snapshot) -> bool {
+    let disk = MemoryDisk::new();
+    disk.restore(files);
+    let (journal, _, end) = replay(&disk);
+    matches!(journal.append_from(end, FILE_BYTES), Err(Error::DamagedJournal(_))) && disk.snapshot() == *files
+}
+
+/// A journal that is all synced, and the name of its newest file.
+fn synced_files() -> (Snapshot, String) {
+    let disk = MemoryDisk::new();
+    extend(&disk);
+    let (journal, _, end) = replay(&disk);
+    journal.append_from(end, FILE_BYTES).unwrap();
+    let files = disk.snapshot();
+    let newest = files.keys().rfind(|name| name.ends_with(".journal")).unwrap().clone();
+    assert!(files[&newest].len() > 100);
+    (files, newest)
+}
+
+#[test]
+fn no_damage_to_what_was_synced_is_taken_for_a_torn_tail() {
+    let (files, newest) = synced_files();
+    for position in 0..files[&newest].len() {
+        let (mut flipped, mut cut) = (files.clone(), files.clone());
+        flipped.get_mut(&newest).unwrap()[position] ^= 1 << (position % 8);
+        cut.get_mut(&newest).unwrap().truncate(position);
+        assert!(is_refused(&flipped) && is_refused(&cut), "byte {position}");
+    }
+    assert!(is_refused(&files.into_iter().filter(|(name, _)| *name != newest).collect()));
+}
+
+#[test]
+fn a_journal_with_no_note_of_its_length_is_cut_only_where_nothing_whole_follows() {
+    let (mut files, newest) = synced_files();
+    files.retain(|name, _| name.ends_with(".journal"));
+    files.get_mut(&newest).unwrap().pop();
+    assert!(!is_refused(&files));
+    files.get_mut(&newest).unwrap()[0] ^= 1;
+    assert!(is_refused(&files));
+}
+
+#[test]
+fn a_power_cut_at_any_step_is_never_taken_for_damage() {
+    for seed in 0..1000 {
+        let disk = MemoryDisk::new();
+        let (journal, _, end) = replay(&disk);
+        disk.fail_after(seed % 100);
+        let life = || {
+            let mut appender = journal.append_from(end, FILE_BYTES)?;
+            (0..100).try_for_each(|run| {
+                appender.append(&Entry::Opened { network: NetworkId([1; 32]), run });
+                appender.write().and_then(|()| if run % 5 == 0 { journal.sync() } else { Ok(()) })
+            })
+        };
+        life().unwrap_err();
+        disk.crash(seed);
+        extend(&disk);
     }
 }
