@@ -54,8 +54,8 @@ def stutters(validators, machines, seconds):
 
 def catalogue(n, seconds):
     """Each scenario's faults, and its options for `host` and `load`. The lowest indexes are the nearest validators."""
-    f, strike = (n - 1) // 5, {"at_s": 1, "for_s": seconds - 2}
-    gateway_dies = fault("kill_entry_point", (), seconds / 2, None, entry_points=[3])
+    f, strike = (n - 1) // 5, {"at_s": 2, "for_s": seconds - 3}
+    gateway_dies = fault("kill_entry_point", (), seconds / 2 + 0.5, None, entry_points=[3])
     frozen = [fault("pause", range(f), **strike), gateway_dies]
     lies = [{**lie, **strike} for lie in liars(f, "equivocate", "backdate", "postdate", "withhold")]
     return {
@@ -183,7 +183,7 @@ def main():
     parser.add_argument("--work", default="/dev/shm", help="a folder for the nodes' data")
     parser.add_argument("--validators", type=int, default=150)
     parser.add_argument("--rate", type=int, default=120_000)
-    parser.add_argument("--seconds", type=int, default=6, help="of load, in slow time")
+    parser.add_argument("--seconds", type=int, default=7, help="of load, in slow time")
     parser.add_argument("--factor", type=int, default=25, help="how many times slower time runs")
     parser.add_argument("--cores", type=float, default=4, help="how many cores each process seems to have")
     parser.add_argument("--charge", type=float, default=1, help="the share of its CPU time that a thread pays for")

@@ -76,6 +76,10 @@ impl Peer {
         self.unanswered.front().map_or(Duration::ZERO, |oldest| now.since(oldest.at))
     }
 
+    pub fn is_overrun(&self, now: Timestamp) -> bool {
+        self.speed.is_overrun(now)
+    }
+
     pub fn strain(&self, now: Timestamp) -> Strain {
         match self.unanswered.front() {
             _ if !self.connected || !self.is_trusted(now) => Strain::Stopped,

@@ -2,6 +2,9 @@
 //!
 //! That an answer is late shows only when the queue behind it has already grown. So a validator that has been
 //! late is watched for a while by Little's law instead: what it holds, over what it has lately got through.
+//!
+//! One that takes twice as long as it may is *overrun*, and would soon be missing bundles as a straggler. It stays so
+//! while its answers are now late and now in time, which is how a queue differs from a route that has grown longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +15,8 @@ use crate::options::{Options, ms};
 
 /// How long a late answer is held against a validator.
 const WATCH: Duration = ms(2000);
+/// Sparing ends a validator's late answers, and a small shortfall takes this long to bring them back.
+const RELAPSE: Duration = ms(8000);
 /// Answers come in bursts, so its speed is taken over a few of them.
 const SPAN: Duration = ms(200);
 
@@ -32,6 +37,7 @@ pub(crate) struct Speed {
     in_time: Duration,
     heard_at: Timestamp,
     watched_until: Timestamp,
+    overrun_until: Timestamp,
     /// The sizes of the bundles that it voted on during the last [`SPAN`].
     voted: VecDeque<(Timestamp, usize)>,
 }
@@ -44,6 +50,7 @@ impl Speed {
             in_time: ms(options.straggler_ms.max(options.spare_after_ms)),
             heard_at: Timestamp::ZERO,
             watched_until: Timestamp::ZERO,
+            overrun_until: Timestamp::ZERO,
             voted: VecDeque::new(),
         }
     }
@@ -58,8 +65,17 @@ impl Speed {
         if took > self.in_time {
             self.watched_until = now + WATCH;
         }
+        if took > 2 * self.in_time {
+            self.overrun_until = self.overrun_until.max(now + WATCH);
+        } else if took <= self.in_time && self.is_overrun(now) {
+            self.overrun_until = self.watched_until + RELAPSE;
+        }
         while self.voted.pop_front_if(|(at, _)| now.since(*at) > SPAN).is_some() {}
         self.voted.push_back((now, bytes));
+    }
+
+    pub fn is_overrun(&self, now: Timestamp) -> bool {
+        now < self.overrun_until
     }
 
     /// Its strain, given that it has left this many bytes unanswered, the oldest since `oldest`.

@@ -7,7 +7,8 @@
 //!
 //! Sparing costs holes in the validator's ranges, and slack. So it waits until the prompt validators are little
 //! more than a quorum, and then spares only those who are late. At the first sign that a bundle needs them after
-//! all, they are sent it.
+//! all, they are sent it. Until then only the overrun are spared. They would miss as much anyway, and this way they
+//! have no backlog when others fail and the quorum comes to need them.
 //!
 //! A bundle that passes over all that it can needs every one of the rest, where it could have taken the quickest.
 //! When validators are late at random, that is far slower. So while there is a choice, an estimate is not enough:
@@ -44,9 +45,8 @@ impl Dispatcher {
         let quorum = self.network.quorum().size();
         let comfort = (self.peers.len() - quorum).div_ceil(COMFORT);
         if willing - behind.len() >= quorum + comfort {
-            return;
-        }
-        if willing >= quorum + comfort.max(LEAST_CHOICE) {
+            behind.retain(|&(_, validator)| self.peers[validator].is_overrun(now));
+        } else if willing >= quorum + comfort.max(LEAST_CHOICE) {
             let plainly_late = ms(self.options.spare_after_ms) * 3 / 2;
             behind.retain(|&(_, validator)| self.peers[validator].waited(now) >= plainly_late);
         }

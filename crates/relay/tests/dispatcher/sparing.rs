@@ -67,6 +67,32 @@ fn forty_slow_validators_take_turns_though_none_is_down() {
 }
 
 #[test]
+fn a_quorum_that_comes_to_need_slow_validators_inherits_no_backlog() {
+    let mut world = World::new(150);
+    world.validators[146..].iter_mut().for_each(|model| model.cost_us = 1050);
+    world.stream(1, 5000);
+    world.validators[..29].iter_mut().for_each(|model| model.conduct = Conduct::Silent);
+    world.stream(1, 1500);
+    world.expect_confirmed(6500, 300);
+}
+
+#[test]
+fn a_validator_that_stalled_once_and_is_now_further_away_soon_misses_nothing() {
+    let mut world = World::new(150);
+    world.stream(1, 200);
+    world.validators[0].round_trip_ms = 200;
+    world.validators[0].free_at = world.now + Duration::from_millis(600);
+    world.stream(1, 4000);
+    let missed =
+        |world: &World| world.validators[3].payments_received - world.validators[0].payments_received;
+    world.expect_confirmed(4200, 110);
+    let at_first = missed(&world);
+    world.stream(1, 2000);
+    world.expect_confirmed(6200, 110);
+    assert_eq!(missed(&world), at_first);
+}
+
+#[test]
 fn three_slow_validators_take_turns_to_be_left_out() {
     let mut world = uneven();
     world.stream(4, 4000);
