@@ -63,6 +63,7 @@ def catalogue(n, seconds):
         "frozen": {"faults": frozen, "host": skews(n, f)},
         "starved": {"faults": frozen + stutters(n, 4, seconds), "host": skews(n, f)},
         "cramped": {"faults": frozen + stutters(n, 4, seconds), "host": skews(n, f), "cramped": range(n - 8, n)},
+        "outpaced": {"faults": frozen, "host": skews(n, f), "cramped": range(n - 4, n)},
         "killed": {"faults": [fault("kill", range(f), **strike)]},
         "cut": {"faults": [fault("cut", range(f), **strike)]},
         "liars": {"faults": lies, "load": MISCHIEF},
