@@ -63,7 +63,8 @@ impl Logs {
         let mut frames = Frames::open_at(&path, offset)?;
         let reached = start + frames.skip(last - start)?;
         let bookmark = (Sequence(last), frames.offset());
-        if reached < last || frames.skip(1)? == 0 {
+        // A damaged length can make the count come out right at the wrong place, and an extension cuts the file there.
+        if reached < last || !is_next(&mut frames, validator, Sequence(last))? {
             return Ok((frames, Sequence(reached)));
         }
         let mut all = self.bookmarks.lock();
@@ -100,8 +101,13 @@ impl Logs {
     fn bookmark_before(&self, validator: ValidatorIndex, end: Sequence) -> Option<Bookmark> {
         let (sequence, offset) =
             *self.bookmarks.lock().get(&validator)?.iter().filter(|(sequence, _)| *sequence < end).max()?;
-        let frame = Frames::open_at(&self.path(validator), offset).ok()?.next(usize::MAX).ok()??;
-        let header = wire::decode::<Record>(&frame).ok()?.seal.header;
-        ((header.validator, header.sequence) == (validator, sequence)).then_some((sequence, offset))
+        let mut frames = Frames::open_at(&self.path(validator), offset).ok()?;
+        is_next(&mut frames, validator, sequence).ok()?.then_some((sequence, offset))
     }
+}
+
+/// Reads a frame, and says whether it is that record.
+fn is_next(frames: &mut Frames, validator: ValidatorIndex, sequence: Sequence) -> io::Result<bool> {
+    let record = frames.next(usize::MAX)?.and_then(|frame| wire::decode::<Record>(&frame).ok());
+    Ok(record.is_some_and(|it| (it.seal.header.validator, it.seal.header.sequence) == (validator, sequence)))
 }

@@ -190,6 +190,21 @@ fn what_an_interrupted_extension_leaves_is_ignored() {
 }
 
 #[test]
+fn an_extension_cuts_nothing_off_a_log_with_a_damaged_length() {
+    let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
+    let (network, folder) = (&transcript.network().clone(), folder.path());
+    extend(network, folder, &[&transcript], Goal::Newest).unwrap();
+    let (path, last) = (folder.join("logs/1.bin"), transcript.logs[1].last().unwrap());
+    let (mut damaged, length) = (std::fs::read(&path).unwrap(), tallyline_protocol::wire::encode(last).len());
+    let lowest_byte = damaged.len() - length - 1;
+    damaged[lowest_byte] /= 2;
+    std::fs::write(&path, &damaged).unwrap();
+    transcript.confirm_more();
+    let extended = extend(network, folder, &[&transcript], Goal::Newest);
+    assert!(std::fs::read(&path).unwrap() == damaged && extended.is_err());
+}
+
+#[test]
 fn any_changed_byte_or_shortened_file_is_named() {
     let (transcript, folder) = (Transcript::busy(3), tempdir().unwrap());
     let (network, folder) = (transcript.network(), folder.path());
