@@ -65,3 +65,31 @@ small writer that has one every few writes is cut 60 times instead. Books and ti
 **A merge that fails.** fjall does not say why, so at first one that failed on a full disk was taken for damage, and cost an archive a rebuild. Asking how much room is left would
 not do, since a merge needs more than any fixed margin. So whoever hears of the failure runs each keyspace's merge again itself, and gets the real error. Both causes are tested, the full
 disk on a real file system.
+
+## The archive's own journal
+
+**Problem.** The same wrong guess was still in the archive, and the black-box check found it. A replay ended at the first entry that failed
+its checksum, and the newest file was cut there without a word. One flipped bit took 13,277 payments down to 2,584, after the validators had
+pruned them. With its index whole, the archive instead advised emptying its folder.
+
+**Telling damage from a tear.** Each sync now notes how far it reached, with the log's own `Mark`, before any validator is told. That is one more
+sync of a folder each second. Looking for a whole entry after the bad one would not do alone: it misses the last entry and a shortened file, and a power
+cut can leave a whole entry after a torn one. It is used only where there is no note, as in an earlier version's journal.
+
+**Getting it back.** None of the others was built.
+
+- *Write a peer's copy over the entry.* Archives journal in different orders, outcomes are their own, and a damaged entry does not say what it was.
+- *Replay around the damage.* Later outcomes point at lost entries, and the index would no longer be a plain function of the journal.
+- *Keep the start, and refill the rest from a peer.* It fails when the peer is damaged too.
+- *Set the journal aside, and copy what is whole into a new one.* Chosen. One rename does it, the old bytes are never written, and the new journal
+  is an ordinary one. Each log is copied up to the first thing that it lacks, and the ordinary refill fetches that. If the log then stops again, the archive starts
+  again for another pass. All bundles are copied at once and a missing one is asked for by name, or two archives could wait for each other, one with a record and the
+  other with its bundle. Past damage, entries are found by trying every byte, so signatures are checked there: a payer could have hidden one.
+
+**Left.** It needs room for a second journal. Every pass reads the whole old one, and the archive answers nothing meanwhile; that was not measured on a large one. Open
+bundles wait in memory until the pass ends. Nothing rereads an archive's journal unasked, so damage is found only by a question, an audit or a rebuild. A sector that cannot be read at all stops a
+salvage: copy the files with a tool that fills it with zeros.
+
+**The same mistake elsewhere.** An export's log with a damaged length could be cut at the wrong place by the next extension, which now checks that the record before
+the cut is the one that it should be. Its bodies, a bank's journal and books, and a till were already safe. A validator's or a witness's newest file and a purse are still cut at a damaged
+header, and are refilled from the other of the pair or from the archives. The SDK's file drops only a last line without its end, but has no checksums.

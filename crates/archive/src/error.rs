@@ -23,7 +23,8 @@ pub enum Error {
     #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
     DamagedIndex,
     #[error(
-        "the journal is damaged at byte {0}; keep the `journal` folder, whose other entries may exist nowhere else"
+        "the journal is damaged at byte {0}; keep it, since the rest may exist nowhere else: \
+         stop the archive, remove only the `index` folder and start it, and it salvages the journal"
     )]
     DamagedJournal(u64),
     #[error("the data folder belongs to another network, {0}")]

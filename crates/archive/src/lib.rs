@@ -21,6 +21,7 @@ mod dossier;
 #[cfg(any(test, feature = "drill"))]
 pub mod drill;
 mod error;
+mod folder;
 mod follow;
 mod holdings;
 mod http;

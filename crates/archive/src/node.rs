@@ -1,6 +1,7 @@
 //! The process: one thread follows, one writes, and the runtime serves. If any part fails, all stop.
 //!
-//! If it was the index that failed, they start again with a new one. Nothing is answered until that is built.
+//! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
+//! start again for each pass over a damaged journal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,6 @@ use tallyline_link::{Guests, Listener};
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
-use tallyline_store::RealDisk;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::desk::Desk;
@@ -17,8 +17,8 @@ use crate::disk::Checkpoint;
 use crate::error::{Error, Result};
 use crate::follow::Following;
 use crate::vitals::Vitals;
-use crate::writer::Writer;
-use crate::{Config, http, links};
+use crate::writer::{Stall, Writer};
+use crate::{Config, folder, http, links};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
@@ -40,14 +40,20 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let node = Node { config, network, identity, listener, shutdown };
-    match node.live(server).await {
-        // Only once, since a disk that spoils a second index wants replacing.
-        Err(error) if error.is_damage_to_index() && !node.shutdown.is_triggered() => {
-            tracing::warn!(%error, "starting again with a new index");
-            node.live(Server::bind(node.config.http.clone()).await?).await
+    let (mut ended, mut has_rebuilt) = (node.live(server).await, false);
+    while !node.shutdown.is_triggered() {
+        match ended {
+            // Only once, since a disk that spoils a second index wants replacing.
+            Err(error) if error.is_damage_to_index() && !std::mem::replace(&mut has_rebuilt, true) => {
+                tracing::warn!(%error, "starting again with a new index");
+            }
+            Err(error) => return Err(error),
+            // Nothing else ends a life unasked and without an error.
+            Ok(()) => tracing::info!("starting again to go on salvaging"),
         }
-        ended => ended,
+        ended = node.live(Server::bind(node.config.http.clone()).await?).await;
     }
+    ended
 }
 
 struct Node {
@@ -61,14 +67,15 @@ struct Node {
 impl Node {
     /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
     async fn live(&self, server: Server) -> Result<()> {
-        let (Config { data, tuning, .. }, network) = (self.config.clone(), self.network.clone());
-        let (disk, index) = (Arc::new(RealDisk::open(data.join("journal"))?), data.join("index"));
-        let writer =
-            on_thread("replay", move || Writer::open(network, disk, &data.join("index"), tuning)).await?;
+        let (config, network) = (self.config.clone(), self.network.clone());
+        let (writer, stalls) = on_thread("replay", move || folder::open(&network, &config)).await?;
         let holdings = writer.holdings.clone();
-        let ended = self.work(writer, server).await;
-        if ended.as_ref().is_err_and(Error::is_damage_to_index) {
-            Checkpoint::discard(&index)?;
+        let ended = self.work(writer, stalls, server).await;
+        let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
+        if has_bad_index {
+            Checkpoint::discard(&self.config.data.join("index"))?;
+        }
+        if has_bad_index || (ended.is_ok() && !self.shutdown.is_triggered()) {
             // A read outlives the task that began it, and keeps the old index open.
             while Arc::strong_count(&holdings) > 1 {
                 tokio::time::sleep(LAST_READ_POLL).await;
@@ -77,7 +84,7 @@ impl Node {
         ended
     }
 
-    async fn work(&self, writer: Writer, server: Server) -> Result<()> {
+    async fn work(&self, writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
         let (stop, vitals) = (self.shutdown.child(), Arc::new(Vitals::new(&self.network)));
         let ((inputs, inbox), (resends, resent)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
@@ -87,7 +94,9 @@ impl Node {
             let (holdings, vitals, stop) = (writer.holdings.clone(), vitals.clone(), stop.clone());
             let (identity, skip_lost_history) = (self.identity.clone(), self.config.skip_lost_history);
             let follow = async move {
-                Following::start(holdings, vitals, &identity, skip_lost_history, (inputs, resent)).run().await
+                Following::start(holdings, vitals, &identity, skip_lost_history, stalls, (inputs, resent))
+                    .run()
+                    .await
             };
             move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -4,6 +4,7 @@
 
 mod peers;
 mod refill;
+mod stalls;
 
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
@@ -17,10 +18,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use self::refill::Refill;
+use self::stalls::Stalls;
 use crate::error::Result;
 use crate::holdings::Holdings;
 use crate::vitals::{Contact, Vitals};
-use crate::writer::{Input, Resend};
+use crate::writer::{Input, Resend, Stall};
 
 const UPKEEP: Duration = Duration::from_millis(50);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,6 +37,7 @@ pub(crate) struct Following {
     links: Links,
     follower: Follower,
     refill: Refill,
+    stalls: Stalls,
     other_archives: ArchiveSeals,
     contacts: Vec<Contact>,
     started: Timestamp,
@@ -50,6 +53,7 @@ impl Following {
         vitals: Arc<Vitals>,
         identity: &SecretKey,
         skip_holes: bool,
+        stalls: Vec<Stall>,
         (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
     ) -> Self {
         let network = holdings.network.clone();
@@ -60,6 +64,7 @@ impl Following {
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             refill: Refill::start(&network, identity, links.now()),
+            stalls: Stalls::new(stalls, links.now()),
             other_archives: ArchiveSeals::start(&network, Some(identity)),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
@@ -73,7 +78,7 @@ impl Following {
         }
     }
 
-    /// Runs until the writer stops or the disk fails.
+    /// Runs until the writer stops, the disk fails, or a damaged journal has more to give.
     pub async fn run(mut self) -> Result<()> {
         let (mut upkept, mut synced) = (Instant::now(), Instant::now());
         loop {
@@ -87,6 +92,9 @@ impl Following {
                 self.compare_seals(&mut batch)?;
                 self.resend();
                 self.report();
+                if self.stalls.is_pass_due(&self.holdings, now)? {
+                    return Ok(());
+                }
             }
             if synced.elapsed() >= SYNC_INTERVAL {
                 let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
@@ -119,7 +127,7 @@ impl Following {
     /// A body that is slow to come may be on our own disk, from before a restart, or on another archive's.
     fn find_bodies(&mut self, now: Timestamp) -> Result<()> {
         let mut missing = Vec::new();
-        for root in self.follower.overdue() {
+        for root in self.follower.overdue().into_iter().chain(self.stalls.bodies()) {
             match self.holdings.index.bundle(&root)? {
                 Some(_) => self.follower.hold(root),
                 None => missing.push(root),
@@ -170,7 +178,13 @@ impl Following {
         if self.vitals.is_ready() {
             return;
         }
-        if self.holdings.caught_up_to() >= self.started && !self.follower.is_catching_up() {
+        if let stalled @ 1.. = self.stalls.len() {
+            // It once answered from those logs, and must take nothing back.
+            self.vitals.monitor.set_not_ready(format!(
+                "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \
+                 another archive (if none has it, see `skip_lost_history`)"
+            ));
+        } else if self.holdings.caught_up_to() >= self.started && !self.follower.is_catching_up() {
             self.vitals.monitor.set_ready();
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();

@@ -19,11 +19,15 @@ impl Holdings {
         Ok(record.into_owned())
     }
 
-    /// Consecutive records, as many as `limit` and one frame allow.
+    /// Consecutive records, as many as `limit` and one frame allow. They stop short of damage, since whoever asks may
+    /// be an archive that has lost one of those before it.
     pub fn records(&self, validator: ValidatorIndex, from: Sequence, limit: usize) -> Result<Vec<Record>> {
         let (mut records, mut bytes) = (Vec::new(), 0);
         for address in self.index.log(validator, from, limit.min(MAX_PAGE_RECORDS))? {
-            let record = self.record(address)?;
+            let record = match self.record(address) {
+                Err(Error::DamagedJournal(_)) if !records.is_empty() => break,
+                read => read?,
+            };
             bytes += wire::encode(&record).len();
             records.push(record);
             if bytes > PAGE_BYTES {

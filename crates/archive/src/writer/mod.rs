@@ -11,6 +11,7 @@ mod examine;
 mod holes;
 mod recover;
 mod resend;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -23,6 +24,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use resend::Resend;
+pub(crate) use salvage::Stall;
 use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;

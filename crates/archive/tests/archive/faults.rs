@@ -16,7 +16,7 @@ use tallyline_service::{Clock, SystemClock};
 use crate::rig::{Bank, Rig, eventually};
 
 /// Confirms twenty payments to account 1, half of them with their votes split between two bundles.
-fn pay(rig: &Rig, round: u64) -> Vec<Payment> {
+pub fn pay(rig: &Rig, round: u64) -> Vec<Payment> {
     let payments: Vec<_> = (0..20).map(|payer| rig.payment(10 + payer, 1, round, 1)).collect();
     rig.stamp(&payments[..10], 0..3, &[]);
     rig.stamp(&payments, 0..3, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
@@ -25,7 +25,7 @@ fn pay(rig: &Rig, round: u64) -> Vec<Payment> {
 }
 
 /// The bank, from wherever it had got to, and a new stream both get every payment, and each is counted once.
-async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
+pub async fn assert_has_all(rig: &Rig, bank: &mut Bank, payments: &[Payment]) {
     let expected: BTreeSet<PaymentId> = payments.iter().map(|payment| rig.id(payment)).collect();
     rig.follow_feed(bank, |bank| bank.confirmed.iter().copied().collect::<BTreeSet<_>>() == expected).await;
     let (mut stream, mut streamed) = (rig.stream(1, "").await, BTreeSet::new());
@@ -45,7 +45,7 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-async fn acknowledged_and_pruned(rig: &Rig) {
+pub async fn acknowledged_and_pruned(rig: &Rig) {
     for log in &rig.committee.logs {
         let sealed = log.state.lock().next();
         eventually("it is acknowledged", async || (log.state.lock().archived >= sealed).then_some(())).await;

@@ -5,4 +5,5 @@ mod fates;
 mod faults;
 mod process;
 mod rig;
+mod salvage;
 mod serving;

@@ -1,0 +1,117 @@
+//! Copying into a new journal all that can still be read of a damaged one, which is never changed.
+//!
+//! Entries point at one another by address, so a journal cannot be mended in place. But bundles, records, receipts and
+//! evidence stand by themselves, and outcomes follow from them. Every bundle is copied, so that other archives can have
+//! it at once. Each log is copied up to the first thing that it lacks. That is then fetched like any other missing history,
+//! and the next pass goes on from there. A pass skips what is held, so it may be cut short and repeated.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{Bundle, BundleRoot, Record, SealHeader, Sequence, ValidatorIndex};
+use tallyline_reader::Followed;
+
+use super::Writer;
+use crate::address::Address;
+use crate::disk::{Entry, Journal, MAX_ENTRY_BYTES};
+use crate::error::Result;
+
+/// A log of which a damaged journal has more than could be copied.
+#[derive(Clone, Debug)]
+pub(crate) struct Stall {
+    pub validator: ValidatorIndex,
+    /// The first record that was not copied.
+    pub next: Sequence,
+    /// A bundle that this record lacks, if the record itself is whole.
+    pub body: Option<BundleRoot>,
+    /// The last record that waits.
+    pub last: Sequence,
+}
+
+/// How far a pass has got with one log.
+#[derive(Clone)]
+struct Strand {
+    /// Whether nothing lies between the log's head and here. A hole or a broken link is then one that we had accepted.
+    unbroken: bool,
+    stall: Option<Stall>,
+}
+
+impl Writer {
+    /// One pass over `damaged`. With `skip_lost`, a log goes on past what it lacks, and so has a hole there.
+    pub fn salvage(&mut self, damaged: &Journal, skip_lost: bool) -> Result<Vec<Stall>> {
+        let heads = self.holdings.summary.read().heads();
+        let mut strands: Vec<_> =
+            heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
+        let (mut end, mut suspect_until) = (Address(0), Address(0));
+        while let Some((address, entry, next)) = damaged.find_whole(end)? {
+            if address != end {
+                tracing::warn!(from = end.0, to = address.0, "passing over damaged bytes of the old journal");
+                strands.iter_mut().for_each(|strand| strand.unbroken = false);
+                // This far, an entry might be a forgery that was hidden inside the damaged one.
+                suspect_until = Address(address.0 + MAX_ENTRY_BYTES as u64);
+            }
+            end = next;
+            match &entry {
+                Entry::Record(record) if address < suspect_until && !self.is_signed(record) => {}
+                Entry::Record(record) => {
+                    if let Some(strand) = strands.get_mut(record.seal.header.validator.as_usize()) {
+                        self.salvage_record(record, strand, skip_lost)?;
+                    }
+                }
+                other => self.salvage_unordered(other)?,
+            }
+            self.checkpoint_if_due()?;
+        }
+        self.holdings.journal.sync()?;
+        Ok(strands.into_iter().filter_map(|strand| strand.stall).filter(|_| !skip_lost).collect())
+    }
+
+    fn is_signed(&self, record: &Record) -> bool {
+        record.clone().verify(&self.holdings.network).is_ok()
+    }
+
+    fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_lost: bool) -> Result<()> {
+        let SealHeader { validator, sequence, previous, .. } = record.seal.header;
+        let (head, next) = {
+            let summary = self.holdings.summary.read();
+            (summary.head(validator), summary.validators[validator.as_usize()].next())
+        };
+        if sequence < next {
+            strand.unbroken = head == Some(record.seal);
+            return Ok(());
+        }
+        let is_linked = || head.is_none_or(|head| head.header.hash(&self.holdings.network) == previous);
+        let follows = strand.unbroken || if sequence == next { is_linked() } else { skip_lost };
+        let body = if follows { self.missing_body(record)? } else { None };
+        strand.unbroken = follows && body.is_none();
+        if !strand.unbroken {
+            strand.stall.get_or_insert(Stall { validator, next, body, last: sequence }).last = sequence;
+            return Ok(());
+        }
+        self.commit(&[Entry::Record(Cow::Borrowed(record))])?;
+        self.announce_quorums(Duration::ZERO)
+    }
+
+    fn missing_body(&self, record: &Record) -> Result<Option<BundleRoot>> {
+        for stamp in &record.stamps {
+            if self.holdings.index.bundle(&stamp.bundle)?.is_none() {
+                return Ok(Some(stamp.bundle));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Each of these is checked as if a stranger had sent it.
+    fn salvage_unordered(&mut self, entry: &Entry) -> Result<()> {
+        let network = &self.holdings.network;
+        match entry {
+            Entry::Bundle(body) if let Ok(bundle) = Bundle::decode(network, body.clone()) => {
+                self.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO)
+            }
+            Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt).map(drop),
+            Entry::Evidence(evidence) => self.accuse(evidence),
+            _ => Ok(()),
+        }
+    }
+}

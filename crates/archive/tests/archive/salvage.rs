@@ -1,0 +1,142 @@
+//! Journals that are damaged when the validators have pruned, so that the archives hold the only copies.
+
+use std::fs;
+use std::path::PathBuf;
+
+use tallyline_protocol::{Bundle, Payment, Terms, wire};
+use tallyline_service::api::archive::{PaymentStatus, State};
+use tallyline_service::{Clock, SystemClock};
+
+use crate::faults::{acknowledged_and_pruned, assert_has_all, pay};
+use crate::rig::{Bank, Rig, eventually};
+
+const FILE: &str = "0000000000000000.journal";
+
+/// Both archives hold 201 payments, and are dead. The one in the middle is alone in the bundle that is returned.
+async fn only_copies() -> (Rig, Vec<Payment>, Bundle) {
+    let rig = Rig::new().await;
+    let archives = [rig.start(0).await, rig.start(1).await];
+    let mut payments: Vec<_> = (0..5).flat_map(|round| pay(&rig, round)).collect();
+    let lone = Terms { issued_at: SystemClock.now(), ..rig.committee.sample.terms(77, 1, 0, 1) };
+    let lone = lone.sign(rig.network(), &rig.committee.sample.wallet(77));
+    let bundle = rig.stamp(&[lone], 0..5, &[]);
+    rig.catch_up(0).await;
+    payments.extend((5..10).flat_map(|round| pay(&rig, round)).chain([lone]));
+    rig.catch_up(0).await;
+    rig.catch_up(1).await;
+    acknowledged_and_pruned(&rig).await;
+    rig.committee.forget_bodies();
+    // Either archive's word lets these validators prune, so each must get past that point.
+    rig.catch_up(0).await;
+    rig.catch_up(1).await;
+    archives.into_iter().for_each(|archive| archive.stop());
+    (rig, payments, bundle)
+}
+
+fn journal(rig: &Rig, archive: usize) -> PathBuf {
+    rig.data(archive).join("journal").join(FILE)
+}
+
+/// Where each copy of `bytes` begins.
+fn find(rig: &Rig, archive: usize, bytes: &[u8]) -> Vec<usize> {
+    let journal = fs::read(journal(rig, archive)).unwrap();
+    (0..journal.len()).filter(|&at| journal[at..].starts_with(bytes)).collect()
+}
+
+/// Flips a bit at each position, and returns the damaged file.
+fn damage(rig: &Rig, archive: usize, positions: impl IntoIterator<Item = usize>) -> Vec<u8> {
+    let mut bytes = fs::read(journal(rig, archive)).unwrap();
+    positions.into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(journal(rig, archive), &bytes).unwrap();
+    bytes
+}
+
+fn damage_body(rig: &Rig, archive: usize, bundle: &Bundle) -> Vec<u8> {
+    damage(rig, archive, find(rig, archive, &bundle.body().0))
+}
+
+/// The root is written only in the records that stamp it.
+fn damage_stamps(rig: &Rig, archive: usize, bundle: &Bundle) -> Vec<u8> {
+    damage(rig, archive, find(rig, archive, &wire::encode(&bundle.root())))
+}
+
+fn remove_index(rig: &Rig, archive: usize) {
+    fs::remove_dir_all(rig.data(archive).join("index")).unwrap();
+}
+
+async fn assert_salvaged(rig: &Rig, payments: &[Payment], damaged: &[u8]) {
+    let status = rig.catch_up(0).await;
+    assert!(status.validators.iter().all(|log| log.whole_since.is_none()));
+    assert_has_all(rig, &mut Bank { index: 1, ..Bank::default() }, payments).await;
+    assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
+}
+
+#[tokio::test]
+async fn two_archives_that_are_whole_only_together_both_get_everything_back() {
+    let (rig, payments, bundle) = only_copies().await;
+    // One loses the length of its first entry and a bundle. The other loses every record that names that bundle.
+    damage(&rig, 0, [1]);
+    let damaged = damage_body(&rig, 0, &bundle);
+    damage_stamps(&rig, 1, &bundle);
+    (0..2).for_each(|archive| remove_index(&rig, archive));
+    let _archives = [rig.spawn(0), rig.spawn(1)];
+    assert_salvaged(&rig, &payments, &damaged).await;
+    assert_eq!(rig.catch_up(1).await.confirmed, payments.len() as u64);
+}
+
+#[tokio::test]
+async fn a_salvage_survives_kills_and_draws_on_an_archive_that_still_runs_on_its_damaged_journal() {
+    let (rig, payments, bundle) = only_copies().await;
+    let damaged = damage_stamps(&rig, 0, &bundle);
+    damage_body(&rig, 1, &bundle);
+    // Later records too, in the same pages as those that are wanted.
+    damage_stamps(&rig, 1, &rig.committee.bundle(payments[180..200].to_vec()));
+    remove_index(&rig, 0);
+    for life in 0..20 {
+        let _archive = rig.spawn(0);
+        tokio::time::sleep(std::time::Duration::from_millis(10 * life)).await;
+    }
+    let _archives = [rig.spawn(0), rig.spawn(1)];
+    assert_salvaged(&rig, &payments, &damaged).await;
+}
+
+#[tokio::test]
+async fn an_old_backup_of_another_archive_gives_what_was_lost() {
+    let (rig, payments, bundle) = only_copies().await;
+    let (backup, damaged) = (rig.data(0).join("damaged-9"), damage_body(&rig, 0, &bundle));
+    let end = find(&rig, 1, &bundle.body().0)[0] + bundle.body().0.len();
+    remove_index(&rig, 0);
+    let archive = rig.spawn(0);
+    eventually("it is set aside", async || rig.data(0).join("damaged-1").exists().then_some(())).await;
+    drop(archive);
+    fs::create_dir(&backup).unwrap();
+    fs::write(backup.join(FILE), &fs::read(journal(&rig, 1)).unwrap()[..end]).unwrap();
+    let _archive = rig.spawn(0);
+    assert_salvaged(&rig, &payments, &damaged).await;
+}
+
+#[tokio::test]
+async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damaged() {
+    let (rig, mut payments, bundle) = only_copies().await;
+    let (damaged, lost) = (damage_body(&rig, 0, &bundle), payments.pop().unwrap());
+    remove_index(&rig, 0);
+    let archive = rig.spawn(0);
+    eventually("it says why it waits", async || {
+        let reason = rig.request("/ready").send().await.ok()?.text().await.ok()?;
+        reason.contains("salvaging a damaged journal: 5 logs").then_some(())
+    })
+    .await;
+    let status = rig.get::<PaymentStatus>(&format!("/v1/payments/{}", rig.id(&lost))).await;
+    assert_eq!(status.unwrap_err().code, "catching_up");
+    drop(archive);
+
+    let config = &rig.committee.configs[0];
+    fs::write(config, fs::read_to_string(config).unwrap().replace("history = false", "history = true"))
+        .unwrap();
+    let _archive = rig.start(0).await;
+    assert!(rig.catch_up(0).await.horizon > Some(lost.terms.issued_at));
+    for payment in &payments {
+        assert_eq!(rig.state(payment).await, State::Confirmed);
+    }
+    assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
+}
