@@ -84,7 +84,8 @@ cut can leave a whole entry after a torn one. It is used only where there is no 
 - *Set the journal aside, and copy what is whole into a new one.* Chosen. One rename does it, the old bytes are never written, and the new journal
   is an ordinary one. Each log is copied up to the first thing that it lacks, and the ordinary refill fetches that. If the log then stops again, the archive starts
   again for another pass. All bundles are copied at once and a missing one is asked for by name, or two archives could wait for each other, one with a record and the
-  other with its bundle. Past damage, entries are found by trying every byte, so signatures are checked there: a payer could have hidden one.
+  other with its bundle. Past damage, entries are found by trying every byte, and a payer could have hidden one. At first signatures were checked only
+  there, but then a forged record in another archive's backup counted as a vote. Now every record that is not yet held is checked, one at a time; what that costs was not measured.
 
 **Left.** It needs room for a second journal. Every pass reads the whole old one, and the archive answers nothing meanwhile; that was not measured on a large one. Open
 bundles wait in memory until the pass ends. Nothing rereads an archive's journal unasked, so damage is found only by a question, an audit or a rebuild. A sector that cannot be read at all stops a

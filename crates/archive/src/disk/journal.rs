@@ -21,7 +21,7 @@ use crate::address::Address;
 use crate::error::{Error, Result};
 
 const HEADER_BYTES: usize = 8;
-pub(crate) const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
+const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
 const MAX_OPEN_FILES: usize = 64;
 const SUFFIX: &str = ".journal";
 

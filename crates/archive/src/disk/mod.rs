@@ -20,5 +20,5 @@ pub(crate) use entry::{Entry, Outcome};
 pub(crate) use index::{Index, account_tag};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use journal::header_of;
-pub(crate) use journal::{Appender, Journal, MAX_ENTRY_BYTES};
+pub(crate) use journal::{Appender, Journal};
 pub(crate) use table::Direction;

@@ -4,6 +4,9 @@
 //! evidence stand by themselves, and outcomes follow from them. Every bundle is copied, so that other archives can have
 //! it at once. Each log is copied up to the first thing that it lacks. That is then fetched like any other missing history,
 //! and the next pass goes on from there. A pass skips what is held, so it may be cut short and repeated.
+//!
+//! All that is copied is checked as if a stranger had sent it. The journal may be another archive's backup, and what is
+//! found after damage may be something that a payer hid in a payment.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use tallyline_reader::Followed;
 
 use super::Writer;
 use crate::address::Address;
-use crate::disk::{Entry, Journal, MAX_ENTRY_BYTES};
+use crate::disk::{Entry, Journal};
 use crate::error::Result;
 
 /// A log of which a damaged journal has more than could be copied.
@@ -43,17 +46,14 @@ impl Writer {
         let heads = self.holdings.summary.read().heads();
         let mut strands: Vec<_> =
             heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
-        let (mut end, mut suspect_until) = (Address(0), Address(0));
+        let mut end = Address(0);
         while let Some((address, entry, next)) = damaged.find_whole(end)? {
             if address != end {
                 tracing::warn!(from = end.0, to = address.0, "passing over damaged bytes of the old journal");
                 strands.iter_mut().for_each(|strand| strand.unbroken = false);
-                // This far, an entry might be a forgery that was hidden inside the damaged one.
-                suspect_until = Address(address.0 + MAX_ENTRY_BYTES as u64);
             }
             end = next;
             match &entry {
-                Entry::Record(record) if address < suspect_until && !self.is_signed(record) => {}
                 Entry::Record(record) => {
                     if let Some(strand) = strands.get_mut(record.seal.header.validator.as_usize()) {
                         self.salvage_record(record, strand, skip_lost)?;
@@ -67,10 +67,6 @@ impl Writer {
         Ok(strands.into_iter().filter_map(|strand| strand.stall).filter(|_| !skip_lost).collect())
     }
 
-    fn is_signed(&self, record: &Record) -> bool {
-        record.clone().verify(&self.holdings.network).is_ok()
-    }
-
     fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_lost: bool) -> Result<()> {
         let SealHeader { validator, sequence, previous, .. } = record.seal.header;
         let (head, next) = {
@@ -79,6 +75,10 @@ impl Writer {
         };
         if sequence < next {
             strand.unbroken = head == Some(record.seal);
+            return Ok(());
+        }
+        if record.clone().verify(&self.holdings.network).is_err() {
+            strand.unbroken = false;
             return Ok(());
         }
         let is_linked = || head.is_none_or(|head| head.header.hash(&self.holdings.network) == previous);
@@ -102,7 +102,6 @@ impl Writer {
         Ok(None)
     }
 
-    /// Each of these is checked as if a stranger had sent it.
     fn salvage_unordered(&mut self, entry: &Entry) -> Result<()> {
         let network = &self.holdings.network;
         match entry {

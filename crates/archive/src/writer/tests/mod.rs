@@ -3,6 +3,7 @@
 
 mod hedging;
 mod incomplete;
+mod salvage;
 
 use std::collections::BTreeSet;
 use std::path::Path;

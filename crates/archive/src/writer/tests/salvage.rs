@@ -1,0 +1,39 @@
+//! A journal that is salvaged may be another archive's backup, and archives are not trusted.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Bundle, Record, Stamp};
+use tallyline_store::MemoryDisk;
+
+use super::open;
+use crate::address::Address;
+use crate::disk::{Entry, Journal};
+
+/// How many payments are confirmed, and how many logs stall, after salvaging a quorum's stamps that are all `altered`.
+fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]);
+    let backup = Arc::new(Journal::open(Arc::new(MemoryDisk::new())).unwrap());
+    let mut appender = backup.append_from(Address(0), 1 << 20).unwrap();
+    appender.append(&Entry::Bundle(bundle.body().clone()));
+    for validator in 0..5 {
+        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let mut record = sample.record(validator, None, Sample::EPOCH, vec![stamp]);
+        alter(&mut record);
+        appender.append(&Entry::Record(Cow::Owned(record)));
+    }
+    appender.write().unwrap();
+
+    let mut writer = open(&sample, &MemoryDisk::new(), folder.path()).unwrap();
+    let stalls = writer.salvage(&backup, false).unwrap();
+    (writer.holdings.summary.read().confirmed, stalls.len())
+}
+
+#[test]
+fn a_forged_record_in_a_backup_is_neither_a_vote_nor_a_reason_to_wait() {
+    assert_eq!(salvaged(|_| {}), (1, 0));
+    assert_eq!(salvaged(|record| record.seal.header.timestamp.0 += 1), (0, 0));
+    assert_eq!(salvaged(|record| record.stamps[0].bundle.0[0] ^= 1), (0, 0));
+}
