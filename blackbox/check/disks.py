@@ -116,3 +116,10 @@ def an_archive_destroys_nothing_that_follows_damage(h: History):
             yield f"{event['nodes']} had {event['had']} payments, has {event['has']}, and has thrown the rest away"
         if not event["named"]:
             yield f"{event['nodes']} says nothing of the damage"
+
+
+@check("pruning", STUCK)
+def archives_that_are_whole_together_each_become_whole(h: History):
+    for event in h.events["only copy damaged"]:
+        if event["has"] < event["had"] or event["audit"] < event["had"]:
+            yield f"{event['nodes']} had {event['had']} payments, has {event['has']}, and its audit {event['audit']}"

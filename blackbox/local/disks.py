@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import os
 import re
 import shutil
@@ -19,7 +20,7 @@ from .rig import Node, Rig, wait_until
 
 OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
 COMPLAINT = re.compile("cannot mend|is damaged")
-PATIENCE_S = 10
+PATIENCE_S, SALVAGE_S = 10, 30
 FLIPS = 200
 
 
@@ -216,6 +217,11 @@ def damage_the_only_copies(rig: Rig) -> None:
     def confirmed(archive: Node) -> int:
         return asyncio.run(call("GET", f"{archive.http}/v1/status", timeout_s=1)).body.get("confirmed", 0)
 
+    def audited(archive: Node) -> int:
+        argv = [rig.tallyline, "audit", "--network", rig.network, "--from", str(archive), "--json"]
+        done = subprocess.run(argv, capture_output=True)
+        return 0 if done.returncode else json.loads(done.stdout)["confirmed"]
+
     before, samples = list(map(confirmed, archives)), []
     rig.kill(archives + validators)  # Or they would serve from memory some of what they have pruned.
     for number, archive in enumerate(archives, 1):
@@ -227,11 +233,12 @@ def damage_the_only_copies(rig: Rig) -> None:
         samples.append([bytes(content[n * tenth :][:1000]) for n in range(number + 1, 10)])
         shutil.rmtree(Path(archive.data) / "index")
     rig.start(validators + archives)
-    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), PATIENCE_S)
-    after = list(map(confirmed, archives))
+    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), SALVAGE_S)
+    after, audits = list(map(confirmed, archives)), list(map(audited, archives))
     rig.kill(archives)
-    for archive, had, has, pieces in zip(archives, before, after, samples):
+    for archive, had, has, audit, pieces in zip(archives, before, after, audits, samples):
         files = [file.read_bytes() for file in Path(archive.data).rglob("*") if file.is_file()]
         kept = all(any(piece in content for content in files) for piece in pieces)
         named = "damage" in (rig.folder / "logs" / f"{archive}.log").read_text()
-        rig.journal.write("only copy damaged", nodes=[str(archive)], had=had, has=has, kept=kept, named=named)
+        counts = {"had": had, "has": has, "audit": audit}
+        rig.journal.write("only copy damaged", nodes=[str(archive)], kept=kept, named=named, **counts)

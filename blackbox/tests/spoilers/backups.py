@@ -169,3 +169,8 @@ def status_is_content_without_a_quorum(h):
 @caught_by(TAIL := "an_archive_destroys_nothing_that_follows_damage")
 def an_archive_takes_damage_for_a_torn_tail(h):
     passing(h, TAIL, "only copy damaged", nodes=["archive-0"], had=9, has=1, kept=True, named=True)["kept"] = False
+
+
+@caught_by(WHOLE := "archives_that_are_whole_together_each_become_whole")
+def a_salvaged_archive_cannot_be_audited(h):
+    passing(h, WHOLE, "only copy damaged", nodes=["archive-0"], had=9, has=9, audit=9)["audit"] = 0
