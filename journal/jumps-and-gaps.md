@@ -43,5 +43,5 @@ that nobody held left an honest one asking only the dead archive until it gave u
 positions and `unknown_payment` said only `caught_up_to`, and its status gave a past-perfect time with no condition. All of them now carry a `horizon`.
 
 **Limits.** If no archive has the stretch, or none answers for a minute, it stays `skipped`, and the lab still counts an outage in it against P6. A log has
-at most eight stretches waiting. An archive that skips does not recall, and one liar's log can put its `horizon` as far ahead as the liar likes.
-That promises less, never more, but `whole_since` is then the only useful figure. The run of 150 was not repeated.
+at most eight stretches waiting. An archive that skips does not recall. One liar could at first put its `horizon` far ahead, which is [mended](archive-horizon.md).
+The run of 150 was not repeated.

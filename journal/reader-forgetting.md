@@ -31,6 +31,10 @@ issued is reported as historical: still confirmed, with the range that a receipt
 - The horizon rises by itself as far as is needed for all but β heads to be usable, so liars that hide the start of
   their logs cannot move it. The simulator then found that one honest hole on top of β liars stopped the past-perfect
   point. A stall of five seconds now raises the horizon past the hole.
+- **A log that begins just below the horizon** may have stamped a payment that is dated above it. The check from outside met one, with a bare quorum and a
+  rival: the reader called it contested, and had reported nothing as skipped. (That this log began late was inferred from the record, and reproduced in virtual time.)
+  Raising the horizon past every such start would let a liar cost every reader 30 s for nothing. So it rises only past a payment that can no longer be confirmed
+  without that log. A liar and a payer together can do that once for each liar's log. Fetching the missed records from an archive would confirm it instead, and was not built.
 
 ## What failed
 

@@ -60,8 +60,24 @@ impl View {
             votes[validator].is_none()
                 && (against[validator].is_some() || entry.reply(validator) == Some(Reply::RuledOut))
         };
-        let is_out_of_reach =
-            (0..quorum.validators()).filter(has_ruled_out).count() > quorum.validators() - quorum.size();
+        // Such a validator refuses a re-send as an overlap too, once it has forgotten its vote.
+        let may_have_voted = |&validator: &usize| {
+            votes[validator].is_none()
+                && against[validator].is_none()
+                && self.heads.may_hide(validator, entry.issued_at)
+        };
+        let exceed_spare = |counts: &dyn Fn(&usize) -> bool| {
+            (0..quorum.validators()).filter(counts).count() > quorum.validators() - quorum.size()
+        };
+        let is_out_of_reach = exceed_spare(&has_ruled_out);
+        // Only a vote from before a log's late start can confirm it, so nothing may be promised of it. Each log starts
+        // once, and then not above the horizon, so a liar can move that by 30 s at most.
+        if entry.phase.is_waiting()
+            && exceed_spare(&|validator| has_ruled_out(validator) || may_have_voted(validator))
+            && !exceed_spare(&|validator| has_ruled_out(validator) && !may_have_voted(validator))
+        {
+            self.heads.raise_horizon(entry.issued_at);
+        }
         if !entry.phase.is_decided() && against.iter().flatten().count() >= quorum.fatal() {
             self.memory[key].phase = Phase::Dead;
             self.report.push(Event::Dead(self.memory.seen(key), Box::new(self.memory.death(key))));

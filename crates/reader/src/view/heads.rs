@@ -39,6 +39,8 @@ struct Log {
     hole: Option<Timestamp>,
     /// When the first record taken was made, if it was not the log's first and the user is still to be told.
     late_start: Option<Timestamp>,
+    /// The same, if it was not above the horizon, and so the user was told nothing.
+    untold_start: Option<Timestamp>,
 }
 
 impl Log {
@@ -127,10 +129,19 @@ impl Heads {
             return;
         }
         for (validator, log) in (0..).map(ValidatorIndex).zip(&mut self.logs) {
-            if let Some(start) = log.late_start.take().filter(|&start| start > self.horizon) {
-                report.push(Event::Skipped(validator, self.horizon..start));
+            match log.late_start.take() {
+                Some(start) if start > self.horizon => {
+                    report.push(Event::Skipped(validator, self.horizon..start))
+                }
+                Some(start) => log.untold_start = Some(start),
+                None => {}
             }
         }
+    }
+
+    /// Whether a vote for a payment issued then may lie before the start of a log that was never reported as skipped.
+    pub(super) fn may_hide(&self, validator: usize, issued_at: Timestamp) -> bool {
+        self.logs[validator].untold_start.is_some_and(|start| issued_at <= start + MAX_ISSUED_AHEAD)
     }
 
     /// Reports the past-perfect point, or `limit` if that is lower.

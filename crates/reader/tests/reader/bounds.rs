@@ -154,6 +154,27 @@ fn a_head_counts_only_if_its_log_is_known_from_more_than_30_s_before_the_horizon
     }
 }
 
+/// The horizon when log 0 has begun at `start`, eight others have stamped a payment, and `rivals` have stamped its rival.
+fn horizon_after_a_dispute(start: u64, issued_at: u64, rivals: std::ops::Range<u16>) -> Timestamp {
+    let mut stage =
+        start_mid_log(Begin::Horizon(at(100)), |validator| if validator == 0 { start } else { 1 });
+    let [payment, rival] = [issued_at, 50].map(|seconds| stage.bundle(&[stage.payment_at(1, at(seconds))]));
+    stage.seal(1..9, at(95), &[stamp(&payment, &[])]);
+    stage.seal(rivals, at(96), &[stamp(&rival, &[])]);
+    stage.settle();
+    let horizon = stage.view.horizon();
+    assert!(stage.lines().contains(&Line::Horizon { timestamp: horizon }));
+    horizon
+}
+
+#[test]
+fn a_payment_that_only_a_vote_before_a_logs_late_start_could_confirm_is_not_left_above_the_horizon() {
+    assert_eq!(horizon_after_a_dispute(90, 120, 9..11), at(120));
+    assert_eq!(horizon_after_a_dispute(90, 121, 9..11), at(100), "that log cannot have stamped it so early");
+    assert_eq!(horizon_after_a_dispute(90, 120, 9..10), at(100), "a re-send can still confirm it");
+    assert_eq!(horizon_after_a_dispute(101, 120, 9..11), at(100), "a liar could choose so late a start");
+}
+
 #[test]
 fn liars_cannot_move_the_horizon_by_hiding_the_start_of_their_logs() {
     let mut stage = Stage::new();
