@@ -8,7 +8,8 @@ process cores of its own in slow time. The network between them is loopback with
 takes a set time. So this rehearses a run on separate machines and does not replace one.
 
 150 validators at the peak need about 500 cores with AVX-512 IFMA, so a factor of 25 on 32, and 75 GiB with their logs.
-`real cores` in the output must stay well under the machine's, or the figures are of the machine. Needs Linux and cc.
+`real cores` in the output must stay well under the machine's, or the figures are of the machine. Choose --charge so
+that a validator's `µs`, multiplied by it, is what a payment costs on the machines in mind. Needs Linux and cc.
 """
 
 import argparse

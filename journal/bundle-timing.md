@@ -63,3 +63,19 @@ one before, and the trickle's p99 was 106 ms. Saving up cuts made it 84.
 
 Then every cut was charged to that budget. A busy gateway never had any saved, so whenever its stream paused the last
 few payments waited 25 ms: 105 ms at worst, against 89 now that only small bundles are charged.
+
+## Longer bundles when the machine is full
+
+With 150 validators on one machine, half of their CPU goes on checking batches of about 60 payments. So a relay that sees a queue might gather for longer. It was tried as a setting first, at `4690bb8`,
+with 3,000 payments a second on the Zen 3, which is then over 80% busy. Three runs each:
+
+| | p99, ms | Validator, µs a payment |
+|---|---|---|
+| As it is | 1,655, 758, 569 | 60, 54, 53 |
+| Up to 50 ms | 647, 446, 430 | 54, 53, 53 |
+| Up to 90 ms | 379, 457, 430 | 51, 51, 51 |
+| All gateways cut together, every 25 ms | 569, 553, 485 | 54, 53, 53 |
+| Every 50 ms | 549, 541, 514 | 53, 52, 52 |
+| Every 90 ms | 528, 506, 614 | 52, 52, 53 |
+
+It saves a twentieth of the CPU. On separate machines a queue is more often a stall, to which it would only add, so no rule was built.

@@ -72,7 +72,7 @@ the others. Three things put the usual payment near the 250 ms at which couriers
 limit itself, which made no allowance for the longer wait for a bundle; now it does. The other two follow. One machine's eight gateways
 also waited 330 to 1,440 ms for answers, which is not explained.
 
-**Everything below is from a model or a slice. The whole has not been run again.**
+**Everything below is from a model or a slice. The whole has run again only [in slow motion](slow-motion.md).**
 
 ### Runs cut in two
 

@@ -83,3 +83,30 @@ hundreds of thousands that had only been shed, until the validators had forgotte
 
 So a courier now retries first whatever may have reached a validator. That alone still failed in the model, where votes are forgotten after 3 s, because
 an overload narrows the retry window to 64. Those payments now have a window of at least 1,024, and all get their receipts.
+
+## The backlog that a quorum inherits
+
+Since nobody was spared in good times, a validator that could not keep up was fed until it was 400 ms behind. That harms nobody until 29 others fail. The quorum then needs it, backlog and all,
+and the one spare vote drains that only slowly. It showed in [slow motion](slow-motion.md), where the median leapt to 480 ms in the second of the freeze.
+
+Such a validator misses as many bundles with a short queue as with a long one. So one that takes twice as long as it may is now spared in good times too, for as long as it is now late and now in time.
+
+In the relay's model four of 150 are slow, and 29 others freeze at one of six moments. Cells are the payments that took over 300 ms, of the 1,500 that followed.
+
+| The four can do | 95% of the load | 91% | 83% | 77% |
+|---|---|---|---|---|
+| Nobody spared in good times | 488 to 1,161 | 0 to 1,509 | 470 to 1,525 | 1,141 to 1,525 |
+| Spared once 400 ms late, until 2 s after their last late answer | 0 to 713 | 0 to 25 | 0 to 1,475 | 0 to 25 |
+| **Once 240 ms late, until 10 s after** | 0 | 0 to 25 | 0 to 62 | 25 |
+
+The middle row began too late for a small shortfall, and its own success ended it. It is the last row with other constants, and was not committed. In the last, the four stamped 94, 90, 83 and 75% of the load before the freeze, which is nearly all that they can.
+Sparing whoever is 180 ms late was not built: a validator whose route has grown longer would be spared for ever.
+
+With real processes in slow motion (`outpaced`, with `--seconds 5 --factor 44 --cores 3 --charge 0.33`), run alternately on a Zen 3:
+
+| | p99, ms | Slowest, ms | Seconds of CPU that the host withheld |
+|---|---|---|---|
+| Before (`bfe4e1b`) | 987, 295, 1,237 | 1,491, 323, 1,978 | 66, 5, 1,827 |
+| After (`f090261`) | 155, 165, **1,925** | 295, 285, **2,590** | 5, 648, 1,726 |
+
+That supports the model and does not prove it. In the last pair a payment cost 45 µs and not 40, and the four seem to have been short by more than one spare vote covers. Nothing helps then, and the new rule did worse.
