@@ -20,7 +20,7 @@ from .rig import Node, Rig, wait_until
 
 OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
 COMPLAINT = re.compile("cannot mend|is damaged")
-PATIENCE_S, SALVAGE_S = 10, 30
+PATIENCE_S = 10
 FLIPS = 200
 
 
@@ -233,7 +233,7 @@ def damage_the_only_copies(rig: Rig) -> None:
         samples.append([bytes(content[n * tenth :][:1000]) for n in range(number + 1, 10)])
         shutil.rmtree(Path(archive.data) / "index")
     rig.start(validators + archives)
-    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), SALVAGE_S)
+    wait_until(lambda: all(archive.is_ready() or not archive.is_alive() for archive in archives), PATIENCE_S)
     after, audits = list(map(confirmed, archives)), list(map(audited, archives))
     rig.kill(archives)
     for archive, had, has, audit, pieces in zip(archives, before, after, audits, samples):
