@@ -9,10 +9,10 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use tallyline_audit::{Export, Fault, Goal, Log, Progress, Records, Source, State, Wanted, json};
+use tallyline_audit::{Export, Fault, Goal, Log, Progress, Records, Source, Wanted, json};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Record, Sequence, Stamp, Terms, Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Fate, Record, Sequence, Stamp, Terms, Timestamp, ValidatorIndex,
 };
 
 #[global_allocator]
@@ -108,7 +108,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let started = Instant::now();
         let export = Export::open(network, folder)?;
         let log = pool.install(|| Log::at(network, export.cut(), &export, &progress))?;
-        let (seconds, confirmed) = (started.elapsed().as_secs_f64(), log.count(State::Confirmed));
+        let (seconds, confirmed) = (started.elapsed().as_secs_f64(), log.count(Fate::Confirmed));
         assert_eq!(confirmed, args.payments - args.payments % args.bundle_payments);
         println!("{confirmed} payments in {seconds:.2} s: {:.0} payments/s", confirmed as f64 / seconds);
     }

@@ -6,7 +6,8 @@
 //! 4. [`Log::at`] checks every signature and chain under the cut, and works out what became of each payment.
 //! 5. [`Books`] turn a series of cuts into chained [`Statement`]s, or recheck them, one after another.
 //!
-//! Steps 3 to 5 are pure functions. They share no code with the streaming reader, so each checks the other.
+//! Steps 3 to 5 are pure functions. They share only the rules of `tallyline_protocol` with the streaming reader, so each
+//! checks how the other finds votes.
 //! No step holds the history in memory: it is sorted in temporary files, and indexed in an embedded store.
 
 mod books;
@@ -29,7 +30,7 @@ pub use books::{Books, Inquiry, Settlement};
 pub use cut::Cut;
 pub use error::{Error, Fault, Flaw};
 pub use export::{Export, Goal};
-pub use log::{Entry, Log, State};
+pub use log::{Entry, Log};
 pub use progress::Progress;
 pub use remote::{Archive, Validators};
 pub use source::{Records, Source, Wanted};

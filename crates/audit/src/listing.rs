@@ -8,8 +8,10 @@ use std::io::{self, Write};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use tallyline_protocol::Fate;
+
 use crate::error::Error;
-use crate::log::{Entry, Log, State};
+use crate::log::{Entry, Log};
 use crate::scratch::{Item, Sorted, Sorter};
 
 #[derive(Serialize, Deserialize)]
@@ -60,11 +62,11 @@ impl Item for InTime {
     }
 }
 
-fn name(state: State) -> &'static str {
+fn name(state: Fate) -> &'static str {
     match state {
-        State::Confirmed => "confirmed",
-        State::Pending => "pending",
-        State::Contested => "contested",
-        State::Dead => "dead",
+        Fate::Confirmed => "confirmed",
+        Fate::Pending => "pending",
+        Fate::Contested => "contested",
+        Fate::Dead => "dead",
     }
 }

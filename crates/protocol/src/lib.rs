@@ -9,6 +9,8 @@
 //! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
 //! 6. Votes for cancels and dead payments make a [`RefundProof`], on which the bank gives the money back.
 //!
+//! [`Fate`] says which of these a payment has come to, from the votes that a reader holds.
+//!
 //! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
 //! type, which only verification can make.
 
@@ -18,6 +20,7 @@ mod bundle;
 mod death;
 mod evidence;
 mod extract;
+mod fate;
 mod file;
 mod fixed;
 mod hash;
@@ -34,6 +37,7 @@ mod seal;
 mod signature;
 mod stamp;
 mod units;
+mod validator_set;
 mod vote;
 pub mod wire;
 
@@ -43,6 +47,7 @@ pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS,
 pub use death::{Death, DeathProof};
 pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
 pub use extract::Extract;
+pub use fate::{CastVote, Fate, FirstVotes, Obstacle, Opposition};
 pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
@@ -58,6 +63,7 @@ pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, Claim, PublicKey, SecretKey, Signature};
 pub use stamp::{Exclusions, Stamp};
 pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
+pub use validator_set::ValidatorSet;
 pub use vote::{Vote, VoteProof};
 
 /// Whether sending the same bytes again can ever give another answer.

@@ -13,7 +13,7 @@ use crate::hash::{Domain, NetworkId};
 use crate::signature::PublicKey;
 use crate::units::{BankIndex, ValidatorIndex};
 
-const MAX_VALIDATORS: usize = 1024;
+pub(crate) const MAX_VALIDATORS: usize = 1024;
 const MAX_BANKS: usize = 16_384;
 
 /// A network file as written, before it is checked.

@@ -6,9 +6,11 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Offset, PaymentId, Quorum, Range};
+use tallyline_protocol::{
+    Account, Fate, Obstacle, Offset, Opposition, PaymentId, Quorum, Range, ValidatorIndex, ValidatorSet,
+};
 
-use super::{Entry, State};
+use super::Entry;
 use crate::error::Error;
 use crate::scratch::{Item, Merge};
 
@@ -19,16 +21,17 @@ pub(super) struct Mark {
     pub range: Range,
     pub id: PaymentId,
     pub floor: Offset,
-    /// By validator.
-    pub voted: Vec<bool>,
-    /// Its entry but for the state, and by validator whether it stamped an earlier rival.
-    pub unconfirmed: Option<(Entry, Vec<bool>)>,
+    pub voters: ValidatorSet,
+    /// Its entry but for the state, and the validators that stamped a rival further down the line.
+    pub unconfirmed: Option<(Entry, ValidatorSet)>,
 }
 
 /// What one validator stamped further up a line.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Ahead {
-    nearest: Option<Offset>,
+    /// The range that starts lowest. If any of them overlaps a range that starts lower still, this one does.
+    nearest: Range,
+    /// The highest floor.
     floor: Offset,
 }
 
@@ -40,10 +43,6 @@ impl Item for Mark {
     fn key(&self) -> impl Ord {
         (&self.payer, Reverse((self.range, &self.id)))
     }
-
-    fn heap_bytes(&self) -> usize {
-        2 * self.voted.len()
-    }
 }
 
 /// Gives each unconfirmed payment's finished entry to `decided`.
@@ -52,34 +51,26 @@ pub(super) fn sweep(
     shard: Merge<Mark>,
     mut decided: impl FnMut(Entry) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let (mut payer, mut ahead) = (None, vec![Ahead::default(); quorum.validators()]);
+    let (mut payer, mut ahead) = (None, vec![None::<Ahead>; quorum.validators()]);
     for mark in shard {
         let mark = mark?;
         if payer.replace(mark.payer) != Some(mark.payer) {
-            ahead.fill(Ahead::default());
+            ahead.fill(None);
         }
-        if let Some((entry, earlier)) = &mark.unconfirmed {
-            decided(Entry { state: fate(quorum, &mark, earlier, &ahead), ..*entry })?;
+        if let Some((entry, rivals)) = mark.unconfirmed {
+            let mut opposition = Opposition { rivals, ..Opposition::default() };
+            for (validator, ahead) in (0..).map(ValidatorIndex).zip(&ahead) {
+                if let Some(obstacle) = ahead.and_then(|it| Obstacle::to(mark.range, it.nearest, it.floor)) {
+                    opposition.add(obstacle, ValidatorSet::from_iter([validator]));
+                }
+            }
+            decided(Entry { state: Fate::of(quorum, mark.voters, &opposition), ..entry })?;
         }
-        for (ahead, _) in ahead.iter_mut().zip(&mark.voted).filter(|(_, voted)| **voted) {
-            *ahead = Ahead { nearest: Some(mark.range.start), floor: ahead.floor.max(mark.floor) };
+        for voter in mark.voters.iter() {
+            let ahead = &mut ahead[voter.as_usize()];
+            let floor = ahead.map_or(mark.floor, |ahead| ahead.floor.max(mark.floor));
+            *ahead = Some(Ahead { nearest: mark.range, floor });
         }
     }
     Ok(())
-}
-
-fn fate(quorum: Quorum, Mark { range, voted, .. }: &Mark, earlier: &[bool], ahead: &[Ahead]) -> State {
-    let is_against = |&validator: &usize| {
-        earlier[validator] || ahead[validator].nearest.is_some_and(|start| start < range.end)
-    };
-    let has_ruled_out = |&validator: &usize| {
-        !voted[validator] && (is_against(&validator) || range.start < ahead[validator].floor)
-    };
-    if (0..quorum.validators()).filter(is_against).count() >= quorum.fatal() {
-        State::Dead
-    } else if (0..quorum.validators()).filter(has_ruled_out).count() > quorum.validators() - quorum.size() {
-        State::Contested
-    } else {
-        State::Pending
-    }
 }

@@ -4,13 +4,15 @@
 //! payments nor a liar who stamps millions of rivals costs any memory. A confirmed payment is done with here.
 //! One that is not is left to the sweep back down, with a mark for each later payment that bears on it.
 
-use tallyline_protocol::{Account, Offset, Quorum, Range, Timestamp};
+use tallyline_protocol::{
+    Account, FirstVotes, Offset, Quorum, Range, Timestamp, ValidatorIndex, ValidatorSet,
+};
 
 use super::Entry;
 use super::fate::Mark;
 use super::offence::{Ballot, Offence, Offences};
 use super::sightings::Sighting;
-use super::tally::{Tally, ballots};
+use super::tally::{Standing, ballots};
 use crate::error::Error;
 use crate::scratch::{Merge, Sorter, Spool};
 
@@ -64,10 +66,14 @@ impl Sweep<'_> {
         first: &Sighting,
         shard: &mut Merge<Sighting>,
         offences: &mut Offences,
-    ) -> Result<Tally, Error> {
-        let (mut tally, mut next) = (Tally::new(self.quorum), Some(*first));
+    ) -> Result<FirstVotes<Ballot>, Error> {
+        let (mut tally, mut next) = (FirstVotes::new(self.quorum), Some(*first));
         while let Some(copy) = next {
-            ballots(self.shelf, &copy)?.for_each(|ballot| tally.add(ballot, offences));
+            for ballot in ballots(self.shelf, &copy)? {
+                if let Some((first, second)) = tally.add(ballot) {
+                    offences.note(Offence::DoubleVote(first.clone(), second));
+                }
+            }
             next = shard.next_if(|next| next.id == first.id)?;
         }
         Ok(tally)
@@ -76,13 +82,13 @@ impl Sweep<'_> {
     fn judge(
         &self,
         payment: &Sighting,
-        tally: &Tally,
+        tally: &FirstVotes<Ballot>,
         behind: &mut Behind,
         offences: &mut Offences,
     ) -> Result<(), Error> {
         let &Sighting { payer, range, id, floor, .. } = payment;
         let against = behind.rivalries(range, tally, offences);
-        let entry = tally.standing(self.quorum, self.heads).entry(payment);
+        let entry = Standing::of(self.quorum, &tally.timestamps(), self.heads).entry(payment);
         let unconfirmed = entry.timestamp.is_none().then_some((entry, against));
         if unconfirmed.is_none() {
             self.entries.push(entry)?;
@@ -92,8 +98,7 @@ impl Sweep<'_> {
             behind.unconfirmed = Some(Range { start, end });
         }
         if behind.is_touched_by(payment) {
-            let voted = tally.0.iter().map(Option::is_some).collect();
-            self.marks.push(Mark { payer, range, id, floor, voted, unconfirmed })?;
+            self.marks.push(Mark { payer, range, id, floor, voters: tally.voters(), unconfirmed })?;
         }
         Ok(())
     }
@@ -105,9 +110,14 @@ impl Behind {
         self.unconfirmed.is_some_and(|span| payment.range.start < span.end || span.start < payment.floor)
     }
 
-    /// For each validator, whether it stamped an earlier payment that overlaps `range`.
-    fn rivalries(&mut self, range: Range, tally: &Tally, offences: &mut Offences) -> Vec<bool> {
-        self.furthest.resize(tally.0.len(), None);
+    /// The validators that stamped an earlier payment that overlaps `range`.
+    fn rivalries(
+        &mut self,
+        range: Range,
+        tally: &FirstVotes<Ballot>,
+        offences: &mut Offences,
+    ) -> ValidatorSet {
+        self.furthest.resize(tally.by_validator().len(), None);
         let pass = |(furthest, ballot): (&mut Option<(Offset, Ballot)>, &Option<Ballot>)| {
             let rival = furthest.as_ref().filter(|(end, _)| range.start < *end);
             let against = rival.is_some();
@@ -120,6 +130,7 @@ impl Behind {
             }
             against
         };
-        self.furthest.iter_mut().zip(&tally.0).map(pass).collect()
+        let against = self.furthest.iter_mut().zip(tally.by_validator()).map(pass);
+        (0..).map(ValidatorIndex).zip(against).filter_map(|(it, against)| against.then_some(it)).collect()
     }
 }

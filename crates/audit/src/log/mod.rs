@@ -18,7 +18,7 @@ use std::fmt;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Digest, Domain, Evidence, Gap, Network, Order, PaymentId, Quorum, Range, Sway, Timestamp,
+    Account, Digest, Domain, Evidence, Fate, Gap, Network, Order, PaymentId, Quorum, Range, Sway, Timestamp,
     ValidatorIndex,
 };
 
@@ -39,7 +39,7 @@ const ENTRIES_PER_HASH: u64 = 4096;
 pub struct Log {
     digest: Digest,
     pub(crate) entries: Sorted<Entry>,
-    /// By [`State`].
+    /// By [`Fate`].
     counts: [u64; 4],
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
@@ -58,27 +58,13 @@ pub struct Entry {
     /// The part of the payer's line that it claims.
     pub range: Range,
     /// What became of it.
-    pub state: State,
+    pub state: Fate,
     /// How many validators voted for it.
     pub votes: u16,
     /// The median of those votes, if it is confirmed.
     pub timestamp: Option<Timestamp>,
     /// Where every honest reader's timestamp for it lies.
     pub sway: Sway,
-}
-
-/// What became of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    /// It has a quorum.
-    Confirmed,
-    /// It may yet get one.
-    Pending,
-    /// Too many validators have ruled it out for a quorum, and too few for a proof of death.
-    Contested,
-    /// It provably never will.
-    Dead,
 }
 
 impl Log {
@@ -117,14 +103,14 @@ impl Log {
     }
 
     /// How many payments are in `state`.
-    pub fn count(&self, state: State) -> u64 {
+    pub fn count(&self, state: Fate) -> u64 {
         self.counts[state as usize]
     }
 
     /// How one confirmed payment stands to another.
     pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Result<Order, Error> {
         let sway = |id| match self.entry(id)?.ok_or(Error::UnknownPayment(*id))? {
-            Entry { state: State::Confirmed, sway, .. } => Ok(sway),
+            Entry { state: Fate::Confirmed, sway, .. } => Ok(sway),
             _ => Err(Error::NotConfirmed(*id)),
         };
         Ok(sway(first)?.order(&sway(second)?))

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tallyline_protocol::{Evidence, Network, PaymentVote, Sequence, ValidatorIndex};
+use tallyline_protocol::{CastVote, Evidence, Network, PaymentVote, Sequence, Timestamp, ValidatorIndex};
 
 use crate::error::{Fault, Flaw};
 use crate::source::{Source, Wanted};
@@ -35,6 +35,20 @@ pub(super) enum Offence {
 pub(super) struct Offences(BTreeMap<(ValidatorIndex, u8), Offence>);
 
 type Place = ((Sequence, u16), u16);
+
+impl CastVote for Ballot {
+    fn validator(&self) -> ValidatorIndex {
+        self.cast().validator
+    }
+
+    fn position(&self) -> impl Ord {
+        self.place()
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        self.cast().timestamp
+    }
+}
 
 impl Ballot {
     pub fn cast(&self) -> &Cast {

@@ -3,17 +3,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Quorum, Sway, Timestamp};
+use tallyline_protocol::{Fate, Quorum, Sway, Timestamp};
 
-use super::offence::{Ballot, Offence, Offences};
+use super::Entry;
+use super::offence::Ballot;
 use super::sightings::Sighting;
-use super::{Entry, State};
 use crate::error::Error;
 use crate::scratch::Spool;
 use crate::votes::stamps::Stamped;
-
-/// Each validator's first vote for a payment.
-pub(super) struct Tally(pub Vec<Option<Ballot>>);
 
 /// What a payment's votes come to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,26 +30,6 @@ pub(super) fn ballots(
     Ok(all.filter(move |ballot| ballot.cast().covers(index)))
 }
 
-impl Tally {
-    pub fn new(quorum: Quorum) -> Self {
-        Self(vec![None; quorum.validators()])
-    }
-
-    /// The order in which votes are added shows neither here nor in the earliest offence.
-    pub fn add(&mut self, ballot: Ballot, offences: &mut Offences) {
-        let slot = &mut self.0[ballot.cast().validator.as_usize()];
-        let Some(other) = slot.take() else { return *slot = Some(ballot) };
-        let (first, second) = if other.place() < ballot.place() { (other, ballot) } else { (ballot, other) };
-        offences.note(Offence::DoubleVote(first.clone(), second));
-        *slot = Some(first);
-    }
-
-    pub fn standing(&self, quorum: Quorum, heads: &[Timestamp]) -> Standing {
-        let votes: Vec<_> = self.0.iter().map(|ballot| Some(ballot.as_ref()?.cast().timestamp)).collect();
-        Standing::of(quorum, &votes, heads)
-    }
-}
-
 impl Standing {
     pub fn of(quorum: Quorum, votes: &[Option<Timestamp>], heads: &[Timestamp]) -> Self {
         let count = votes.iter().flatten().count() as u16;
@@ -62,7 +39,7 @@ impl Standing {
     /// A payment that is not confirmed is pending, until its rivals have been counted.
     pub fn entry(self, &Sighting { id, payer, payee, range, .. }: &Sighting) -> Entry {
         let Self { votes, timestamp, sway } = self;
-        let state = if timestamp.is_some() { State::Confirmed } else { State::Pending };
+        let state = if timestamp.is_some() { Fate::Confirmed } else { Fate::Pending };
         Entry { id, payer, payee, range, state, votes, timestamp, sway }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use tallyline_audit::{Books, Export, Fault, Goal, Inquiry, Log, Progress, Source, State, Statement};
-use tallyline_protocol::{DeathProof, Offset, PaymentId, ProofFile, Terms};
+use tallyline_audit::{Books, Export, Fault, Goal, Inquiry, Log, Progress, Source, Statement};
+use tallyline_protocol::{DeathProof, Fate, Offset, PaymentId, ProofFile, Terms};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named, stamp};
@@ -138,5 +138,5 @@ fn a_long_history_goes_through_every_index_and_survives_their_loss() {
 
     let export = Export::open(network, &log).unwrap();
     let log = Log::at(network, export.cut(), &export, &Progress::default()).unwrap();
-    assert_eq!(log.count(State::Confirmed), 36_001);
+    assert_eq!(log.count(Fate::Confirmed), 36_001);
 }

@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, State, Wanted};
-use tallyline_protocol::{Body, Network, Record, Sequence, ValidatorIndex};
+use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
+use tallyline_protocol::{Body, Fate, Network, Record, Sequence, ValidatorIndex};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named};
@@ -99,7 +99,7 @@ fn a_validator_that_is_down_stays_put_or_is_read_elsewhere() {
 
     let too_few = extend(network, folder, &[&Without(&transcript, &[1, 4])], Goal::Newest);
     assert!(matches!(too_few, Err(Error::TooFewLogs { read: 4, needed: 5, .. })));
-    assert_eq!(audit(network, folder).unwrap().count(State::Confirmed), 4);
+    assert_eq!(audit(network, folder).unwrap().count(Fate::Confirmed), 4);
 
     let (down, cut) = (Without(&transcript, &[4]), transcript.cut());
     assert!(matches!(
@@ -108,7 +108,7 @@ fn a_validator_that_is_down_stays_put_or_is_read_elsewhere() {
     ));
     assert_eq!(extend(network, folder, &[&down], Goal::Newest).unwrap().len(), 1);
     assert_eq!(Export::open(network, folder).unwrap().cut().end(ValidatorIndex(4)), Sequence(2));
-    assert_eq!(audit(network, folder).unwrap().count(State::Confirmed), 6);
+    assert_eq!(audit(network, folder).unwrap().count(Fate::Confirmed), 6);
 
     assert_eq!(extend(network, folder, &[&down, &transcript], Goal::Newest).unwrap(), []);
     assert_eq!(audit(network, folder).unwrap(), transcript.audit());
@@ -128,7 +128,7 @@ fn an_endless_log_does_not_hold_up_the_others() {
     let flaws =
         extend(transcript.network(), folder.path(), &[&Endless(&transcript, 3)], Goal::Newest).unwrap();
     assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(3), fault: Fault::Unavailable(_), .. }]));
-    assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(State::Confirmed), 4);
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 4);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_fork_after_an_export_is_evidence_and_the_head_stays_put() {
     let flaws = extend(network, folder.path(), &[&transcript, &before], Goal::Newest).unwrap();
     assert_eq!(flaws[0].evidence().unwrap().verify(network).unwrap().validator(), ValidatorIndex(2));
     assert_eq!(Export::open(network, folder.path()).unwrap().cut().heads[2], head);
-    assert_eq!(audit(network, folder.path()).unwrap().count(State::Confirmed), 6);
+    assert_eq!(audit(network, folder.path()).unwrap().count(Fate::Confirmed), 6);
 }
 
 #[test]

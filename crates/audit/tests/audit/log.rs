@@ -1,13 +1,14 @@
 //! The log at a cut, case by case.
 
-use tallyline_audit::{Error, Fault, State, listing};
+use tallyline_audit::{Error, Fault, listing};
 use tallyline_protocol::{
-    Evidence, Gap, Offset, Order, Payment, PaymentId, ProofError, Sequence, Terms, Timestamp, ValidatorIndex,
+    Evidence, Fate, Gap, Offset, Order, Payment, PaymentId, ProofError, Sequence, Terms, Timestamp,
+    ValidatorIndex,
 };
 
 use crate::transcript::{Transcript, named, stamp};
 
-fn state(transcript: &Transcript, payment: &Payment) -> Option<State> {
+fn state(transcript: &Transcript, payment: &Payment) -> Option<Fate> {
     transcript.audit().entry(&payment.id(transcript.network())).unwrap().map(|entry| entry.state)
 }
 
@@ -24,9 +25,9 @@ fn votes_merge_across_bundles_and_exclusions_count() {
     transcript.submit(&[payment], 0..4);
     let hedge = transcript.bundle(&[other, payment]);
     transcript.seal(4, vec![stamp(&hedge, [1])]);
-    assert_eq!(state(&transcript, &payment), Some(State::Pending));
+    assert_eq!(state(&transcript, &payment), Some(Fate::Pending));
     transcript.seal(5, vec![stamp(&hedge, [])]);
-    assert_eq!(state(&transcript, &payment), Some(State::Confirmed));
+    assert_eq!(state(&transcript, &payment), Some(Fate::Confirmed));
     assert_eq!(convictions(&transcript), []);
 }
 
@@ -35,7 +36,7 @@ fn a_payment_is_contested_before_it_is_dead() {
     let mut transcript = Transcript::new(6);
     let (payment, rival) = (transcript.sample.payment(0, 1, 0, 10), transcript.sample.payment(0, 2, 9, 5));
     transcript.submit(&[payment], 0..2);
-    for (voter, expected) in [(2, State::Pending), (3, State::Contested), (4, State::Dead)] {
+    for (voter, expected) in [(2, Fate::Pending), (3, Fate::Contested), (4, Fate::Dead)] {
         transcript.submit(&[rival], [voter]);
         assert_eq!(state(&transcript, &payment), Some(expected));
     }
@@ -50,7 +51,7 @@ fn a_floor_contests_but_never_kills() {
         Terms { floor: Offset(10), ..sample.terms(0, 1, 10, 1) }.sign(&sample.network, &sample.wallet(0));
     transcript.submit(&[stuck], [0]);
     transcript.submit(&[later], 0..6);
-    assert_eq!(state(&transcript, &stuck), Some(State::Contested));
+    assert_eq!(state(&transcript, &stuck), Some(Fate::Contested));
 }
 
 #[test]
@@ -150,9 +151,9 @@ fn of_many_stamps_on_one_bundle_each_payments_first_counts_and_only_a_different_
     let bundle = transcript.submit(&payments, 0..3);
     transcript.seal(3, vec![stamp(&bundle, []); 3]);
     (0..5).for_each(|_| transcript.seal(4, vec![stamp(&bundle, [1])]));
-    assert_eq!(state(&transcript, &payments[1]), Some(State::Pending));
+    assert_eq!(state(&transcript, &payments[1]), Some(Fate::Pending));
     transcript.seal(4, vec![stamp(&bundle, [])]);
-    assert_eq!(state(&transcript, &payments[1]), Some(State::Confirmed));
+    assert_eq!(state(&transcript, &payments[1]), Some(Fate::Confirmed));
     transcript.seal(2, vec![stamp(&bundle, [])]);
     assert_eq!(convictions(&transcript), [(2, "double_vote"), (4, "double_vote")]);
 }

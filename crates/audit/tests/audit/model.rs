@@ -6,8 +6,7 @@ use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tallyline_audit::State;
-use tallyline_protocol::{Offset, Payment, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{Fate, Offset, Payment, PaymentId, Terms, Timestamp};
 
 use crate::transcript::{Transcript, stamp};
 
@@ -85,10 +84,10 @@ fn check(transcript: &Transcript) {
         let votes: Vec<_> = logs.iter().map(vote).collect();
         let ruled_out = logs.iter().filter(|log| vote(log).is_none() && (rival(log) || floor(log))).count();
         let state = match quorum.confirmed(&votes) {
-            Some(_) => State::Confirmed,
-            None if logs.iter().filter(|log| rival(log)).count() >= quorum.fatal() => State::Dead,
-            None if quorum.validators() - ruled_out < quorum.size() => State::Contested,
-            None => State::Pending,
+            Some(_) => Fate::Confirmed,
+            None if logs.iter().filter(|log| rival(log)).count() >= quorum.fatal() => Fate::Dead,
+            None if quorum.validators() - ruled_out < quorum.size() => Fate::Contested,
+            None => Fate::Pending,
         };
         let count = votes.iter().flatten().count() as u16;
         expected.insert(

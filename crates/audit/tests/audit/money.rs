@@ -10,9 +10,10 @@ use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tallyline_audit::{Cut, State, Statement};
+use tallyline_audit::{Cut, Statement};
 use tallyline_protocol::{
-    Allowance, Bundle, Endorsement, Offset, Payment, PaymentId, Range, RangeSet, Receipt, RefundProof, Terms,
+    Allowance, Bundle, Endorsement, Fate, Offset, Payment, PaymentId, Range, RangeSet, Receipt, RefundProof,
+    Terms,
 };
 
 use crate::transcript::{Transcript, stamp};
@@ -240,7 +241,7 @@ impl World {
         assert!(
             log.entries()
                 .map(Result::unwrap)
-                .all(|entry| entry.state != State::Dead || !confirmed.contains_key(&entry.id))
+                .all(|entry| entry.state != Fate::Dead || !confirmed.contains_key(&entry.id))
         );
         assert!(log.evidence().iter().all(|evidence| evidence.accused().as_usize() >= self.taken.len()));
     }

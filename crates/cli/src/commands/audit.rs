@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyline_audit::{Cut, Flaw, Log, State, json, listing};
-use tallyline_protocol::{Digest, Evidence, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
+use tallyline_audit::{Cut, Flaw, Log, json, listing};
+use tallyline_protocol::{Digest, Evidence, Fate, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
 use tallyline_service::load_network;
 
 use crate::origin::{Origin, Origins, with_progress};
@@ -133,10 +133,10 @@ impl Report {
         };
         Self {
             digest: log.digest(),
-            confirmed: log.count(State::Confirmed),
-            pending: log.count(State::Pending),
-            contested: log.count(State::Contested),
-            dead: log.count(State::Dead),
+            confirmed: log.count(Fate::Confirmed),
+            pending: log.count(Fate::Pending),
+            contested: log.count(Fate::Contested),
+            dead: log.count(Fate::Dead),
             past_perfect: log.past_perfect(),
             evidence: evidence.len(),
             convictions: evidence.iter().map(conviction).collect(),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, State, Wanted};
-use tallyline_protocol::{Body, BundleRoot, SealHash, Sequence, ValidatorIndex, VerifiedRecord};
+use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
+use tallyline_protocol::{Body, BundleRoot, Fate, SealHash, Sequence, ValidatorIndex, VerifiedRecord};
 use tallyline_reader::Followed;
 
 use super::reports::Report;
@@ -65,11 +65,11 @@ impl Judge {
                 self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect())));
                 continue;
             };
-            let is_complete = entry.state == State::Confirmed || !self.votes.is_honest_quorum(&id);
+            let is_complete = entry.state == Fate::Confirmed || !self.votes.is_honest_quorum(&id);
             self.require(is_complete, Promise::P7, || format!("the audit has {entry:?}"));
             match entry.timestamp {
                 Some(timestamp) => self.timed(Address::Auditor, id, timestamp, entry.sway),
-                None if entry.state == State::Dead => self.reports.push((Address::Auditor, id, Report::Dead)),
+                None if entry.state == Fate::Dead => self.reports.push((Address::Auditor, id, Report::Dead)),
                 None => {}
             }
         }
