@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict
 
-from ..protocol.payment import Account, Payment, allowance_holds
+from ..protocol.account import Account
+from ..protocol.payment import Payment, allowance_holds
 from ..protocol.proof import Death
 from .history import History
 from .ledger import rival_pairs
@@ -98,13 +99,12 @@ def a_bank_mints_nothing(h: History):
     entitlements = _entitlements(h)
     for event in _standings(h):
         account, body = event["account"], event["body"]
-        bank, key = account.split(":")
         limit, signature = int(body["limit"]), bytes.fromhex(body["signature"])
         if event.get("forbidden"):
             yield f"{account} took a changed or unauthorised deposit"
         if limit != sum(int(body[total]) for total in TOTALS):
             yield f"{account} has a limit that is not the sum of {body}"
-        if not allowance_holds(h.network, Account(int(bank), bytes.fromhex(key)), limit, signature):
+        if not allowance_holds(h.network, Account.parse(account), limit, signature):
             yield f"{account} has an allowance that does not hold"
         for total, (_, most) in entitlements[account].items():
             if int(body[total]) > most:

@@ -5,7 +5,7 @@ import math
 from collections import Counter
 
 from ..journal import SECOND
-from ..protocol.payment import Account
+from ..protocol.account import Account
 from ..protocol.proof import Death, Endorsement
 from .history import History, indexes
 from .ledger import rival_pairs, stamped

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from .. import journal
+from ..protocol.account import Account
 from ..record.http import call
 from .lying_archive import lying_archive, without_payments
 from .rig import Node, Rig, wait_until
@@ -28,7 +29,7 @@ def standings(rig: Rig, bank: Node) -> dict[str, list[int]]:
     """What each account that the recorder has seen at this bank has had deposited, received and refunded."""
     events = journal.read(rig.folder.parent / "clients.jsonl")
     known = {e["account"] for e in events if e["event"] == "bank" and e["status"] == 200}
-    own = [account for account in known if account.startswith(f"{bank.index}:")]
+    own = [account for account in known if Account.parse(account).bank == bank.index]
     answers = {account: asyncio.run(call("GET", f"{bank.http}/v1/accounts/{account}")) for account in own}
     totals = ("deposited", "received", "refunded")
     return {name: [int(a.body[total]) for total in totals] for name, a in answers.items() if a.status == 200}

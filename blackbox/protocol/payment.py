@@ -2,22 +2,11 @@
 
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import NamedTuple
 
+from .account import Account
 from .network import Network
 from .signatures import SecretKey, digest, holds, is_weak
 from .wire import Decoder, integer, sized
-
-
-class Account(NamedTuple):
-    bank: int
-    key: bytes
-
-    def __str__(self) -> str:
-        return f"{self.bank}:{self.key.hex()}"
-
-    def encode(self) -> bytes:
-        return integer(self.bank) + self.key
 
 
 @dataclass(frozen=True)
@@ -51,7 +40,7 @@ class Payment:
     def from_json(network: Network, payment: dict) -> "Payment":
         """As a statement writes it."""
         terms, raw = payment["terms"], bytes.fromhex
-        accounts = [Account(terms[party]["bank"], raw(terms[party]["key"])) for party in ("payer", "payee")]
+        accounts = [Account.parse(terms[party]) for party in ("payer", "payee")]
         numbers = [int(terms[name]) for name in ("offset", "amount", "floor", "issued_at")]
         allowance = int(terms["allowance"]["limit"]), raw(terms["allowance"]["signature"])
         rest = raw(terms["reference"]), *allowance, raw(payment["signature"])

@@ -5,9 +5,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from .account import Account
 from .log import Seal, Stamp, decode_exclusions, decode_gap
 from .network import Network
-from .payment import Account, Payment
+from .payment import Payment
 from .signatures import MerklePath, digest, holds, merkle_root
 from .wire import Decoder, decode, integer, require
 

@@ -3,14 +3,15 @@
 import asyncio
 
 from ..journal import now
-from ..protocol.payment import Account, Payment
+from ..protocol.account import Account
+from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from .http import Answer, call
 from .session import Session
 
 
 async def ask_bank(session: Session, account: str, method="GET", path="", body=None, **notes) -> Answer:
-    bank = int(account.split(":")[0])
+    bank = Account.parse(account).bank
     asked = now()
     url = f"{session.network.banks[bank]}/v1/accounts/{account}{path}"
     answer = await call(method, url, body, None if notes.get("stranger") else session.tokens[bank], timeout_s=2)

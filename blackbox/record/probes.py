@@ -62,12 +62,15 @@ async def _send_nonsense(session: Session) -> None:
     paths = ["payments/zz", f"payments/{sent.id[:-2]}/receipt", f"payments/{sent.id}/receipt?packed=maybe", "bundles/0"]
     paths += ["validators/9999/log", "validators/-1/log", "validators/0/log?from=x", "banks/99999/feed", "nothing"]
     paths += [f"accounts/{account}/payments?{query}" for query in ("direction=up", "direction=outgoing&cursor=%ff")]
-    paths += ["accounts/0:00/incoming", f"accounts/{account}/incoming?cursor=-", "banks/0/feed?cursor=x"]
+    mistyped = str(sent.payer).replace("q", "p", 1)
+    unchecked = [mistyped, f"{sent.payer.bank}:{sent.payer.key.hex()}"]
+    paths += [f"accounts/{name}/{what}" for name in unchecked for what in ("incoming", "payments")]
+    paths += [f"accounts/{account}/incoming?cursor=-", "banks/0/feed?cursor=x"]
     requests += [("GET", f"{url}/v1/{path}", None) for url in network.archives for path in paths]
     bank = f"{network.banks[sent.payer.bank]}/v1/accounts"
     amounts = ["-1", "1.5", "1e3", "", str(2**64)]
     requests += [("PUT", f"{bank}/{account}/deposits/nonsense", body) for body in bad("amount", amounts)]
-    strangers = ["0:zz", "x", f"9999:{sent.payer.key.hex()}", f"{sent.payer.bank}:{'00' * 32}"]
+    strangers = ["x", *unchecked, sent.payer._replace(bank=9999), sent.payer._replace(key=bytes(32))]
     requests += [(method, f"{bank}/{name}", None) for method in ("GET", "PUT") for name in strangers]
     requests += [("DELETE", url, None) for url in (posts[0][0], posts[-1][0], f"{bank}/{account}")]
     for method, url, body in requests:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from .. import journal
 from ..protocol import proof, signatures
+from ..protocol.account import Account
 from ..protocol.bounds import Quorum, Timing
 from ..protocol.network import Network
 from ..protocol.wire import Refused
@@ -18,6 +19,14 @@ def cases(name: str) -> list[dict]:
 
 
 class Vectors(unittest.TestCase):
+    def test_addresses(self):
+        for case in cases("addresses.jsonl"):
+            with self.subTest(case["name"]):
+                if "error" in (expect := case["expect"]):
+                    self.assertRaises(Refused, Account.parse, case["address"])
+                else:
+                    self.assertEqual(Account.parse(case["address"]), (expect["bank"], bytes.fromhex(expect["key"])))
+
     def test_bounds(self):
         for case in cases("bounds.jsonl"):
             quorum, expect = Quorum(len(case["votes"]), case["byzantine"], case["omission"]), case["expect"]

@@ -25,6 +25,9 @@ export function clock(micros: number): string {
 
 export const short = (hex: string) => `${hex.slice(0, 8)}…${hex.slice(-4)}`;
 
+/** The start of an address is mostly its bank, so more of it is shown than of a hash. */
+export const shortAddress = (address: string) => `${address.slice(0, 12)}…${address.slice(-6)}`;
+
 export const words = (code: string) => code.replaceAll("_", " ");
 
 export function bankOf(network: Network, account: string): string {

@@ -12,7 +12,7 @@ import {
 } from "@tallyline/sdk";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { archive, usePolled } from "./archive.js";
-import { bankOf, count, short, words } from "./format.js";
+import { bankOf, count, shortAddress, words } from "./format.js";
 import { Timeline, type Timing } from "./timeline.js";
 
 /** A payment to look up, or a file to verify. */
@@ -160,7 +160,7 @@ function Report({
     <div>
       <dt>{name}</dt>
       <dd title={account}>
-        {bankOf(network, account)} <code>{short(account.split(":")[1] ?? "")}</code>
+        {bankOf(network, account)} <code>{shortAddress(account)}</code>
       </dd>
     </div>
   );

@@ -5,7 +5,7 @@ use tallyline_protocol::{Account, PaymentId, ProofFile};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     if let Ok(account) = text.parse::<Account>() {
-        assert_eq!(account.to_string().parse(), Ok(account));
+        assert_eq!(account.to_string(), text, "an account has one spelling");
     }
     let _ = text.parse::<PaymentId>();
     if let Ok(proof) = serde_json::from_str::<ProofFile>(text) {

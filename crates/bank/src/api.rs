@@ -74,7 +74,7 @@ pub fn router(
 #[utoipa::path(
     get,
     path = "/v1/accounts/{account}",
-    params(("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$")),
+    params(("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
     responses(
         (status = 200, description = "The account", body = Standing),
         (status = "default", description = "`malformed`, `unknown_account` or `catching_up`",
@@ -94,7 +94,7 @@ async fn standing(
 #[utoipa::path(
     put,
     path = "/v1/accounts/{account}",
-    params(("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$")),
+    params(("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
     security(("operator" = [])),
     responses(
         (status = 200, description = "The account is open", body = Standing),
@@ -112,7 +112,7 @@ async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Resul
     put,
     path = "/v1/accounts/{account}/deposits/{name}",
     params(
-        ("account" = String, Path, description = "`bank:key`", pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$"),
+        ("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$"),
         ("name" = String, Path, description = "The operator's own name for it", min_length = 1, max_length = 64),
     ),
     request_body = Deposit,

@@ -53,8 +53,9 @@ impl Place {
     /// The account that `text` spells out, or that of the devnet wallet so named.
     pub fn account(&self, text: &str) -> Result<Account> {
         let named = || Wallet::account_in(self.devnet_wallet(text)?).ok();
-        text.parse().or_else(|expected| {
-            named().ok_or_else(|| Usage(format!("`{text}` is not a devnet wallet, and {expected}")).into())
+        text.parse().or_else(|error| {
+            let hint = if self.dir.is_some() { " or a devnet wallet" } else { "" };
+            named().ok_or_else(|| Usage(format!("`{text}` is not an address{hint}: {error}")).into())
         })
     }
 

@@ -50,7 +50,9 @@ fn validator(devnet: &Devnet, index: usize) -> Result<Table> {
 fn bank(devnet: &Devnet, index: usize) -> Result<Table> {
     let customers = devnet.customers()?.into_iter().filter(|it| it.account.bank.as_usize() == index);
     let deposits: Vec<_> = customers
-        .map(|customer| toml! { account = { bank = (index as i64), key = (customer.account.key.to_string()) } amount = (OPENING_DEPOSIT.0 as i64) })
+        .map(
+            |customer| toml! { account = (customer.account.to_string()) amount = (OPENING_DEPOSIT.0 as i64) },
+        )
         .collect();
     let mirror = devnet.dir().join("mirrors").join(Role::Bank.node(index).to_string());
     Ok(toml! {

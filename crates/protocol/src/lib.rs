@@ -14,6 +14,7 @@
 //! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
 //! type, which only verification can make.
 
+mod account;
 mod batch;
 mod bounds;
 mod bundle;
@@ -41,6 +42,7 @@ mod validator_set;
 mod vote;
 pub mod wire;
 
+pub use account::{Account, AddressError};
 pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, ValidBundle};
@@ -53,9 +55,7 @@ pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHas
 pub use known::KnownValid;
 pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
 pub use packed::{PackedReceipt, PackedVote};
-pub use payment::{
-    Account, Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms,
-};
+pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
 pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, refundable};

@@ -1,31 +1,22 @@
 //! Payments and allowances. Validity needs no state, so everyone agrees on it for ever.
 
 use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::account::Account;
 use crate::hash::{Digest, Domain, PaymentId};
 use crate::network::Network;
 use crate::range::Range;
-use crate::signature::{Claim, PublicKey, SecretKey, Signature};
-use crate::units::{Amount, BankIndex, Offset, Timestamp};
+use crate::signature::{Claim, SecretKey, Signature};
+use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
 pub const MAX_PAYMENT_BYTES: usize = 288;
 
 /// An honest validator stamps no payment issued further ahead of the seal's timestamp than this.
 pub const MAX_ISSUED_AHEAD: Duration = Duration::from_secs(30);
-
-/// A key at a bank. Written `bank:key`, as in `3:9f86…`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Account {
-    /// The bank that stands behind it.
-    pub bank: BankIndex,
-    /// The key that spends from it.
-    pub key: PublicKey,
-}
 
 /// A bank's word that an account may spend up to `limit` in total.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,21 +233,5 @@ impl<'de> Deserialize<'de> for Reference {
             Self::new(<&[u8]>::deserialize(input)?)
         };
         reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 35 bytes"))
-    }
-}
-
-impl fmt::Display for Account {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.bank, self.key)
-    }
-}
-
-impl FromStr for Account {
-    type Err = &'static str;
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(bank, key): (&str, &str)| {
-            Some(Self { bank: BankIndex(bank.parse().ok()?), key: key.parse().ok()? })
-        };
-        text.split_once(':').and_then(parse).ok_or("an account is a bank's index, a colon, and 64 hex digits")
     }
 }

@@ -12,10 +12,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::account::Account;
 use crate::bounds::Quorum;
 use crate::hash::PaymentId;
 use crate::network::Network;
-use crate::payment::{Account, Terms};
+use crate::payment::Terms;
 use crate::range::{Range, RangeSet};
 use crate::receipt::{Endorsement, ProofError};
 use crate::units::ValidatorIndex;

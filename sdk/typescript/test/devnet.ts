@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { BankOperator, Network, SecretKey, Wallet, type WalletOptions } from "@tallyline/sdk";
+import { accountOf, BankOperator, Network, SecretKey, Wallet, type WalletOptions } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
@@ -66,8 +66,8 @@ export class Devnet {
   async customer(deposit = 1000n): Promise<SecretKey> {
     const key = SecretKey.generate();
     const bank = new BankOperator(this.network, readFileSync(join(this.dir, "keys/bank-0.token"), "utf8"));
-    await bank.openAccount(`0:${key.publicKey}`);
-    await bank.deposit(`0:${key.publicKey}`, "first", deposit);
+    await bank.openAccount(accountOf(0, key.publicKey));
+    await bank.deposit(accountOf(0, key.publicKey), "first", deposit);
     return key;
   }
 
@@ -90,4 +90,4 @@ export class Devnet {
   }
 }
 
-export const stranger = () => `1:${SecretKey.generate().publicKey}`;
+export const stranger = () => accountOf(1, SecretKey.generate().publicKey);

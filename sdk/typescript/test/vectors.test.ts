@@ -3,11 +3,13 @@ import { test } from "node:test";
 import { inspect } from "node:util";
 import { hex } from "@scure/base";
 import {
+  accountOf,
   decode,
   encode,
   Network,
   order,
   Payment,
+  parseAccount,
   Quorum,
   SecretKey,
   signPayment,
@@ -35,6 +37,17 @@ test("network files", () => {
       outcome(() => Network.fromToml(text)),
       { error: "malformed" },
     );
+  }
+});
+
+test("addresses", () => {
+  for (const { name, address, expect } of cases("addresses.jsonl")) {
+    deepEqual(
+      outcome(() => parseAccount(address)),
+      expect,
+      name,
+    );
+    if (!expect.error) equal(accountOf(expect.bank, expect.key), address, name);
   }
 });
 

@@ -22,7 +22,7 @@ const MAX_PAGE: u32 = 500;
 
 /// A page of an account's payments.
 #[utoipa::path(get, path = "/v1/accounts/{account}/payments",
-    params(("account" = String, Path, pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$"), HistoryQuery),
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), HistoryQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn history(
     State(desk): State<Desk>,
@@ -42,7 +42,7 @@ pub(super) async fn history(
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that
 /// the client missed, then each as it is confirmed.
 #[utoipa::path(get, path = "/v1/accounts/{account}/incoming",
-    params(("account" = String, Path, pattern = "^1?[0-9]{1,4}:[0-9a-fA-F]{64}$"), CursorQuery),
+    params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), CursorQuery),
     responses((status = 200, body = Incoming, content_type = "text/event-stream"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn incoming(

@@ -17,7 +17,7 @@ pub const THREADS: usize = 2;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline follow --network net/network.toml --json
-  tallyline follow --network net/network.toml --from now --payee 1:9f86…
+  tallyline follow --network net/network.toml --from now --payee tl1qqqj2q7x…
   tallyline follow --network net/network.toml --from now --summary --evidence evidence/
 
 Runs until Ctrl-C. A payment issued at or before the stated horizon is marked historical: it is final

@@ -18,13 +18,13 @@ const LONG_WAIT: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
-  tallyline pay --network network.toml --wallet mine --to 1:9f86…0a08 --amount 250 --reference invoice-17
+  tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
 
 With --reference, running the same command again shows the same payment and never makes a second.")]
 pub struct Args {
     #[command(flatten)]
     place: Place,
-    /// The payee: an account such as 1:9f86…, or the name of a devnet wallet
+    /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet
     #[arg(long)]
     to: String,
     /// How much, in minor units
@@ -116,6 +116,6 @@ async fn warn_of_a_long_wait(id: PaymentId) -> Infallible {
     std::future::pending().await
 }
 
-fn reference(text: &str) -> Result<Reference, String> {
+pub fn reference(text: &str) -> Result<Reference, String> {
     Reference::new(text.as_bytes()).ok_or_else(|| format!("it is longer than {} bytes", Reference::MAX_BYTES))
 }

@@ -1,6 +1,7 @@
 //! Pins every format to the files in `vectors/`. Each case states its verdict here by hand, so updating the
 //! files cannot bless a wrong one.
 
+mod addresses;
 #[path = "../crafted/mod.rs"]
 mod crafted;
 mod evidence;

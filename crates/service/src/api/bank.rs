@@ -18,7 +18,6 @@ use super::text;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Standing {
     /// The account.
-    #[serde(with = "text")]
     #[schema(value_type = String)]
     pub account: Account,
     /// The sum of its deposits.

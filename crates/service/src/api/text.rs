@@ -26,7 +26,7 @@ impl<'de> Deserialize<'de> for Base64 {
     }
 }
 
-/// For `#[serde(with = "text")]`, on accounts and on numbers that JavaScript would round.
+/// For `#[serde(with = "text")]`, on numbers that JavaScript would round.
 pub fn serialize<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::Error> {
     out.collect_str(value)
 }

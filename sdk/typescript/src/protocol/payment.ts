@@ -1,5 +1,6 @@
 // Accounts, allowances and payments (protocol §4).
 
+import { bech32m, hex } from "@scure/base";
 import { ensure } from "../error.js";
 import {
   bytes,
@@ -20,17 +21,35 @@ import type { Network } from "./network.js";
 import { least, overlap, type Range } from "./range.js";
 import { digest, isWeak, type SecretKey, signatureHolds } from "./signature.js";
 
-/** A key at a bank, written `bank:key`. Each account has one spelling, so `===` compares them. */
+/** A key at a bank, written as an address: `tl1…`. Each account has one spelling, so `===` compares them. */
 export type Account = string;
 
 export function accountOf(bank: number, key: Hex): Account {
-  return `${bank}:${key}`;
+  ensure(
+    bank === (bank & 0xffff) && /^[0-9a-f]{64}$/.test(key),
+    "malformed",
+    "expected a bank's index and a key",
+  );
+  return bech32m.encode("tl", bech32m.toWords(Uint8Array.of(bank >> 8, bank & 0xff, ...hex.decode(key))));
 }
 
+/** Refuses an address with a typo as `mistyped`. Call it on what people type, to tell them at once. */
 export function parseAccount(account: Account): { bank: number; key: Hex } {
-  const [, bank, key] = /^(0|[1-9][0-9]{0,4}):([0-9a-f]{64})$/.exec(account) ?? [];
-  ensure(bank && key, "malformed", "an account is a bank's index, a colon, and 64 lower-case hex digits");
-  return { bank: Number(bank), key };
+  const shape = "an address is 64 lower-case letters and digits, and starts with `tl1`";
+  ensure(
+    typeof account === "string" && account.length === 64 && account.startsWith("tl1"),
+    "malformed",
+    shape,
+  );
+  const checked = bech32m.decodeUnsafe(account);
+  ensure(
+    checked,
+    "mistyped",
+    "the address is mistyped (its checksum is wrong), so ask its owner for it again",
+  );
+  const data = bech32m.fromWordsUnsafe(checked.words);
+  ensure(data && checked.prefix === "tl", "malformed", shape);
+  return { bank: new DataView(data.buffer, data.byteOffset).getUint16(0), key: hex.encode(data.subarray(2)) };
 }
 
 const Account = mapped(

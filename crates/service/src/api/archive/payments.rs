@@ -38,11 +38,9 @@ pub struct PaymentStatus {
     /// The signed payment, in its wire encoding.
     pub payment: Base64,
     /// Who pays.
-    #[serde(with = "text")]
     #[schema(value_type = String)]
     pub payer: Account,
     /// Who is paid.
-    #[serde(with = "text")]
     #[schema(value_type = String)]
     pub payee: Account,
     /// Where its range starts.
