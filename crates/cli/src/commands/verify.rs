@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tallyline_audit::Statement;
-use tallyline_protocol::{Network, ProofFile, Receipt, Refund};
+use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Refund, Terms};
 use tallyline_service::api::archive::Proof;
 use tallyline_service::load_network;
 
@@ -21,11 +21,13 @@ const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tallyline verify --network net/network.toml paid.receipt
+  tallyline verify --network net/network.toml --payee tl1qqqj2q7x… --amount 100 --reference lunch paid.receipt && ship
   tallyline verify --network net/network.toml --json fork.evidence
   tallyline verify --network net/network.toml books/statement-000001.json --previous books/statement-000000.json
 
 Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a proof of death holds too.
+With --payee, --amount or --reference, only a receipt that matches passes. A merchant gives all three, and a new
+reference for each order, since the same receipt passes every time that it is shown.
 A statement is checked only as far as it can be without the log. `tallyline settle --check` recomputes it.")]
 pub struct Args {
     /// The network file
@@ -33,6 +35,8 @@ pub struct Args {
     network: PathBuf,
     /// The receipt, proof of death, refund proof, evidence or statement. An archive's JSON answer will do
     file: PathBuf,
+    #[command(flatten)]
+    bill: Bill,
     /// For a statement, also check that it follows this one
     #[arg(long, value_name = "FILE")]
     previous: Option<PathBuf>,
@@ -41,10 +45,42 @@ pub struct Args {
     json: bool,
 }
 
+/// What the proof must show to have been paid.
+#[derive(clap::Args, Default, PartialEq)]
+struct Bill {
+    /// Pass only a receipt for a payment to this address
+    #[arg(long, value_name = "ADDRESS")]
+    payee: Option<Account>,
+    /// Pass only a receipt for exactly this much, in minor units
+    #[arg(long)]
+    amount: Option<u64>,
+    /// Pass only a receipt with exactly this reference
+    #[arg(long, value_parser = super::pay::reference)]
+    reference: Option<Reference>,
+}
+
+impl Bill {
+    fn check(&self, finding: Finding) -> Result<Finding> {
+        if *self == Self::default() {
+            return Ok(finding);
+        }
+        let Some(Terms { payer, payee, amount, reference, .. }) = finding.confirmed else {
+            bail!("it is not a receipt. {}", finding.text.lines().next().unwrap_or_default());
+        };
+        ensure!(payer != payee, "it is the receipt of a cancel, which pays nobody");
+        ensure!(self.payee.is_none_or(|wanted| wanted == payee), "its payee is {payee}");
+        ensure!(self.amount.is_none_or(|wanted| wanted == amount.0), "its amount is {amount}");
+        ensure!(self.reference.is_none_or(|wanted| wanted == reference), "its reference is {reference:?}");
+        Ok(finding)
+    }
+}
+
 /// What a proof showed, for people and for programs.
 struct Finding {
     text: String,
     json: String,
+    /// The payment, if the proof is its receipt.
+    confirmed: Option<Terms>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -55,14 +91,15 @@ pub fn run(args: Args) -> Result<()> {
         Some(_) => bail!(Usage("--previous goes only with a statement".into())),
         None => check(&network, &bytes),
     };
-    match outcome {
+    let failure = if outcome.is_ok() { "does not show that this bill is paid" } else { "proves nothing" };
+    match outcome.and_then(|finding| args.bill.check(finding)) {
         Ok(finding) if args.json => println!("{}", finding.json),
         Ok(finding) => println!("{}", finding.text),
         Err(error) => {
             if args.json {
                 println!("{}", json!({"valid": false, "error": format!("{error:#}"), "retry": false}));
             }
-            bail!("{} proves nothing, and checking it again cannot help: {error:#}", args.file.display());
+            bail!("{} {failure}, and checking it again cannot help: {error:#}", args.file.display());
         }
     }
     Ok(())
@@ -90,14 +127,18 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
         ProofFile::Death(proof) => {
             let id = proof.verify(network)?.id();
             let text = format!("Dead: payment {id} can never be confirmed. It paid nobody.");
-            Ok(Finding { text, json: json!({"valid": true, "kind": "dead", "id": id}).to_string() })
+            Ok(Finding {
+                text,
+                json: json!({"valid": true, "kind": "dead", "id": id}).to_string(),
+                confirmed: None,
+            })
         }
         ProofFile::Evidence(evidence) => {
             let (validator, offence) = (evidence.verify(network)?.validator(), evidence.kind());
             let name = network.validator(validator).map_or("", |validator| &validator.name);
             let text = format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.");
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
-            Ok(Finding { text, json: json.to_string() })
+            Ok(Finding { text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Refund(proof) => Ok(refundable(&proof.verify(network)?)),
     }
@@ -125,7 +166,7 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
         "offset": terms.offset, "reference": terms.reference, "votes": votes,
         "timestamp": timestamp, "min": sway.min, "max": sway.max,
     });
-    Ok(Finding { text, json: json.to_string() })
+    Ok(Finding { text, json: json.to_string(), confirmed: Some(*terms) })
 }
 
 fn refundable(refund: &Refund) -> Finding {
@@ -142,7 +183,7 @@ Its bank gives each point back once. The proof does not say whether it has.",
     );
     let json =
         json!({"valid": true, "kind": "refund", "account": account, "amount": amount, "points": ranges});
-    Finding { text, json: json.to_string() }
+    Finding { text, json: json.to_string(), confirmed: None }
 }
 
 fn statement(network: &Network, args: &Args, bytes: &[u8], previous: Option<&[u8]>) -> Result<Finding> {
@@ -183,5 +224,5 @@ Nobody signs a statement, so one with false figures can get this far. Compare th
         "valid": true, "kind": "statement", "recomputed": false, "number": number, "hash": hash,
         "payments": payments, "checked": checked, "not_checked": unchecked, "recheck": recheck,
     });
-    Ok(Finding { text, json: serde_json::to_string(&Summary { summary, positions })? })
+    Ok(Finding { text, json: serde_json::to_string(&Summary { summary, positions })?, confirmed: None })
 }

@@ -42,6 +42,44 @@ fn payer_and_payee_each_verify_a_payment_alone() {
 }
 
 #[test]
+fn a_mistyped_or_unchecked_address_is_not_paid() {
+    let rig = Rig::whole();
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let (good, unchecked) = (bob.to_string(), format!("{}:{}", bob.bank, bob.key));
+    let typo =
+        |at: usize| [&good[..at], if &good[at..=at] == "q" { "p" } else { "q" }, &good[at + 1..]].concat();
+    for address in (0..good.len()).step_by(2).map(typo).chain([unchecked]) {
+        rig.run(&format!("pay --dir . --from alice --to {address} --amount 1")).expect(2);
+    }
+    rig.run(&format!("pay --dir . --from alice --to {good} --amount 1")).expect(0);
+    rig.assert_audit(1);
+}
+
+#[test]
+fn with_a_bill_verify_passes_only_the_receipt_that_pays_it() {
+    let rig = Rig::whole();
+    let paid = rig
+        .run("pay --dir . --from alice --to bob --amount 100 --reference lunch --receipt paid --json")
+        .json();
+    let [alice, bob] = ["payer", "payee"].map(|party| paid[party].as_str().unwrap());
+    let verify = |bill: &str| rig.run(&format!("verify --network network.toml {bill} paid"));
+    verify(&format!("--payee {bob} --amount 100 --reference lunch")).expect(0);
+    for (bill, reason) in [
+        (format!("--payee {alice} --amount 100 --reference lunch"), "its payee is"),
+        (format!("--payee {bob} --amount 99 --reference lunch"), "its amount is 100"),
+        ("--amount 101".into(), "its amount is 100"),
+        ("--reference lunc".into(), "its reference is"),
+        ("--reference=".into(), "its reference is"),
+    ] {
+        let refused = verify(&format!("{bill} --json")).expect(1);
+        assert!(
+            refused.stderr.contains(reason) && refused.stdout.contains(r#""valid":false"#),
+            "{refused:?}"
+        );
+    }
+}
+
+#[test]
 fn a_payer_who_is_kept_waiting_is_told_that_the_payment_is_saved() {
     let mut rig = Rig::whole();
     rig.run("wallet balance --dir . --name alice").expect(0);
@@ -123,6 +161,10 @@ fn an_evenly_split_vote_kills_both_rivals_with_proof_and_locks_no_account() {
         (&verdict["kind"], &verdict["id"]),
         (&"dead".into(), &one.id(rig.devnet.network()).to_string().into())
     );
+    for bill in [format!("--payee {}", one.terms.payee), "--amount 10".into()] {
+        let refused = rig.run(&format!("verify --network network.toml {bill} dead")).expect(1);
+        assert!(refused.stderr.contains("not a receipt"), "{refused:?}");
+    }
     rig.submit(0, &rig.payment(10, 10)).unwrap();
     rig.assert_audit(1);
 }
