@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
@@ -77,15 +78,15 @@ impl Table {
         found.as_deref().map(decode).transpose()
     }
 
-    /// Visits the values of the keys that start with `prefix`, in order.
+    /// Visits the values of a range of keys, in order.
     pub fn scan<V: DeserializeOwned>(
         &self,
-        prefix: &[u8],
+        keys: Range<&[u8]>,
         mut visit: impl FnMut(V) -> Result<(), Error>,
     ) -> Result<(), Error> {
         match &self.store {
-            Some((keyspace, _)) => keyspace.prefix(prefix).try_for_each(|row| visit(decode(&row.value()?)?)),
-            None => (self.memory.iter().filter(|(key, _)| key.starts_with(prefix)))
+            Some((keyspace, _)) => keyspace.range(keys).try_for_each(|row| visit(decode(&row.value()?)?)),
+            None => (self.memory.iter().filter(|(key, _)| keys.contains(&&key[..])))
                 .try_for_each(|(_, value)| visit(decode(value)?)),
         }
     }

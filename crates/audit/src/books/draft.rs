@@ -1,12 +1,12 @@
 //! A statement in the making: the new votes, merged by payment with those that the register remembers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PaymentId, Quorum, Receipt, Timestamp};
 
-use super::OVERDUE_AFTER;
-use super::register::{Change, Register, Transfer, Votes};
+use super::register::{Change, Register, Transfer, Votes, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -16,9 +16,12 @@ use crate::statement::Positions;
 use crate::votes::bundles::{self, Checked};
 use crate::votes::stamps::{self, Stamped};
 
-/// A valid payment, and its new votes in one bundle.
+/// A payment that has waited this long at a cut is not merely on its way into the next.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+
+/// A valid payment, and either its new votes in one bundle or the news that it is due to be asked about.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Claim(Transfer, Votes);
+pub(super) struct Claim(Transfer, Votes, Option<Box<Watch>>);
 
 pub(super) struct Draft {
     pub payments: Sorted<PaymentId>,
@@ -32,7 +35,7 @@ struct Count<'a> {
     register: &'a Register,
     heads: Vec<Timestamp>,
     payments: Sorter<PaymentId>,
-    overdue: Sorter<PaymentId>,
+    overdue: Sorter<Watch>,
     changes: Sorter<Change>,
 }
 
@@ -49,7 +52,11 @@ pub(super) fn claims(
         let shared = stamped.is_whole().then(|| votes(0));
         payments.iter().filter(|payment| payment.valid).try_for_each(
             |&Checked { index, id, terms, .. }| {
-                claims.push(Claim(Transfer::new(id, terms), shared.clone().unwrap_or_else(|| votes(index))))
+                claims.push(Claim(
+                    Transfer::new(id, terms),
+                    shared.clone().unwrap_or_else(|| votes(index)),
+                    None,
+                ))
             },
         )
     };
@@ -64,7 +71,7 @@ impl Draft {
         register: &Register,
         cut: &Cut,
         claims: Sorted<Claim>,
-    ) -> Result<(Self, Sorted<PaymentId>), Error> {
+    ) -> Result<(Self, Sorted<Watch>), Error> {
         let (payments, overdue, changes) = (Sorter::new(), Sorter::new(), Sorter::new());
         let count = Count { network, register, heads: cut.timestamps(), payments, overdue, changes };
         let mut positions = Positions::new(network);
@@ -90,7 +97,6 @@ impl Draft {
             if register.votes(&transfer)? != Some(Votes::Quorum) {
                 self.positions.add(transfer.banks, transfer.amount);
                 self.changes.push(Change::Voted(transfer.issued_at, id, Votes::Quorum))?;
-                self.changes.push(Change::Unwatched(id))?;
                 ids.push(id);
                 receipts.push(receipt);
             }
@@ -102,49 +108,38 @@ impl Draft {
 impl Count<'_> {
     fn shard(&self, mut shard: Merge<Claim>) -> Result<Positions, Error> {
         let (quorum, mut positions) = (self.network.quorum(), Positions::new(self.network));
-        while let Some(Claim(transfer, mut votes)) = shard.next().transpose()? {
-            while let Some(Claim(_, more)) = shard.next_if(|next| next.0.id == transfer.id)? {
-                votes = merged(quorum, votes, &more);
+        while let Some(Claim(transfer, mut votes, mut watch)) = shard.next().transpose()? {
+            while let Some(Claim(_, more, due)) = shard.next_if(|next| next.0.id == transfer.id)? {
+                (votes, watch) = (merged(quorum, votes, &more), watch.or(due));
             }
             let known = self.register.votes(&transfer)?;
-            if known != Some(Votes::Quorum) {
-                let votes = known.iter().fold(votes, |votes, known| merged(quorum, votes, known));
-                self.note(transfer, known, votes, &mut positions)?;
+            let votes = known.iter().fold(votes, |votes, known| merged(quorum, votes, known));
+            match (&votes, watch) {
+                (Votes::Quorum, Some(watch)) => self.changes.push(Change::Unwatched(*watch))?,
+                (Votes::Short(votes), Some(watch)) => self.ask_if_overdue(*watch, votes)?,
+                (Votes::Short(votes), None) if known.is_none() => {
+                    let now = self.register.next_number();
+                    let watch = Watch { transfer, since: now, due: now };
+                    self.changes.push(Change::Watched(watch))?;
+                    self.ask_if_overdue(watch, votes)?;
+                }
+                _ => {}
+            }
+            if known.as_ref() != Some(&votes) {
+                if votes == Votes::Quorum {
+                    positions.add(transfer.banks, transfer.amount);
+                    self.payments.push(transfer.id)?;
+                }
+                self.changes.push(Change::Voted(transfer.issued_at, transfer.id, votes))?;
             }
         }
         Ok(positions)
     }
 
-    /// For a payment that no earlier statement holds.
-    fn note(
-        &self,
-        transfer: Transfer,
-        known: Option<Votes>,
-        votes: Votes,
-        positions: &mut Positions,
-    ) -> Result<(), Error> {
-        match (&votes, &known) {
-            (Votes::Quorum, Some(_)) => self.changes.push(Change::Unwatched(transfer.id))?,
-            (Votes::Short(_), None) => self.changes.push(Change::Watched(transfer))?,
-            _ => {}
-        }
-        match &votes {
-            Votes::Quorum => {
-                positions.add(transfer.banks, transfer.amount);
-                self.payments.push(transfer.id)?;
-            }
-            Votes::Short(votes) if self.is_overdue(votes) => self.overdue.push(transfer.id)?,
-            Votes::Short(_) => {}
-        }
-        if known.as_ref() == Some(&votes) {
-            return Ok(());
-        }
-        self.changes.push(Change::Voted(transfer.issued_at, transfer.id, votes))
-    }
-
-    fn is_overdue(&self, votes: &[Option<Timestamp>]) -> bool {
+    fn ask_if_overdue(&self, watch: Watch, votes: &[Option<Timestamp>]) -> Result<(), Error> {
         let quorum = self.network.quorum();
-        quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min) >= OVERDUE_AFTER
+        let waited = quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
+        if waited >= OVERDUE_AFTER { self.overdue.push(watch) } else { Ok(()) }
     }
 }
 
@@ -161,9 +156,9 @@ fn merged(quorum: Quorum, votes: Votes, more: &Votes) -> Votes {
 }
 
 /// A claim with no votes, which only has the payment looked at again.
-impl From<Transfer> for Claim {
-    fn from(transfer: Transfer) -> Self {
-        Self(transfer, Votes::Short(Vec::new()))
+impl From<Watch> for Claim {
+    fn from(watch: Watch) -> Self {
+        Self(watch.transfer, Votes::Short(Vec::new()), Some(Box::new(watch)))
     }
 }
 

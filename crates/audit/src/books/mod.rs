@@ -12,14 +12,13 @@
 mod draft;
 mod register;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::Duration;
 
 use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
 
 use self::draft::Draft;
-use self::register::{Change, Register};
+use self::register::{Change, Register, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -28,17 +27,16 @@ use crate::source::Source;
 use crate::statement::{Statement, payments_digest, verify_receipt};
 use crate::table::Table;
 
-/// A payment that has waited this long at a cut is not merely on its way into the next.
-const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// Overdue payments are asked about this many at a time.
 const ASKED_AT_ONCE: usize = 1024;
-/// With this many receipts a statement asks for no more. The next one will.
+/// With this many receipts a statement asks for no more. The next one starts where it stopped.
 const ENOUGH_RECEIPTS: usize = 8192;
 
 /// Given overdue payments, finds what receipts and proofs of death it can. They need not be true.
 ///
 /// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked. Then it is
-/// pending or contested in the log for ever, and only a receipt can settle it. A dead one is not asked about again.
+/// pending or contested in the log for ever, and only a receipt can settle it. A dead one is not asked about again,
+/// and one that stays stuck is asked about less and less often.
 pub type Inquiry<'a> = &'a mut dyn FnMut(&[PaymentId]) -> Vec<ProofFile>;
 
 /// All that the statements so far mean for the next.
@@ -91,7 +89,7 @@ impl<'a> Books<'a> {
         let from = self.register.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         if inquiry.is_some() {
-            self.register.each_watched(|transfer| claims.push(transfer.into()))?;
+            self.register.each_due(|watch| claims.push(watch.into()))?;
         }
         let (draft, overdue) = Draft::count(network, &self.register, cut, claims.finish()?)?;
         if let Some(inquiry) = inquiry {
@@ -123,15 +121,17 @@ impl<'a> Books<'a> {
 
     fn inquire(
         &self,
-        overdue: &Sorted<PaymentId>,
+        overdue: &Sorted<Watch>,
         inquiry: Inquiry,
         offered: &mut BTreeMap<PaymentId, Receipt>,
         draft: &Draft,
     ) -> Result<(), Error> {
         let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
         while overdue.peek().is_some() && offered.len() < enough {
-            let mut ids = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
-            ids.retain(|id| !offered.contains_key(id));
+            let watches = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
+            let ids = watches.iter().map(|watch| watch.transfer.id);
+            let (ids, mut dead) =
+                (Vec::from_iter(ids.filter(|id| !offered.contains_key(id))), BTreeSet::new());
             for proof in inquiry(&ids) {
                 match proof {
                     ProofFile::Receipt(receipt) => {
@@ -139,10 +139,15 @@ impl<'a> Books<'a> {
                         offered.entry(confirmation.id()).or_insert(receipt);
                     }
                     ProofFile::Death(proof) => {
-                        let Ok(death) = proof.verify(self.network) else { continue };
-                        draft.changes.push(Change::Unwatched(death.id()))?;
+                        dead.extend(proof.verify(self.network).map(|death| death.id()))
                     }
                     _ => {}
+                }
+            }
+            for watch in watches {
+                draft.changes.push(Change::Unwatched(watch))?;
+                if !offered.contains_key(&watch.transfer.id) && !dead.contains(&watch.transfer.id) {
+                    draft.changes.push(Change::Watched(watch.postponed(self.register.next_number())))?;
                 }
             }
         }
@@ -158,7 +163,7 @@ impl<'a> Books<'a> {
         let receipts = draft.import(&self.register, offered)?;
         let Draft { payments, positions, changes } = draft;
         let mut statement = Statement {
-            number: self.register.head.as_ref().map_or(0, |head| head.number + 1),
+            number: self.register.next_number(),
             hash: Digest([0; 32]),
             previous: self.register.head.as_ref().map(|head| head.hash),
             payments: payments.count(),

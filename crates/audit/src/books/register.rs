@@ -3,7 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | 0, `issued_at`, id | that the payment is settled, or its votes so far |
-//! | 1, zero, id | a payment that is neither settled nor known to be dead, and so is worth asking about |
+//! | 1, statement, id | a payment that was neither settled nor known to be dead, and is to be asked about at that statement |
 //! | 2 | the statement that all this is true of |
 //!
 //! An id is a hash of `issued_at` among the rest, so the time adds nothing to a payment's name. It leads the key
@@ -48,6 +48,16 @@ pub(super) struct Transfer {
     pub amount: Amount,
 }
 
+/// A payment that may have a receipt which the log does not bear out.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Watch {
+    pub transfer: Transfer,
+    /// The statement whose cut first had a vote for it.
+    pub since: u64,
+    /// The next statement at which to ask about it.
+    pub due: u64,
+}
+
 /// A payment's votes.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Votes {
@@ -61,8 +71,8 @@ pub(super) enum Votes {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Change {
     Voted(Timestamp, PaymentId, Votes),
-    Watched(Transfer),
-    Unwatched(PaymentId),
+    Watched(Watch),
+    Unwatched(Watch),
 }
 
 impl Register {
@@ -89,11 +99,18 @@ impl Register {
         if self.head.as_ref().is_none_or(|head| head.newest < transfer.issued_at) {
             return Ok(None);
         }
-        self.table.get(&key((PAYMENT, transfer.issued_at, &transfer.id)))
+        self.table.get(&key((PAYMENT, transfer.issued_at.0, &transfer.id)))
     }
 
-    pub fn each_watched(&self, visit: impl FnMut(Transfer) -> Result<(), Error>) -> Result<(), Error> {
-        self.table.scan(&[WATCHED], visit)
+    /// The number of the statement after the last.
+    pub fn next_number(&self) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.number + 1)
+    }
+
+    /// The payments to ask about at the next statement.
+    pub fn each_due(&self, visit: impl FnMut(Watch) -> Result<(), Error>) -> Result<(), Error> {
+        let [first, after] = [0, self.next_number() + 1].map(|due| key((WATCHED, due, &PaymentId([0; 32]))));
+        self.table.scan(&first[..]..&after[..], visit)
     }
 
     /// All or nothing.
@@ -104,8 +121,10 @@ impl Register {
         let mut has_ended = false;
         let mut next = || {
             while let Some(change) = changes.next().transpose()? {
-                let (key, (_, issued_at, _)) = (key(change.place()), change.place());
-                head.newest = head.newest.max(issued_at);
+                if let Change::Voted(issued_at, ..) = change {
+                    head.newest = head.newest.max(issued_at);
+                }
+                let key = key(change.place());
                 if last.replace(key) != Some(key) {
                     return Ok(Some(change.row()));
                 }
@@ -118,9 +137,9 @@ impl Register {
     }
 }
 
-fn key((kind, time, id): (u8, Timestamp, &PaymentId)) -> [u8; 41] {
+fn key((kind, order, id): (u8, u64, &PaymentId)) -> [u8; 41] {
     let mut key = [kind; 41];
-    key[1..9].copy_from_slice(&time.0.to_be_bytes());
+    key[1..9].copy_from_slice(&order.to_be_bytes());
     key[9..].copy_from_slice(&id.0);
     key
 }
@@ -136,6 +155,25 @@ impl Transfer {
     }
 }
 
+impl Watch {
+    /// After asking in vain at statement `now`. A payer can leave any number of payments stuck for ever, so the pause
+    /// is a quarter of the payment's age: each costs 8 questions, and 10 more each time that its age grows tenfold.
+    pub fn postponed(self, now: u64) -> Self {
+        Self { due: now + ((now - self.since) / 4).max(1), ..self }
+    }
+}
+
+/// The longest due come first, so that no payment waits behind later ones.
+impl Item for Watch {
+    fn shard(&self) -> u8 {
+        0
+    }
+
+    fn key(&self) -> impl Ord {
+        (self.due, &self.transfer.id)
+    }
+}
+
 impl Votes {
     pub fn heap_bytes(&self) -> usize {
         if let Self::Short(votes) = self { size_of_val(&votes[..]) } else { 0 }
@@ -143,10 +181,10 @@ impl Votes {
 }
 
 impl Change {
-    fn place(&self) -> (u8, Timestamp, &PaymentId) {
+    fn place(&self) -> (u8, u64, &PaymentId) {
         match self {
-            Self::Voted(issued_at, id, _) => (PAYMENT, *issued_at, id),
-            Self::Watched(Transfer { id, .. }) | Self::Unwatched(id) => (WATCHED, Timestamp::ZERO, id),
+            Self::Voted(issued_at, id, _) => (PAYMENT, issued_at.0, id),
+            Self::Watched(watch) | Self::Unwatched(watch) => (WATCHED, watch.due, &watch.transfer.id),
         }
     }
 
@@ -154,7 +192,7 @@ impl Change {
         let key = key(self.place());
         match self {
             Self::Voted(.., votes) => row(&key, votes),
-            Self::Watched(transfer) => row(&key, transfer),
+            Self::Watched(watch) => row(&key, watch),
             Self::Unwatched(_) => (key.into(), None),
         }
     }

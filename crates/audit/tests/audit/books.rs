@@ -1,9 +1,10 @@
 //! Books that are kept on disk between statements, and histories too large for the buffers.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use tallyline_audit::{Books, Export, Fault, Goal, Inquiry, Log, Progress, Source, Statement};
-use tallyline_protocol::{DeathProof, Fate, Offset, PaymentId, ProofFile, Terms};
+use tallyline_protocol::{DeathProof, Endorsement, Fate, Offset, Part, PaymentId, ProofFile, Receipt, Terms};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named, stamp};
@@ -108,6 +109,57 @@ fn a_stuck_payment_is_asked_about_until_it_is_settled_or_proved_dead() {
     assert_eq!(asked(0, vec![receipt]), [false, false, true]);
     assert_eq!(Vec::from_iter(chain.iter().map(|statement| statement.payments)), [0, 0, 0, 1, 0]);
     transcript.recheck(&chain).unwrap();
+}
+
+/// Moves every head on, settles, and returns the payments that were asked about.
+fn ask(
+    transcript: &mut Transcript,
+    folder: &Path,
+    answer: impl Fn(&PaymentId) -> Option<ProofFile>,
+) -> Vec<PaymentId> {
+    transcript.clock.0 += 2_000_000;
+    (0..6).for_each(|validator| transcript.seal(validator, Vec::new()));
+    let mut asked = Vec::new();
+    let inquiry = &mut |ids: &[PaymentId]| {
+        asked.extend(ids);
+        ids.iter().filter_map(&answer).collect()
+    };
+    settle(transcript, transcript, folder, Some(inquiry));
+    asked
+}
+
+#[test]
+fn a_payment_that_stays_stuck_is_asked_about_less_and_less_but_never_forgotten() {
+    let (mut transcript, folder) = (Transcript::new(6), tempdir().unwrap());
+    transcript.submit(&[transcript.sample.payment(0, 1, 0, 10)], 0..4);
+    let asked_at = (0..40).filter(|_| !ask(&mut transcript, folder.path(), |_| None).is_empty());
+    assert_eq!(Vec::from_iter(asked_at), [0, 1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 15, 18, 22, 27, 33]);
+}
+
+/// Each statement has room for 8,192 receipts, and a payer who can make that many can also choose their ids.
+#[test]
+fn a_stream_of_receipts_with_low_ids_does_not_keep_another_out_of_every_statement() {
+    let (mut transcript, folder) = (Transcript::new(6), tempdir().unwrap());
+    let (sample, mut receipts) = (transcript.sample.clone(), HashMap::new());
+    let (terms, key) = (sample.terms(0, 1, 0, 1), sample.wallet(0));
+    let all = (0..).map(|offset| Terms { offset: Offset(offset), ..terms });
+    let honest = all.clone().find(|terms| terms.id(&sample.network).0[0] == 255).unwrap();
+    let mut low = all.filter(|terms| terms.id(&sample.network).0[0] < 255);
+    let mut asked = Vec::new();
+    for first in [Some(honest), None] {
+        let payments: Vec<_> =
+            low.by_ref().take(8192).chain(first).map(|it| it.sign(&sample.network, &key)).collect();
+        for payments in payments.chunks(1024) {
+            let bundle = transcript.submit(payments, 0..4);
+            let whole = sample.receipt(&bundle, 0);
+            for (index, (&id, &payment)) in bundle.ids().iter().zip(payments).enumerate() {
+                let part = Part { place: bundle.place(index), ..whole.0.parts[0].clone() };
+                receipts.insert(id, Receipt(Endorsement { payment, parts: vec![part] }));
+            }
+        }
+        asked = ask(&mut transcript, folder.path(), |id| Some(ProofFile::Receipt(receipts[id].clone())));
+    }
+    assert!(asked.contains(&honest.id(&sample.network)));
 }
 
 /// More bundles than an export indexes in memory, and more payments than temporary books hold there.

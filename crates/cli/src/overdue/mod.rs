@@ -51,7 +51,7 @@ impl<'a> Overdue<'a> {
     pub fn warn(&self) {
         if self.stuck > 0 {
             eprintln!(
-                "{} payments are stuck at this cut: in no statement, and not shown to be dead. If one has a receipt, \
+                "At least {} payments are stuck at this cut: in no statement, and not shown to be dead. If one has a receipt, \
                  give it to the next settlement with --receipt. `audit --jsonl` lists them all; the first are:\n  {}",
                 self.stuck,
                 self.named.join("\n  ")
