@@ -137,6 +137,7 @@ fn write_wallet() {
         account,
         deposited: 1,
         received: 2,
+        held: 0,
         refunded: 3,
         limit: limit.0,
         signature,

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Json, Path, Request, State};
+use axum::extract::{Json, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Amount, PublicKey, Retry};
-use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_protocol::{Account, Amount, PaymentId, PublicKey, Retry};
+use tallyline_service::api::bank::{CreditQuery, Deposit, Standing};
 use tallyline_service::{Monitor, Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -38,7 +38,7 @@ struct Api {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
-    paths(standing, open, deposit),
+    paths(standing, credit, open, deposit),
     modifiers(&OperatorToken)
 )]
 struct Document;
@@ -65,6 +65,7 @@ pub fn router(
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(standing)))
+        .route("/v1/accounts/{account}/credits/{id}", get(credit))
         .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize))
         .with_state(api)
         .merge(http::openapi(Document::openapi()))
@@ -87,6 +88,35 @@ async fn standing(
 ) -> Result<Json<Standing>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
+    api.standing(key).await
+}
+
+/// The account, with an allowance that includes one payment to it.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{account}/credits/{id}",
+    params(
+        ("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$"),
+        ("id" = String, Path, description = "The payment's id", pattern = "^[0-9a-fA-F]{64}$"),
+        CreditQuery,
+    ),
+    responses(
+        (status = 200, description = "The payment has been credited to the account", body = Standing),
+        (status = "default", description = "`malformed`, `unknown_account`, `not_credited` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn credit(
+    State(api): State<Arc<Api>>,
+    Path((account, id)): Path<(String, PaymentId)>,
+    Query(CreditQuery { issued_at }): Query<CreditQuery>,
+) -> Result<Json<Standing>, Problem> {
+    let key = api.key_of(&account)?;
+    api.check_caught_up()?;
+    if !api.at_disk(move |bank| bank.is_credited(key, &(issued_at, id))).await? {
+        let detail = "that payment has not been credited to this account";
+        return Err(Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail));
+    }
     api.standing(key).await
 }
 

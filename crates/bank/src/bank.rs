@@ -12,7 +12,7 @@ use tallyline_store::MirrorError;
 
 use crate::database::{Database, Position};
 use crate::journal::{Entry, Journal};
-use crate::ledger::{Books, Changes, Ledger, Order, Refused};
+use crate::ledger::{Books, Changes, Credit, Ledger, Order, Posting, Refused, Totals};
 use crate::{Config, Error, OpeningDeposit};
 
 /// The name under which a deposit from the config file is made.
@@ -83,7 +83,11 @@ impl Bank {
                 self.database
                     .write(&changes, Position { entries: journal.count(), feed: Some((archive, cursor)) })?;
             }
-            Ok(changes.credits.len())
+            let held = changes.credits.iter().filter(|(_, (_, posting))| *posting == Posting::Held);
+            let held = held.inspect(|((_, id), (payee, _))| {
+                tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line");
+            });
+            Ok(changes.credits.len() - held.count())
         })
     }
 
@@ -92,14 +96,19 @@ impl Bank {
         self.database.cursor(archive)
     }
 
+    /// Whether a payment has raised this account's limit.
+    pub fn is_credited(&self, key: PublicKey, credit: &Credit) -> Result<bool, Error> {
+        Ok(self.database.posting(credit)? == Some((key, Posting::Credited)))
+    }
+
     /// An open account's totals, and an allowance for them.
     pub fn standing(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<Standing>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
         Ok(totals.open.then(|| {
             let Allowance { limit, signature } =
                 Allowance::issue(&self.network, &self.key, &account, totals.limit());
-            let (deposited, received, refunded) = (totals.deposited, totals.received, totals.refunded);
-            Standing { account, deposited, received, refunded, limit: limit.0, signature, horizon }
+            let Totals { deposited, received, held, refunded, .. } = totals;
+            Standing { account, deposited, received, held, refunded, limit: limit.0, signature, horizon }
         }))
     }
 
@@ -155,7 +164,7 @@ impl Bank {
 /// Returns how many orders or pieces of news the entry had.
 fn replay_entry(ledger: &mut Ledger<Database>, entry: Entry) -> Result<usize, Error> {
     match entry {
-        Entry::Order(order) => (ledger.replay_order(&order)?.map(|()| 1))
+        Entry::Order(order) => (ledger.handle_order(&order)?.map(|()| 1))
             .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted")),
         Entry::News(news) => {
             news.iter().try_for_each(|news| ledger.handle_news(news).map(drop)).map(|()| news.len())

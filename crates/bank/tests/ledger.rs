@@ -1,9 +1,11 @@
 //! The ledger against races, partial overlaps, cancels, liars, repeats and crashes.
 
 use proptest::prelude::*;
-use tallyline_bank::ledger::{Books, Changes, Ledger, Order, Refused, Totals};
+use tallyline_bank::ledger::{Books, Changes, Incoming, Ledger, News, Order, Refused, Totals};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, Receipt};
+use tallyline_protocol::{
+    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, Receipt, Timestamp,
+};
 use tallyline_service::api::archive::Feed;
 
 /// Wallets 0 and 3 are at bank 0.
@@ -125,12 +127,29 @@ fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
     }
     let large = deposit("b", u64::MAX);
     assert_eq!(ledger.handle_order(&large), Ok(Err(Refused::TooLarge(Amount((1 << 63) - 6)))));
-    // One that was accepted before there was a ceiling stands, and may be repeated.
-    assert_eq!([ledger.replay_order(&large), ledger.handle_order(&large)], [Ok(Ok(())); 2]);
     assert_eq!(ledger.handle_order(&deposit("a", 6)), Ok(Err(Refused::Conflict(Amount(5)))));
-    let totals = ledger.into_changes().totals[&key];
-    assert_eq!(totals, Totals { open: true, deposited: 5 + u128::from(u64::MAX), ..Totals::default() });
-    assert_eq!(totals.limit(), Offset(u64::MAX));
+    let totals = &ledger.into_changes().totals[&key];
+    assert_eq!(*totals, Totals { open: true, deposited: 5, ..Totals::default() });
+}
+
+#[test]
+fn no_bank_can_use_up_the_room_for_another_banks_payments() {
+    let (sample, books) = (Sample::new(1, 6), Changes::default());
+    let (to, mut ledger) = (sample.account(PAYEE).key, Ledger::new(&sample.network, BankIndex(0), &books));
+    // Whatever room there is, these fill it to the last point.
+    let flood = [u64::MAX].into_iter().chain((0..64).rev().flat_map(|bits| [1 << bits; 3]));
+    let payments: Vec<_> = flood.map(|amount| (1, amount)).chain([(2, 1_000_000), (0, 7)]).collect();
+    for (number, &(bank, amount)) in (0..).zip(&payments) {
+        let credit = (Timestamp(number), PaymentId([0; 32]));
+        let news = News::Paid(Incoming { credit, from: BankIndex(bank), to, amount: Amount(amount) });
+        assert_eq!([ledger.handle_news(&news), ledger.handle_news(&news)], [Ok(true), Ok(false)]);
+    }
+    for order in [Order::Open(to), Order::Deposit(to, "cash".to_owned(), Amount(1 << 60))] {
+        assert_eq!(ledger.handle_order(&order), Ok(Ok(())));
+    }
+    let totals = &ledger.into_changes().totals[&to];
+    assert_eq!(totals.limit(), Offset((1 << 62) + (1 << 47) + 1_000_007 + (1 << 60)));
+    assert_eq!(totals.received + totals.held, payments.iter().map(|it| u128::from(it.1)).sum());
 }
 
 /// Validator 0 stamps whatever reaches it. The others keep the rule, each in its own order of arrival.

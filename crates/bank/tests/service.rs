@@ -11,10 +11,11 @@ use tallyline_bank::ledger::Order;
 use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Amount, Bundle, Extract, Network, ProofFile, Receipt, ServiceInfo, Timestamp, wire,
+    Allowance, Amount, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt, ServiceInfo, Terms,
+    Timestamp, wire,
 };
 use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::api::bank::{CreditQuery, Deposit, Standing};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
@@ -121,6 +122,11 @@ impl Rig {
         call(self.http.get(self.url(wallet)), PATIENCE).await
     }
 
+    async fn credit(&self, wallet: u64, payment: &Payment) -> Result<Standing, CallError> {
+        let url = format!("{}/credits/{}", self.url(wallet), payment.id(&self.sample.network));
+        call(self.http.get(url).query(&CreditQuery { issued_at: payment.terms.issued_at }), PATIENCE).await
+    }
+
     async fn until(&self, wallet: u64, holds: impl Fn(&Standing) -> bool) -> Standing {
         let started = Instant::now();
         loop {
@@ -150,8 +156,11 @@ impl Rig {
 
     /// Has an archive show a receipt with so many votes. Five confirm.
     fn publish(&self, archive: usize, (payer, payee, offset, amount): (u64, u64, u64, u64), votes: u16) {
-        let bundle =
-            Bundle::new(&self.sample.network, vec![self.sample.payment(payer, payee, offset, amount)]);
+        self.publish_payment(archive, self.sample.payment(payer, payee, offset, amount), votes);
+    }
+
+    fn publish_payment(&self, archive: usize, payment: Payment, votes: u16) {
+        let bundle = Bundle::new(&self.sample.network, vec![payment]);
         let proof = ProofFile::Receipt(Receipt(self.sample.endorsement(&bundle, 0, 0..votes)));
         self.archives[archive].lock().proofs.push(Base64(proof.encode(&self.sample.network)));
     }
@@ -444,17 +453,27 @@ async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror(
 }
 
 #[tokio::test]
-async fn a_bank_replays_a_deposit_that_an_earlier_version_accepted() {
+async fn a_payment_that_would_fill_the_line_is_held_and_later_ones_are_credited() {
     let mut rig = Rig::start().await;
-    rig.stop().await;
-    let order = Order::Deposit(rig.sample.account(0).key, "cash".to_owned(), Amount(u64::MAX));
-    let mut mirror =
-        Log::open(Arc::new(RealDisk::open(&rig.config.mirror).unwrap()), Default::default()).unwrap();
-    mirror.append(&wire::encode(&order), &[]).and_then(|_| mirror.sync()).unwrap();
-    drop(mirror);
+    let (sample, payee) = (rig.sample.clone(), rig.sample.account(0));
+    let allowance = Allowance::issue(&sample.network, &sample.banks[1], &sample.account(1), Offset(u64::MAX));
+    let huge =
+        Terms { allowance, ..sample.terms(1, 0, 0, u64::MAX) }.sign(&sample.network, &sample.wallet(1));
+    let small = sample.payment(2, 0, 0, 30);
+    [huge, small].into_iter().for_each(|payment| rig.publish_payment(0, payment, 5));
+    let before = rig.until(0, |standing| standing.received > 0).await;
+    assert_eq!((before.limit, before.held), (1030, u128::from(u64::MAX)));
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    let standing = rig.standing(0).await.unwrap();
-    assert_eq!((standing.deposited, standing.limit), (1000 + u128::from(u64::MAX), u64::MAX));
+
+    assert_eq!(
+        rig.credit(0, &small).await.unwrap().allowance(&sample.network, &payee).unwrap().limit.0,
+        1030
+    );
+    rig.open(3, TOKEN).await.unwrap();
+    for (wallet, payment) in [(0, huge), (3, small), (0, sample.payment(2, 0, 30, 1))] {
+        assert_eq!(code(rig.credit(wallet, &payment).await), "not_credited");
+    }
+    assert_eq!(rig.standing(0).await.unwrap(), before);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use tallyline_protocol::{Amount, Offset, PublicKey, Range, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
-use crate::ledger::{Books, Changes, Credit, Dispute, Totals};
+use crate::ledger::{Books, Changes, Credit, Dispute, Posting, Totals};
 
 const LAYOUT: Layout = Layout {
     names: &["totals", "deposits", "credits", "disputes", "positions"],
@@ -59,8 +59,8 @@ impl Database {
         for ((account, name), amount) in &changes.deposits {
             batch.insert(DEPOSITS, deposit_key(account, name), wire::encode(amount));
         }
-        for credit in &changes.credits {
-            batch.insert(CREDITS, credit_key(credit), []);
+        for (credit, posting) in &changes.credits {
+            batch.insert(CREDITS, credit_key(credit), wire::encode(posting));
         }
         for ((account, end), dispute) in &changes.disputes {
             match dispute {
@@ -91,8 +91,8 @@ impl Books for Database {
         self.read(DEPOSITS, &deposit_key(account, name))
     }
 
-    fn is_credited(&self, credit: &Credit) -> Result<bool, Error> {
-        Ok(self.0.get(CREDITS, credit_key(credit))?.is_some())
+    fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Error> {
+        self.read(CREDITS, &credit_key(credit))
     }
 
     fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, Error> {

@@ -5,7 +5,7 @@ use tallyline_store::drill::{Snapshot, scratch};
 
 use super::{Database, Position};
 use crate::Error;
-use crate::ledger::{Books, Changes, Credit, Totals};
+use crate::ledger::{Books, Changes, Credit, Posting, Totals};
 
 const ACCOUNT: PublicKey = PublicKey([1; 32]);
 const ARCHIVE: PublicKey = PublicKey([2; 32]);
@@ -17,8 +17,8 @@ fn credit(number: u8) -> Credit {
 
 /// The sum, how many credits are named, and the cursor.
 fn read(books: &Database) -> Result<(u128, usize, Option<String>), Error> {
-    let named: Vec<_> = (1..=CREDITS).map(|it| books.is_credited(&credit(it))).collect::<Result<_, _>>()?;
-    let named = named.into_iter().filter(|&named| named).count();
+    let named: Vec<_> = (1..=CREDITS).map(|it| books.posting(&credit(it))).collect::<Result<_, _>>()?;
+    let named = named.into_iter().flatten().count();
     Ok((books.totals(&ACCOUNT)?.received, named, books.cursor(&ARCHIVE)?))
 }
 
@@ -29,7 +29,7 @@ fn damaged_books_are_refused_or_show_every_credit_once() {
     let books = Database::open(&folder).unwrap();
     for number in 1..=CREDITS {
         let mut changes = Changes::default();
-        changes.credits.insert(credit(number));
+        changes.credits.insert(credit(number), (ACCOUNT, Posting::Credited));
         changes.totals.insert(ACCOUNT, Totals { received: number.into(), ..Totals::default() });
         books.write(&changes, Position { entries: 0, feed: Some((&ARCHIVE, &number.to_string())) }).unwrap();
     }

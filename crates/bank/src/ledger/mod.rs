@@ -7,15 +7,16 @@
 
 mod books;
 mod dispute;
+mod totals;
 
-pub use books::{Books, Changes, Credit, Totals};
+use std::collections::btree_map::Entry;
+
+pub use books::{Books, Changes, Credit};
 pub use dispute::Dispute;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, BankIndex, Endorsement, Network, PublicKey, Range, Stamped};
 use tallyline_service::api::archive::Feed;
-
-/// No deposit takes a limit above this. The line's other half is for credits and refunds, which cannot be refused.
-pub const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
+pub use totals::{Posting, Totals};
 
 /// Something that the bank's operator asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,10 +30,23 @@ pub enum Order {
 /// Something that a verified proof has shown, without the proof. Taking it twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    /// A payment from someone else to this account is confirmed.
-    Paid(PublicKey, Credit, Amount),
+    /// A payment from someone else to one of the bank's accounts is confirmed.
+    Paid(Incoming),
     /// Validators have stamped a cancel, or a rival of a dead payment.
     Stamped(Stamped),
+}
+
+/// As much of a confirmed payment as its payee's bank needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    /// Its name.
+    pub credit: Credit,
+    /// The payer's bank.
+    pub from: BankIndex,
+    /// The payee.
+    pub to: PublicKey,
+    /// How much.
+    pub amount: Amount,
 }
 
 /// Why an order is not carried out. Repeating it cannot help.
@@ -64,16 +78,6 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     /// Carries out an order, unless that was done before.
     pub fn handle_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
-        self.carry_out(order, DEPOSIT_CEILING)
-    }
-
-    /// Carries out an order that was once accepted. No ceiling applies: the sums may differ from what they were then,
-    /// and an earlier version had none.
-    pub fn replay_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
-        self.carry_out(order, u128::MAX)
-    }
-
-    fn carry_out(&mut self, order: &Order, ceiling: u128) -> Result<Result<(), Refused>, B::Error> {
         match order {
             Order::Open(account) if !self.totals(account)?.open => self.totals_mut(account)?.open = true,
             Order::Open(_) => {}
@@ -84,9 +88,9 @@ impl<'a, B: Books> Ledger<'a, B> {
                     Some(made) if made != *amount => return Ok(Err(Refused::Conflict(made))),
                     Some(_) => {}
                     None => {
-                        let room = ceiling.saturating_sub(self.totals(account)?.sum());
-                        if let Some(room) = u64::try_from(room).ok().filter(|&room| room < amount.0) {
-                            return Ok(Err(Refused::TooLarge(Amount(room))));
+                        let room = self.totals(account)?.room_for_deposits();
+                        if room < *amount {
+                            return Ok(Err(Refused::TooLarge(room)));
                         }
                         self.changes.deposits.insert((*account, name.clone()), *amount);
                         self.totals_mut(account)?.deposited += u128::from(amount.0);
@@ -105,7 +109,9 @@ impl<'a, B: Books> Ledger<'a, B> {
             let terms = &payment.terms;
             // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
             let earns = terms.payee.bank == bank && !terms.is_self_payment();
-            earns.then(|| News::Paid(terms.payee.key, (terms.issued_at, confirmation.id()), terms.amount))
+            let (credit, from, to) =
+                ((terms.issued_at, confirmation.id()), terms.payer.bank, terms.payee.key);
+            earns.then_some(News::Paid(Incoming { credit, from, to, amount: terms.amount }))
         });
         let stamps = |endorsement: &Endorsement| {
             let (terms, voters) =
@@ -124,7 +130,7 @@ impl<'a, B: Books> Ledger<'a, B> {
     /// Takes news that a feed once brought, and says whether the books lacked it.
     pub fn handle_news(&mut self, news: &News) -> Result<bool, B::Error> {
         match news {
-            News::Paid(account, credit, amount) => self.credit(account, *credit, *amount),
+            News::Paid(incoming) => self.receive(incoming),
             News::Stamped(stamped) => self.refund(stamped),
         }
     }
@@ -134,12 +140,13 @@ impl<'a, B: Books> Ledger<'a, B> {
         self.changes
     }
 
-    fn credit(&mut self, account: &PublicKey, credit: Credit, amount: Amount) -> Result<bool, B::Error> {
-        let is_new = !self.books.is_credited(&credit)? && self.changes.credits.insert(credit);
-        if is_new {
-            self.totals_mut(account)?.received += u128::from(amount.0);
+    fn receive(&mut self, &Incoming { credit, from, to, amount }: &Incoming) -> Result<bool, B::Error> {
+        if self.changes.credits.contains_key(&credit) || self.books.posting(&credit)?.is_some() {
+            return Ok(false);
         }
-        Ok(is_new)
+        let posting = self.totals_mut(&to)?.receive(from, amount);
+        self.changes.credits.insert(credit, (to, posting));
+        Ok(true)
     }
 
     fn refund(&mut self, stamped: &Stamped) -> Result<bool, B::Error> {
@@ -165,11 +172,16 @@ impl<'a, B: Books> Ledger<'a, B> {
     }
 
     fn totals(&self, account: &PublicKey) -> Result<Totals, B::Error> {
-        self.changes.totals.get(account).map_or_else(|| self.books.totals(account), |totals| Ok(*totals))
+        self.changes
+            .totals
+            .get(account)
+            .map_or_else(|| self.books.totals(account), |totals| Ok(totals.clone()))
     }
 
     fn totals_mut(&mut self, account: &PublicKey) -> Result<&mut Totals, B::Error> {
-        let totals = self.totals(account)?;
-        Ok(self.changes.totals.entry(*account).or_insert(totals))
+        Ok(match self.changes.totals.entry(*account) {
+            Entry::Occupied(changed) => changed.into_mut(),
+            Entry::Vacant(unchanged) => unchanged.insert(self.books.totals(account)?),
+        })
     }
 }

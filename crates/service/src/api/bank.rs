@@ -3,6 +3,7 @@
 //! | Route | Who | Answer |
 //! |---|---|---|
 //! | `GET /v1/accounts/{account}` | anyone | [`Standing`]; 404 `unknown_account`; 503 `catching_up` |
+//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`Standing`], if that payment is in its limit; 404 `not_credited` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`Standing`] |
 //! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`Standing`]; 409 `deposit_conflict`, `deposit_too_large` |
 //!
@@ -10,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature, Timestamp};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::text;
 
@@ -24,16 +25,21 @@ pub struct Standing {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub deposited: u128,
-    /// The sum of the confirmed payments to it from others.
+    /// The sum of the confirmed payments to it from others that have been credited.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub received: u128,
+    /// The sum of the confirmed payments to it that were too large for what is left of its line. The bank owes them to
+    /// the account's holder, and they are not in `received` or the limit.
+    #[serde(default, with = "text")]
+    #[schema(value_type = String)]
+    pub held: u128,
     /// The points of its line that were claimed but can never reach anyone else.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub refunded: u128,
-    /// The allowance's limit: the sum of those three, or the end of the line. It is not a balance, because
-    /// spending does not lower it.
+    /// The allowance's limit: the sum of `deposited`, `received` and `refunded`, or the end of the line. It is not a
+    /// balance, because spending does not lower it.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub limit: u64,
@@ -45,6 +51,15 @@ pub struct Standing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
+}
+
+/// The rest of a payment's name, beside its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CreditQuery {
+    /// The payment's `issued_at`.
+    #[param(value_type = u64, maximum = 18446744073709551615u64)]
+    pub issued_at: Timestamp,
 }
 
 /// Money that the bank has taken in for an account.

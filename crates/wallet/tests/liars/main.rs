@@ -83,6 +83,7 @@ async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
         account,
         deposited: limit.into(),
         received: 0,
+        held: 0,
         refunded: 0,
         limit,
         signature,

@@ -1,0 +1,71 @@
+//! One account's sums, and how they share its line.
+//!
+//! A line has 2⁶⁴ points, and a limit that has reached its end can never rise again. Other banks choose the amounts
+//! that they pay, so none of them may be able to bring that about. Credits have a quarter of the line in common, and
+//! beyond that each paying bank has a reserve that no other can use up. A payment that fits in neither is *held*: the
+//! bank owes it to its customer, and the limit does not show it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Amount, BankIndex, Offset};
+
+/// No deposit takes a limit above this.
+const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
+const COMMON_CREDITS: u128 = 1 << 62;
+/// A network has at most 2¹⁴ banks, so the reserves come to an eighth of the line. The last eighth is for refunds.
+const RESERVE: u64 = 1 << 47;
+
+/// All that one account has been given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Whether the operator has opened it. Until then it gets no allowance.
+    pub open: bool,
+    /// Deposits.
+    pub deposited: u128,
+    /// Confirmed payments from others that have been credited.
+    pub received: u128,
+    /// Confirmed payments from others for which the line had no room.
+    pub held: u128,
+    /// Refunded points.
+    pub refunded: u128,
+    /// How much of its reserve each paying bank has used. It is empty unless someone has paid absurd sums.
+    pub reserves: BTreeMap<BankIndex, u64>,
+}
+
+/// What was done with a confirmed payment to one of the bank's accounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Posting {
+    /// It raised the limit.
+    Credited,
+    /// The line had no room for it.
+    Held,
+}
+
+impl Totals {
+    /// The limit of its allowance. Only the account's own cancels can take it to the end of the line.
+    pub fn limit(&self) -> Offset {
+        Offset(u64::try_from(self.sum()).unwrap_or(u64::MAX))
+    }
+
+    pub(super) fn room_for_deposits(&self) -> Amount {
+        Amount(DEPOSIT_CEILING.saturating_sub(self.sum()) as u64)
+    }
+
+    pub(super) fn receive(&mut self, from: BankIndex, Amount(amount): Amount) -> Posting {
+        let in_reserves: u128 = self.reserves.values().copied().map(u128::from).sum();
+        if self.received - in_reserves + u128::from(amount) > COMMON_CREDITS {
+            if amount > RESERVE - self.reserves.get(&from).unwrap_or(&0) {
+                self.held += u128::from(amount);
+                return Posting::Held;
+            }
+            *self.reserves.entry(from).or_default() += amount;
+        }
+        self.received += u128::from(amount);
+        Posting::Credited
+    }
+
+    fn sum(&self) -> u128 {
+        self.deposited + self.received + self.refunded
+    }
+}
