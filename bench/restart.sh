@@ -47,7 +47,7 @@ time_start() {
     [ "$case" = empty ] || copy_log validator-0
     cat "$dir"/data/*/*.log >/dev/null
     "$programs/tallyline" witness --config "$dir/config/witness-0.toml" >"$dir/witness.out" 2>&1 &
-    await witness $! "witness is ready"
+    await witness $! "witness is listening"
     if [ "$case" = cold ]; then
         for file in "$dir"/data/validator-0/*.log; do dd if="$file" iflag=nocache count=0 status=none; done
     fi

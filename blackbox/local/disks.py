@@ -122,7 +122,7 @@ class Damage:
             file.write(bytes([self.bytes[20] ^ 1]))
 
     def is_mended(self) -> bool:
-        return any(self.bytes in file.read_bytes() for file in Path(self.node.data).glob("*.log"))
+        return any(self.bytes in file.read_bytes() for file in Path(self.node.data).glob("*.log*"))
 
 
 def _read_until(rig: Rig, validator: Node, condition) -> bool:

@@ -94,7 +94,7 @@ fn entries_of_an_earlier_version() -> Vec<Entry> {
 }
 
 fn write_witness_link() {
-    let extent = Extent { first: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
+    let extent = Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
     let requests =
         vec![hello, ToWitness::Refill(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];

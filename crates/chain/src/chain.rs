@@ -2,31 +2,48 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{Network, SealHash, Sequence, Timestamp, ValidatorIndex, wire};
-use tallyline_store::{Disk, Log, Options, Pruner};
+use tallyline_protocol::{Network, SealHash, Sequence, Timestamp, ValidatorIndex};
+use tallyline_store::{Disk, Log, Options};
 
-use crate::{Entry, Error, Extent, History};
+use crate::patches::Patches;
+use crate::{Entry, Error, Extent, Head, History, MAX_UNSIGNED, Pruner, Scrubber, owner};
 
 /// One copy of a validator's log, open for writing.
 pub struct Chain {
     log: Log,
     history: History,
-    /// The newest entry's hash and timestamp, which the next must build on.
-    tip: Option<(SealHash, Timestamp)>,
+    scrubber: Arc<Scrubber>,
+    tip: Option<Tip>,
+}
+
+/// The newest entry, which the next must build on.
+#[derive(Clone, Copy)]
+struct Tip {
+    hash: SealHash,
+    timestamp: Timestamp,
+    replay_from: Sequence,
 }
 
 impl Chain {
-    /// Opens a copy, which may be empty. A torn last write is dropped.
+    /// Opens a copy, which may be empty, unless the folder is another's. A torn last write is dropped.
     pub fn open(
         disk: Arc<dyn Disk>,
         options: Options,
         network: Arc<Network>,
         validator: ValidatorIndex,
     ) -> Result<Self, Error> {
-        let log = Log::open(disk, options)?;
-        let history = History { reader: log.reader(), network, validator };
-        let mut chain = Self { log, history, tip: None };
-        chain.find_tip()?;
+        owner::claim(&*disk, &network, validator)?;
+        let log = Log::open_past_damage(disk.clone(), options)?;
+        let patches = Arc::new(Patches::open(disk, options)?);
+        let history = History { reader: log.reader(), patches, network, validator };
+        let mut chain = Self { log, scrubber: Arc::new(Scrubber::new(history.clone())), history, tip: None };
+        match chain.find_tip() {
+            // A refill was cut short before its first entry.
+            Err(error) if error.damaged().is_some() && chain.log.next() < chain.log.owed() => {
+                chain.reset(chain.history.first())?;
+            }
+            found => found?,
+        }
         Ok(chain)
     }
 
@@ -41,9 +58,13 @@ impl Chain {
 
     /// What the copy holds, synced or not.
     pub fn extent(&self) -> Extent {
+        let (first, next) = (Sequence(self.log.first()), Sequence(self.log.next()));
+        // A later comparison may drop a tail, and must find an entry before it.
+        let compared = Sequence(next.0.saturating_sub(MAX_UNSIGNED + 1));
         Extent {
-            first: Sequence(self.log.first()),
-            next: Sequence(self.log.next()),
+            first,
+            needed: self.tip.map_or(first, |tip| tip.replay_from.min(compared).max(first)),
+            next,
             owed: Sequence(self.log.owed()),
             term: self.log.term(),
         }
@@ -56,7 +77,20 @@ impl Chain {
 
     /// A handle for dropping old entries.
     pub fn pruner(&self) -> Pruner {
-        self.log.pruner()
+        Pruner { log: self.log.pruner(), history: self.history.clone() }
+    }
+
+    /// A handle for finding and mending damage.
+    pub fn scrubber(&self) -> &Arc<Scrubber> {
+        &self.scrubber
+    }
+
+    /// The hash of a synced seal, unless it is pruned or damaged. The newest seal's is always known.
+    pub fn hash(&self, sequence: Sequence) -> Result<Option<SealHash>, Error> {
+        if sequence.next().0 == self.log.next() {
+            return Ok(self.tip.map(|tip| tip.hash));
+        }
+        Ok(self.history.head_if_whole(sequence)?.map(|head| head.header.hash(&self.history.network)))
     }
 
     /// The room left on the disk.
@@ -70,12 +104,12 @@ impl Chain {
         if header.validator != self.history.validator || !entry.is_well_formed() {
             return Err(Error::Foreign(header.sequence));
         }
-        let follows = |(hash, timestamp)| header.previous == hash && header.timestamp >= timestamp;
+        let follows = |tip: Tip| header.previous == tip.hash && header.timestamp >= tip.timestamp;
         if header.sequence.0 != self.log.next() || !self.tip.is_none_or(follows) {
             return Err(Error::Unlinked(header.sequence));
         }
-        self.log.append(&wire::encode(&entry.head), &[&entry.payload])?;
-        self.tip = Some((header.hash(&self.history.network), header.timestamp));
+        entry.append_to(&mut self.log)?;
+        self.tip = Some(self.tip_at(&entry.head));
         Ok(())
     }
 
@@ -86,6 +120,7 @@ impl Chain {
 
     /// Drops the entries from `next` on. The caller answers for none of them having been signed.
     pub fn truncate(&mut self, next: Sequence) -> Result<(), Error> {
+        self.history.patches.discard_from(next)?;
         self.log.truncate(next.0)?;
         self.find_tip()
     }
@@ -95,23 +130,34 @@ impl Chain {
         Ok(self.log.enter_term(term)?)
     }
 
-    /// Gets ready to be refilled from the longer copy `source`.
+    /// Gets ready to be refilled from the longer copy `source`. A copy that ends before all that is needed starts
+    /// afresh there. The entries before that read as damaged until the scrubber has fetched them.
     pub fn prepare_refill(&mut self, source: Extent) -> Result<(), Error> {
         // Noted first: a crash part-way must not leave a prefix that passes for the whole log.
         self.log.owe(source.next.0)?;
-        if self.extent().reach() <= source.first {
-            // The source has pruned whatever would join the two.
-            self.log.reset(source.first.0)?;
-            self.tip = None;
+        if self.extent().reach() <= source.needed {
+            self.reset(source.first)?;
+            self.log.skip_to(source.needed.0)?;
         }
         Ok(())
     }
 
+    fn reset(&mut self, first: Sequence) -> Result<(), Error> {
+        self.history.patches.discard_from(Sequence(0))?;
+        self.tip = None;
+        Ok(self.log.reset(first.0)?)
+    }
+
     fn find_tip(&mut self) -> Result<(), Error> {
-        self.tip = self
-            .history
-            .newest()?
-            .map(|head| (head.header.hash(&self.history.network), head.header.timestamp));
+        self.tip = self.history.newest()?.map(|head| self.tip_at(&head));
         Ok(())
+    }
+
+    fn tip_at(&self, Head { header, replay_from, .. }: &Head) -> Tip {
+        Tip {
+            hash: header.hash(&self.history.network),
+            timestamp: header.timestamp,
+            replay_from: *replay_from,
+        }
     }
 }

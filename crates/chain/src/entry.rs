@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex,
+    Body, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex, wire,
 };
+use tallyline_store::Log;
 
 /// How much of an entry's payload one bundle takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +73,10 @@ impl Entry {
     /// The entry's place in the log.
     pub fn sequence(&self) -> Sequence {
         self.head.header.sequence
+    }
+
+    pub(crate) fn append_to(&self, log: &mut Log) -> tallyline_store::Result<u64> {
+        log.append(&wire::encode(&self.head), &[&self.payload])
     }
 
     /// Whether the spans fit the stamps and the payload, which the methods below rely on.

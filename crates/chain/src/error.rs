@@ -14,6 +14,18 @@ pub enum Error {
     Unlinked(Sequence),
     #[error("the data folder already holds a log")]
     Exists,
+    #[error(
+        "the data folder belongs to {found}, and this is {ours}; check `data` and `network` in the config"
+    )]
+    OtherOwner { found: String, ours: String },
+    #[error("the data folder holds a log but no `.owner` file to say whose; start on an empty folder")]
+    NoOwner,
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Store(error.into())
+    }
 }
 
 impl Error {

@@ -1,14 +1,17 @@
 //! Reading a copy while it is being written.
 
-use crate::Error;
-use crate::entry::{Entry, Head};
+use std::ops::Range;
 use std::sync::Arc;
+
 use tallyline_protocol::{Network, SealHash, Sequence, Timestamp, ValidatorIndex, wire};
-use tallyline_store::LogReader;
+use tallyline_store::{self as store, LogReader};
+
+use crate::patches::Patches;
+use crate::{Entry, Error, Head};
 
 /// Enough in one read to keep a link busy during a refill.
 const RUN_BYTES: usize = 8 << 20;
-const RUN_ENTRIES: usize = 4096;
+pub(crate) const RUN_ENTRIES: usize = 4096;
 /// About what a stamp adds to its entry's head.
 const STAMP_BYTES: usize = 192;
 
@@ -16,8 +19,23 @@ const STAMP_BYTES: usize = 192;
 #[derive(Clone)]
 pub struct History {
     pub(crate) reader: LogReader,
+    pub(crate) patches: Arc<Patches>,
     pub(crate) network: Arc<Network>,
     pub(crate) validator: ValidatorIndex,
+}
+
+/// Drops a copy's oldest entries from any thread.
+pub struct Pruner {
+    pub(crate) log: store::Pruner,
+    pub(crate) history: History,
+}
+
+impl Pruner {
+    /// Drops the files whose entries are all below `before`.
+    pub fn prune(&self, before: u64) -> Result<(), Error> {
+        self.log.prune(before)?;
+        Ok(self.history.patches.prune(self.history.first())?)
+    }
 }
 
 impl History {
@@ -44,7 +62,15 @@ impl History {
 
     /// One head, read without its payload.
     pub fn head(&self, sequence: Sequence) -> Result<Head, Error> {
-        self.decode(sequence, &self.reader.head(sequence.0)?)
+        self.decode(sequence, &self.read(sequence, LogReader::head)?)
+    }
+
+    /// One head, unless it is pruned or damaged.
+    pub fn head_if_whole(&self, sequence: Sequence) -> Result<Option<Head>, Error> {
+        match self.head(sequence) {
+            Err(error) if error.is_pruned() || error.damaged().is_some() => Ok(None),
+            head => head.map(Some),
+        }
     }
 
     /// The hash of one seal.
@@ -54,21 +80,19 @@ impl History {
 
     /// One entry.
     pub fn entry(&self, sequence: Sequence) -> Result<Entry, Error> {
-        let record = self.reader.read(sequence.0)?;
+        let record = self.read(sequence, LogReader::read)?;
         let entry = Entry { head: self.decode(sequence, &record.head)?, payload: record.payload };
         if entry.is_well_formed() { Ok(entry) } else { Err(Error::Foreign(sequence)) }
     }
 
-    /// Writes the other copy's entry over a damaged one. It fails unless that is the entry that was there.
-    pub fn mend(&self, entry: &Entry) -> Result<(), Error> {
-        Ok(self.reader.mend(entry.sequence().0, &wire::encode(&entry.head), &entry.payload)?)
-    }
-
-    /// A few megabytes of consecutive entries, starting at `from`.
-    pub fn run(&self, from: Sequence) -> Result<Vec<Entry>, Error> {
+    /// A few megabytes of consecutive entries from the start of `wanted`. It fails only if the first is damaged.
+    pub fn run(&self, wanted: Range<Sequence>) -> Result<Vec<Entry>, Error> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for sequence in (from.0..self.next().0).take(RUN_ENTRIES) {
-            let entry = self.entry(Sequence(sequence))?;
+        for sequence in (wanted.start.0..wanted.end.min(self.next()).0).take(RUN_ENTRIES) {
+            let entry = match self.entry(Sequence(sequence)) {
+                Err(error) if error.damaged().is_some() && !entries.is_empty() => break,
+                entry => entry?,
+            };
             bytes += entry.payload.len() + STAMP_BYTES * entry.head.stamps.len();
             entries.push(entry);
             if bytes >= RUN_BYTES {
@@ -78,18 +102,71 @@ impl History {
         Ok(entries)
     }
 
-    /// The last entry below `end` that was made before `time`, or the oldest retained if there is none.
+    /// The last entry below `end` that was made before `time`, or the oldest retained if there is none. Damage
+    /// can make the answer earlier, but never later.
     pub fn last_before(&self, time: Timestamp, end: Sequence) -> Result<Sequence, Error> {
         let (mut low, mut high) = (self.first().0, end.min(self.next()).0);
         while low + 1 < high {
             let middle = low.midpoint(high);
-            match self.head(Sequence(middle)) {
-                Ok(head) if head.header.timestamp >= time => high = middle,
-                Ok(_) | Err(Error::Store(tallyline_store::Error::Pruned { .. })) => low = middle,
-                Err(error) => return Err(error),
+            match self.first_whole_probe(middle..high)? {
+                Some(head) if head.header.timestamp < time => low = head.header.sequence.0,
+                _ => high = middle,
             }
         }
         Ok(Sequence(low).max(self.first()))
+    }
+
+    /// Whether a retained entry does not read back.
+    pub fn is_damaged(&self, sequence: Sequence) -> Result<bool, Error> {
+        match self.entry(sequence) {
+            Err(error) if error.damaged().is_some() => Ok(true),
+            Ok(_) | Err(Error::Store(store::Error::Pruned { .. } | store::Error::NotYet { .. })) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Saves those of `copies` that are damaged here. It fails if one does not fit the seals on either side of it.
+    pub(crate) fn patch(&self, copies: &[Entry]) -> Result<usize, Error> {
+        let mut wanted = Vec::new();
+        for entry in copies {
+            if self.is_damaged(entry.sequence())? {
+                self.check_fits(entry)?;
+                wanted.push(entry);
+            }
+        }
+        self.patches.add(&wanted)?;
+        Ok(wanted.len())
+    }
+
+    fn check_fits(&self, entry: &Entry) -> Result<(), Error> {
+        let (header, hash) = (&entry.head.header, |head: &Head| head.header.hash(&self.network));
+        let whole = |sequence: Option<u64>| match sequence.map(Sequence).filter(|&it| it < self.next()) {
+            Some(sequence) => self.head_if_whole(sequence),
+            None => Ok(None),
+        };
+        let fits = header.validator == self.validator
+            && entry.is_well_formed()
+            && whole(header.sequence.0.checked_sub(1))?.is_none_or(|before| hash(&before) == header.previous)
+            && whole(header.sequence.0.checked_add(1))?
+                .is_none_or(|after| after.header.previous == hash(&entry.head));
+        if fits { Ok(()) } else { Err(Error::Unlinked(header.sequence)) }
+    }
+
+    /// The head at the start of `within`, or else a later one, found in steps that double.
+    fn first_whole_probe(&self, within: Range<u64>) -> Result<Option<Head>, Error> {
+        let probes = (0..u64::BITS).map(|doublings| within.start.saturating_add((1 << doublings) - 1));
+        let mut heads = probes.take_while(|probe| within.contains(probe)).map(Sequence);
+        heads.find_map(|sequence| self.head_if_whole(sequence).transpose()).transpose()
+    }
+
+    fn read<T>(&self, sequence: Sequence, read: fn(&LogReader, u64) -> store::Result<T>) -> store::Result<T> {
+        match read(&self.reader, sequence.0) {
+            Err(damaged @ store::Error::Corrupt { .. }) => {
+                let patch = self.patches.place_of(sequence).map(|place| read(&self.patches.reader, place));
+                patch.and_then(Result::ok).ok_or(damaged)
+            }
+            outcome => outcome,
+        }
     }
 
     fn decode(&self, sequence: Sequence, bytes: &[u8]) -> Result<Head, Error> {

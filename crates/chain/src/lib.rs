@@ -10,10 +10,14 @@ mod error;
 mod extent;
 mod history;
 mod message;
+mod owner;
+mod patches;
+mod scrubber;
 
 pub use chain::Chain;
 pub use entry::{Entry, Head, Span};
 pub use error::Error;
 pub use extent::Extent;
-pub use history::History;
+pub use history::{History, Pruner};
 pub use message::{FromWitness, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness, WitnessStatus};
+pub use scrubber::Scrubber;

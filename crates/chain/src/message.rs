@@ -1,5 +1,7 @@
 //! The link between a validator and its witness. Each request gets one reply, in order.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{NetworkId, SealHash, Sequence, Timestamp};
 
@@ -28,7 +30,7 @@ pub enum ToWitness {
     Refill(Extent),
     /// Asks the witness to save consecutive entries.
     Append(Vec<Entry>),
-    /// Allows the witness to drop the entries before this.
+    /// Allows the witness to drop the entries before this. It may answer with [`FromWitness::Damaged`].
     Prune(Sequence),
     /// Says that the copies are equal, and asks the witness to enter this term. The validator does so second.
     Agree(u64),
@@ -39,8 +41,10 @@ pub enum ToWitness {
         /// The validator's term.
         term: u64,
     },
-    /// Asks for a [`FromWitness::Copy`] of an entry that is damaged on the validator's disk.
-    Copy(Sequence),
+    /// Asks for a [`FromWitness::Copy`] of entries that are damaged on the validator's disk.
+    Copy(Range<Sequence>),
+    /// Entries that the witness said were damaged on its disk.
+    Mend(Vec<Entry>),
 }
 
 /// What every acknowledgement says about the witness.
@@ -59,7 +63,7 @@ pub enum FromWitness {
     Holds {
         /// Its log's extent.
         extent: Extent,
-        /// Its hashes of the last few entries that both logs reach, ascending.
+        /// Its hashes of the last few entries that both logs reach, ascending, but for any that are damaged.
         hashes: Vec<(Sequence, SealHash)>,
         /// How it is.
         status: WitnessStatus,
@@ -79,6 +83,10 @@ pub enum FromWitness {
     OutOfStep,
     /// The witness serves another network.
     WrongNetwork,
-    /// The entry asked for, if the witness can read it.
-    Copy(Option<Entry>),
+    /// The first of the entries asked for, as far as the witness can read them.
+    Copy(Vec<Entry>),
+    /// These entries are damaged on the witness's disk, or it has not had them since it was refilled.
+    Damaged(Range<Sequence>),
+    /// The witness cannot read this entry, which a refill needs.
+    Unreadable(Sequence),
 }

@@ -114,6 +114,7 @@ impl Catalog {
     }
 
     pub fn roll(&mut self, fresh: Arc<Segment>) {
+        self.synced = fresh.id.first;
         let full = std::mem::replace(&mut self.last, fresh);
         self.closed.push_back(Closed { id: full.id, bytes: full.end() });
         self.remember(full);

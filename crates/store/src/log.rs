@@ -10,7 +10,7 @@ use crate::catalog::{Catalog, Shared};
 use crate::mark::Mark;
 use crate::name::SegmentId;
 use crate::record::Header;
-use crate::recovery::recover;
+use crate::recovery::{Recovered, recover};
 use crate::segment::{MAX_RECORDS, Segment};
 use crate::{Disk, Error, LogReader, Pruner, Result};
 
@@ -47,7 +47,16 @@ impl Log {
     /// Opens the log in a folder, drops a torn tail and makes the rest durable. An empty folder gives an
     /// empty log that starts at 0. Files that are not the log's are left alone.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let recovered = recover(&*disk)?;
+        Self::recovered(recover(&*disk, Segment::open)?, disk, options)
+    }
+
+    /// [`open`](Self::open), for a log that can be mended from elsewhere. A damaged header in the last file then costs
+    /// only its own record, and not those after it, unless it was among the last to be synced.
+    pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        Self::recovered(recover(&*disk, Segment::open_past_damage)?, disk, options)
+    }
+
+    fn recovered(recovered: Recovered, disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         let last = recovered.catalog.last.clone();
         Ok(Self {
             shared: Arc::new(Shared::new(disk, recovered.catalog)),
@@ -107,7 +116,7 @@ impl Log {
         let mut header = Header::new(self.next(), self.synced, self.link, head, payload)?;
         self.change(|log| {
             if log.last_is_full() {
-                log.roll()?;
+                log.roll(log.next())?;
                 header.link = log.link;
             }
             let epoch = log.last.id.epoch;
@@ -151,7 +160,7 @@ impl Log {
             while let Some(previous) = closed.pop_back_if(|_| next < last.id.first) {
                 log.shared.disk.remove(&last.id.name())?;
                 log.shared.disk.sync()?;
-                last = Arc::new(Segment::open(&*log.shared.disk, previous.id)?);
+                last = Arc::new(Segment::open_past_damage(&*log.shared.disk, previous.id)?);
             }
             if last.next() < next.min(log.next()) {
                 return Err(Error::Corrupt { number: last.next() });
@@ -176,6 +185,11 @@ impl Log {
             }
             Ok(())
         })
+    }
+
+    /// Durably goes on at record `next`. Those that it passes over read as damaged.
+    pub fn skip_to(&mut self, next: u64) -> Result<()> {
+        self.change(|log| if log.next() < next { log.roll(next) } else { Ok(()) })
     }
 
     /// Durably notes that this log is being refilled, and is not whole until it reaches `next`. The note
@@ -205,13 +219,13 @@ impl Log {
         records == MAX_RECORDS || (records > 0 && self.last.end() >= self.options.segment_bytes)
     }
 
-    fn roll(&mut self) -> Result<()> {
+    fn roll(&mut self, first: u64) -> Result<()> {
         self.sync()?;
         // Gives back any room that the disk had set aside past the end.
         self.last.file.truncate(self.last.end())?;
-        let id = SegmentId { first: self.next(), ..self.last.id };
+        let id = SegmentId { first, ..self.last.id };
         self.last = Arc::new(Segment::create(&*self.shared.disk, id)?);
-        self.link = 0;
+        (self.link, self.synced) = (0, first);
         self.shared.catalog.lock().roll(self.last.clone());
         Ok(())
     }

@@ -35,26 +35,13 @@ impl LogReader {
         self.segment_of(number)?.read(number)
     }
 
-    /// Durably writes a record's contents over a damaged copy of them. The record's header must be whole and agree
-    /// with them, so this can change nothing that was saved, and a crash part-way leaves it no worse.
-    pub fn mend(&self, number: u64, head: &[u8], payload: &[u8]) -> Result<()> {
-        let _numbering = self.0.numbering.read();
-        let segment = self.segment_of(number)?;
-        let offset = segment.place_for(number, head, payload)?;
-        // A failed sync here may have used up the only report of a failure in the writer's own pages.
-        self.0.change(|| {
-            segment.file.write_at(offset, &[head, payload].concat())?;
-            Ok(segment.file.sync()?)
-        })
-    }
-
     fn segment_of(&self, number: u64) -> Result<Arc<Segment>> {
         self.0.check_not_poisoned()?;
         let id = match self.0.catalog.lock().locate(number)? {
             Location::Indexed(segment) => return Ok(segment),
             Location::OnDisk(id) => id,
         };
-        let opened = Segment::open(&*self.0.disk, id);
+        let opened = Segment::open_past_damage(&*self.0.disk, id);
         let mut catalog = self.0.catalog.lock();
         // The segment may have been pruned meanwhile, which is no fault of the disk's.
         catalog.locate(number)?;

@@ -92,6 +92,11 @@ impl Header {
         out.put_u32_le(self.checksum(epoch));
     }
 
+    /// The record that these bytes would be the header of.
+    pub fn claimed_number(bytes: &[u8; HEADER_BYTES]) -> u64 {
+        (&bytes[..]).get_u64_le()
+    }
+
     /// The header of record `number`, if that is what these bytes are.
     pub fn decode(bytes: &[u8; HEADER_BYTES], epoch: u64, number: u64) -> Option<Self> {
         let mut bytes = &bytes[..];

@@ -4,6 +4,9 @@
 //! header says which records were already durable when it was written. Those are kept unread: if one
 //! has rotted since, reading it says so, where dropping it would quietly forget a promise. The rest
 //! are checked, and the log ends at the first that is not whole.
+//!
+//! A damaged header hides the records after it. A log with a second copy searches past it, and a later header then says
+//! whether it was durable. One without a second copy must note its length, and is told that it is short.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,14 +24,17 @@ pub(crate) struct Recovered {
 }
 
 /// Everything that this returns is durable.
-pub(crate) fn recover(disk: &dyn Disk) -> Result<Recovered> {
+pub(crate) fn recover(
+    disk: &dyn Disk,
+    open: fn(&dyn Disk, SegmentId) -> Result<Segment>,
+) -> Result<Recovered> {
     // After `kill -9` the folder may show names that a power loss would still take back.
     disk.sync()?;
     let names = disk.list()?;
     let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
     ids.sort_unstable();
     let last = match ids.pop() {
-        Some(id) => Segment::open(disk, id)?,
+        Some(id) => open(disk, id)?,
         None => Segment::create(disk, SegmentId::default())?,
     };
     drop_torn_tail(&last)?;
@@ -64,5 +70,7 @@ fn drop_torn_tail(last: &Segment) -> Result<()> {
     while next < last.next() && last.rewrite_if_whole(next)? {
         next += 1;
     }
+    // Cutting just behind a damaged header would drop the only sign that it is not a torn one.
+    last.link_before(next)?;
     last.cut(next)
 }

@@ -14,6 +14,9 @@ use crate::{Disk, Error, File, Record, Result};
 /// Bounds a segment's index, and the time to build it, when its records are all heartbeats.
 pub(crate) const MAX_RECORDS: u64 = 1 << 16;
 
+/// How much of a file is read at once in a search for a header.
+const SEARCH_BYTES: usize = 1 << 20;
+
 pub(crate) struct Segment {
     pub id: SegmentId,
     pub file: Arc<dyn File>,
@@ -31,19 +34,57 @@ impl Segment {
 
     /// Opens a segment and indexes it as far as its headers chain, reading no head or payload.
     pub fn open(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
-        let file = disk.open(&id.name())?;
-        let len = file.len()?;
-        let (mut edges, mut offset, mut link) = (vec![0], 0, 0);
-        for number in id.first..id.first.saturating_add(MAX_RECORDS) {
-            let header = read_header(&*file, offset, id.epoch, number)?;
-            let Some(header) = header.filter(|h| h.link == link && offset + h.record_bytes() <= len) else {
+        let segment = Self { id, file: disk.open(&id.name())?, edges: RwLock::new(vec![0]) };
+        segment.index_from(0)?;
+        Ok(segment)
+    }
+
+    /// Like [`Self::open`], but a damaged header costs only its own record, which is indexed and does not read back.
+    pub fn open_past_damage(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
+        let segment = Self::open(disk, id)?;
+        while let Some((offset, header)) = segment.find_later_header()? {
+            segment.edges.write().resize((header.number - id.first) as usize + 1, offset);
+            segment.index_from(header.link)?;
+        }
+        Ok(segment)
+    }
+
+    fn index_from(&self, mut link: u32) -> Result<()> {
+        let len = self.file.len()?;
+        for number in self.next()..self.id.first.saturating_add(MAX_RECORDS) {
+            let header = read_header(&*self.file, self.end(), self.id.epoch, number)?;
+            let Some(header) = header.filter(|h| h.link == link && self.end() + h.record_bytes() <= len)
+            else {
                 break;
             };
-            offset += header.record_bytes();
-            link = header.checksum(id.epoch);
-            edges.push(offset);
+            link = header.checksum(self.id.epoch);
+            self.push(header.record_bytes());
         }
-        Ok(Self { id, file, edges: RwLock::new(edges) })
+        Ok(())
+    }
+
+    /// If the index ends at a header that is damaged, searches the rest of the file for that of a later record.
+    fn find_later_header(&self) -> Result<Option<(u64, Header)>> {
+        let (start, len, next) = (self.end(), self.file.len()?, self.next());
+        if read_header(&*self.file, start, self.id.epoch, next)?.is_some() {
+            return Ok(None);
+        }
+        for from in (start..len).step_by(SEARCH_BYTES) {
+            let mut bytes = vec![0; (len - from).min((SEARCH_BYTES + HEADER_BYTES - 1) as u64) as usize];
+            self.file.read_at(from, &mut bytes)?;
+            let found = (from..).zip(bytes.array_windows()).find_map(|(offset, bytes)| {
+                let number = Header::claimed_number(bytes);
+                let skipped = number.checked_sub(next)?;
+                let fits = (1..=(offset - start) / HEADER_BYTES as u64).contains(&skipped)
+                    && number - self.id.first < MAX_RECORDS;
+                let header = fits.then(|| Header::decode(bytes, self.id.epoch, number))??;
+                (offset + header.record_bytes() <= len).then_some((offset, header))
+            });
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
     }
 
     /// The number after the last indexed record.
@@ -71,7 +112,12 @@ impl Segment {
 
     /// What the next record's header must link to.
     pub fn link(&self) -> Result<u32> {
-        Ok(self.last_header()?.map_or(0, |header| header.checksum(self.id.epoch)))
+        self.link_before(self.next())
+    }
+
+    pub fn link_before(&self, next: u64) -> Result<u32> {
+        let Some(number) = (self.id.first..next).next_back() else { return Ok(0) };
+        Ok(self.header(number)?.checksum(self.id.epoch))
     }
 
     pub fn last_header(&self) -> Result<Option<Header>> {

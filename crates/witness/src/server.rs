@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_chain::{Chain, MAX_FRAME_BYTES};
+use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES};
 use tallyline_link::{Guests, Link, Listener, Receiver, Sender};
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, PublicKey};
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
@@ -30,14 +30,12 @@ pub enum Error {
 
 /// Starts the copy of a log that has never been signed. A lost copy is refilled by the validator instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
-    Ok(open(config, load_network(&config.network)?)?.create()?)
+    Ok(open(config, identify(config)?.0)?.create()?)
 }
 
 /// Serves the validator until `shutdown`, or until the disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let network = load_network(&config.network)?;
-    let unknown = || ConfigError::new(&config.network, format!("it has no validator {}", config.validator));
-    let validator_key = network.validator(config.validator).ok_or_else(unknown)?.link_key;
+    let (network, validator_key) = identify(&config)?;
     let guests = Guests { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
     let witness = Witness::new(open(&config, network)?, config.reserve_mib << 20);
@@ -50,14 +48,26 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         next_sequence: monitor
             .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
         connected: monitor.gauge("witness_connected", "1 while the validator is connected"),
+        monitor: monitor.clone(),
     };
     let http = http::Server::bind(config.http).await?;
-    monitor.set_ready();
-    tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is ready");
+    let index = config.validator;
+    monitor
+        .set_not_ready(format!("validator {index} has never connected; is `validator` in the config right?"));
+    server.report_readiness();
+    tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is listening");
     tokio::select! {
         failure = server.serve() => failure,
         stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
     }
+}
+
+/// The network, and the link key of the validator that the config names.
+fn identify(config: &Config) -> Result<(Network, PublicKey), Error> {
+    let network = load_network(&config.network)?;
+    let unknown = || ConfigError::new(&config.network, format!("it has no validator {}", config.validator));
+    let key = network.validator(config.validator).ok_or_else(unknown)?.link_key;
+    Ok((network, key))
 }
 
 fn open(config: &Config, network: Network) -> Result<Chain, Error> {
@@ -73,9 +83,10 @@ fn open(config: &Config, network: Network) -> Result<Chain, Error> {
 struct Server {
     listener: Listener,
     witness: Witness,
-    pruning: JoinSet<tallyline_store::Result<()>>,
+    pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
     connected: Gauge,
+    monitor: Monitor,
 }
 
 impl Server {
@@ -119,19 +130,32 @@ impl Server {
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
             }
             self.next_sequence.set(self.witness.chain().extent().next.0 as i64);
+            if let FromWitness::Damaged(entries) = reply {
+                tracing::warn!(?entries, "entries are damaged or missing; asking the validator for its copy");
+            } else if let FromWitness::Unreadable(sequence) = reply {
+                tracing::error!(%sequence, "an entry that the validator needs is damaged");
+            }
+            self.report_readiness();
             self.prune()?;
+        }
+    }
+
+    /// Only the holder of the validator's link key can start a term, so that shows whose witness this is.
+    fn report_readiness(&self) {
+        if self.witness.chain().extent().term > 0 {
+            self.monitor.set_ready();
         }
     }
 
     fn prune(&mut self) -> Result<(), Error> {
         if let Some(Ok(outcome)) = self.pruning.try_join_next() {
-            outcome.map_err(tallyline_chain::Error::from)?;
+            outcome?;
         }
         if self.pruning.is_empty()
             && let Some(before) = self.witness.poll_prune()
         {
-            let pruner = self.witness.chain().pruner();
-            self.pruning.spawn_blocking(move || pruner.prune(before.0));
+            let (pruner, scrubber) = (self.witness.chain().pruner(), self.witness.chain().scrubber().clone());
+            self.pruning.spawn_blocking(move || pruner.prune(before.0).and_then(|()| scrubber.step()));
         }
         Ok(())
     }

@@ -46,9 +46,10 @@ impl Witness {
         match request {
             ToWitness::Hello { network, next } => self.greet(session, network, next, now),
             _ if self.session != Some(session) => Ok(FromWitness::OutOfStep),
-            ToWitness::Fetch(from) => match self.chain.history().run(from) {
+            ToWitness::Fetch(from) => match self.chain.history().run(from..Sequence(u64::MAX)) {
                 Err(error) if error.is_pruned() => Ok(FromWitness::OutOfStep),
-                entries => entries.map(FromWitness::Entries),
+                Err(error) => error.damaged().map(FromWitness::Unreadable).ok_or(error),
+                Ok(entries) => Ok(FromWitness::Entries(entries)),
             },
             ToWitness::Refill(source) => self.refill(source, now),
             ToWitness::Append(entries) => self.append(&entries, now),
@@ -57,12 +58,18 @@ impl Witness {
                 self.chain.enter_term(term)?;
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
-            ToWitness::Copy(sequence) => Ok(FromWitness::Copy(self.chain.history().entry(sequence).ok())),
+            ToWitness::Copy(wanted) => {
+                Ok(FromWitness::Copy(self.chain.history().run(wanted).unwrap_or_default()))
+            }
+            ToWitness::Mend(copies) => match self.chain.scrubber().mend(&copies) {
+                Err(Error::Unlinked(sequence)) => Ok(FromWitness::Rejected(sequence)),
+                mended => mended.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
+            },
             ToWitness::Discard { from, term } => self.discard(from, term, now),
         }
     }
 
-    /// The entries before this may be dropped, on any thread.
+    /// The entries before this may be dropped, on any thread. It is also the time for a step of the scrubber.
     pub fn poll_prune(&mut self) -> Option<Sequence> {
         self.prune_before.take()
     }
@@ -83,10 +90,7 @@ impl Witness {
         let end = extent.next.min(next).0;
         let mut hashes = Vec::new();
         for sequence in (end.saturating_sub(MAX_UNSIGNED + 1).max(extent.first.0)..end).map(Sequence) {
-            match self.chain.history().hash(sequence) {
-                Err(error) if error.is_pruned() => return Ok(FromWitness::OutOfStep),
-                hash => hashes.push((sequence, hash?)),
-            }
+            hashes.extend(self.chain.hash(sequence)?.map(|hash| (sequence, hash)));
         }
         Ok(FromWitness::Holds { extent, hashes, status: self.status(now) })
     }
@@ -132,9 +136,10 @@ impl Witness {
 
     fn allow_pruning(&mut self, before: Sequence, now: Timestamp) -> Result<FromWitness, Error> {
         // Whatever it is told, the witness keeps enough to rebuild the validator's ranges.
-        self.prune_before = self.chain.history().newest()?.map(|head| head.replay_from.min(before));
+        self.prune_before = Some(self.chain.extent().needed.min(before));
         self.measure_room()?;
-        Ok(FromWitness::Saved { through: None, status: self.status(now) })
+        let saved = FromWitness::Saved { through: None, status: self.status(now) };
+        Ok(self.chain.scrubber().poll_damaged().map_or(saved, FromWitness::Damaged))
     }
 
     fn measure_room(&mut self) -> Result<(), Error> {

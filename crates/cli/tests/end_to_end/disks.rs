@@ -97,9 +97,46 @@ fn segments(data: &Path) -> Vec<std::path::PathBuf> {
 
 /// Flips one bit of a payment in a node's log.
 fn rot(rig: &Rig, id: NodeId, payment: &Payment) {
-    let (segment, signature) = (newest_segment(&rig.node(id).data), wire::encode(&payment.signature));
-    let at = fs::read(&segment).unwrap().windows(signature.len()).position(|it| it == signature).unwrap();
-    File::options().write(true).open(segment).unwrap().write_all_at(&[signature[0] ^ 1], at as u64).unwrap();
+    let signature = wire::encode(&payment.signature);
+    for file in fs::read_dir(&rig.node(id).data).unwrap().map(|entry| entry.unwrap().path()) {
+        if let Some(at) = fs::read(&file).unwrap().windows(signature.len()).position(|it| it == signature) {
+            let file = File::options().write(true).open(file).unwrap();
+            return file.write_all_at(&[signature[0] ^ 1], at as u64).unwrap();
+        }
+    }
+    panic!("{id} has no whole copy of the payment");
+}
+
+#[test]
+fn damage_at_a_witness_is_mended_though_nobody_reads_it() {
+    let mut rig = Rig::bare();
+    let (witness, payment) = (Witness.node(0), rig.payment(0, 10));
+    rig.stamp_at(0..6, payment);
+    rot(&rig, witness, &payment);
+    let signature = wire::encode(&payment.signature);
+    eventually("the witness has the payment again", || {
+        let files = fs::read_dir(&rig.node(witness).data).unwrap();
+        let mut contents = files.filter_map(|file| fs::read(file.ok()?.path()).ok());
+        contents.any(|bytes| bytes.windows(signature.len()).any(|it| it == signature)).then_some(())
+    });
+    rig.kill(Validator, 0..1);
+    rig.wipe(Validator, 0..1);
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+    rig.assert_taken(0, 1);
+}
+
+#[test]
+fn a_witness_that_names_the_wrong_validator_is_never_ready() {
+    let mut rig = Rig::bare();
+    let witness = Witness.node(0);
+    reconfigure(&mut rig, witness, |config| drop(config.insert("validator".into(), 1.into())));
+    assert!(rig.last_words(witness).contains("the data folder belongs to validator-0"));
+    rig.wipe(Witness, 0..1);
+    rig.restart(Witness, 0..1);
+    eventually("the witness says that it has never been used", || {
+        rig.readiness(rig.node(witness)).err().filter(|why| why.contains("validator 1 has never connected"))
+    });
 }
 
 #[test]
@@ -118,7 +155,7 @@ fn a_damaged_entry_is_mended_from_the_witness_or_else_named() {
     rig.wait_ready();
     rig.assert_taken(0, 1);
 
-    // Since that restart the entry is on disk alone.
+    // Since that restart the entry is on disk alone, among the patches.
     rot(&rig, validator, &payment);
     let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
     assert_eq!(ask(&rig, &request), None, "it served a damaged body");

@@ -126,6 +126,14 @@ impl Validator {
                 FromWitness::Saved { through: Some(next), status } => {
                     self.witnessed(context, next, status)?
                 }
+                FromWitness::Copy(copies) => {
+                    self.chain.scrubber().mend(&copies)?;
+                    context.judge().count("entries fetched after a refill");
+                }
+                FromWitness::Damaged(entries) => {
+                    let copies = self.chain.history().run(entries).unwrap_or_default();
+                    self.witness.send(context, 0, &ToWitness::Mend(copies));
+                }
                 FromWitness::Rejected(_) => return Err(Exit::Fenced),
                 _ => self.lose_witness(context)?,
             }
@@ -306,12 +314,18 @@ impl Validator {
     }
 
     fn prune(&mut self, context: &mut Context) -> Result<(), Exit> {
-        let Some(retention) = context.scenario.setting.retention else { return Ok(()) };
-        let released = self.servable();
-        let before = prunable(self.chain.history(), released, retention, Some(self.archived))?;
+        let mut before = Sequence(0);
+        if let Some(retention) = context.scenario.setting.retention {
+            let released = self.servable();
+            before = prunable(self.chain.history(), released, retention, Some(self.archived))?;
+        }
         self.chain.pruner().prune(before.0)?;
+        self.chain.scrubber().step()?;
         if self.reconciler.is_none() {
             self.witness.send(context, 0, &ToWitness::Prune(before));
+            if let Some(entries) = self.chain.scrubber().poll_damaged() {
+                self.witness.send(context, 0, &ToWitness::Copy(entries));
+            }
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ impl Node for Witness {
             context.send(link, &reply);
             if let Some(before) = self.rules.poll_prune() {
                 self.rules.chain().pruner().prune(before.0)?;
+                self.rules.chain().scrubber().step()?;
             }
         }
         Ok(self.requests.front().map(|(due, ..)| *due))

@@ -38,6 +38,7 @@ pub(super) struct Outcome {
 }
 
 /// An entry decoded and hashed, which is the part of replaying that needs no state.
+#[derive(Default)]
 struct Digested {
     sequence: Sequence,
     claims: Vec<Claim>,
@@ -55,7 +56,13 @@ impl Memory {
         let recent_from = recent_from(history, pace.recent_payments)?;
         let read = |sequence| {
             let sequence = Sequence(sequence);
-            let entry = history.entry(sequence)?;
+            let entry = match history.entry(sequence) {
+                // Before the checkpoint it would only have told which payments are recent.
+                Err(error) if error.damaged().is_some() && sequence < newest.replay_from => {
+                    return Ok(Digested { sequence, ..Digested::default() });
+                }
+                entry => entry?,
+            };
             digest(identity, pace, salt, &entry, sequence >= recent_from).ok_or(Error::Foreign(sequence))
         };
         let take = |entry: Digested| {
@@ -133,8 +140,8 @@ fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
     let mut weight = 0;
     while from.0 > oldest && weight < payments {
         from = Sequence(from.0 - 1);
-        let head = history.head(from)?;
-        weight += head.payments() + STAMP_WEIGHT * head.stamps.len();
+        let head = history.head_if_whole(from)?;
+        weight += head.map_or(0, |head| head.payments() + STAMP_WEIGHT * head.stamps.len());
     }
     Ok(from)
 }

@@ -52,6 +52,8 @@ pub enum ReconcileError {
     Diverged,
     #[error("the witness serves another network")]
     WrongNetwork,
+    #[error("entry {0} is damaged at the witness, and this validator needs it to rebuild its ranges")]
+    Unreadable(Sequence),
     #[error(transparent)]
     Log(#[from] tallyline_chain::Error),
 }
@@ -92,6 +94,7 @@ impl Reconciler {
     pub fn handle(&mut self, chain: &mut Chain, reply: FromWitness) -> Result<Step, ReconcileError> {
         match (reply, self.witness) {
             (FromWitness::Holds { extent, hashes, status }, None) => {
+                check_complete(chain.extent(), extent)?;
                 let differs_at = first_difference(chain, &hashes)?;
                 if let Some(discard) = discard(chain.extent(), extent, differs_at) {
                     self.asked = Some(Asked::Discard);
@@ -121,6 +124,7 @@ impl Reconciler {
                 self.witness = Some((through.unwrap_or(next), status));
             }
             (FromWitness::Rejected(sequence), _) => return Err(ReconcileError::Fenced(sequence)),
+            (FromWitness::Unreadable(sequence), _) => return Err(ReconcileError::Unreadable(sequence)),
             (FromWitness::WrongNetwork, _) => return Err(ReconcileError::WrongNetwork),
             _ => return Err(ReconcileError::OutOfStep),
         }
@@ -142,13 +146,7 @@ impl Reconciler {
         status: WitnessStatus,
     ) -> Result<Step, ReconcileError> {
         let local = chain.extent();
-        let (reach, owed) = (local.reach().max(witness.reach()), local.owed.max(witness.owed));
-        if reach < owed {
-            return Err(ReconcileError::Incomplete(owed));
-        }
-        if reach == Sequence(0) {
-            return Err(ReconcileError::NoLog);
-        }
+        check_complete(local, witness)?;
         self.witness = Some((witness.next, status));
         self.term = local.term.max(witness.term).saturating_add(1);
         if witness.reach() > local.reach() {
@@ -159,7 +157,7 @@ impl Reconciler {
                 chain.prepare_refill(witness)?;
             }
         } else if needs_refill(witness, local) {
-            self.witness = Some((witness.reach().max(local.first), status));
+            self.witness = Some((witness.reach().max(local.needed), status));
             return Ok(Step::Send(ToWitness::Refill(local)));
         }
         self.copy(chain)
@@ -174,12 +172,21 @@ impl Reconciler {
                 self.asked = Some(Asked::Agree);
                 Step::Send(ToWitness::Agree(self.term))
             }
-            std::cmp::Ordering::Less => match chain.history().run(theirs) {
+            std::cmp::Ordering::Less => match chain.history().run(theirs..ours) {
                 Err(error) if error.is_pruned() => return Err(ReconcileError::OutOfStep),
                 entries => Step::Send(ToWitness::Append(entries?)),
             },
         })
     }
+}
+
+/// Fails unless one of the copies has all that either is known to have had.
+fn check_complete(local: Extent, witness: Extent) -> Result<(), ReconcileError> {
+    let (reach, owed) = (local.reach().max(witness.reach()), local.owed.max(witness.owed));
+    if reach < owed {
+        return Err(ReconcileError::Incomplete(owed));
+    }
+    if reach == Sequence(0) { Err(ReconcileError::NoLog) } else { Ok(()) }
 }
 
 /// The first of the witness's `hashes` that is not the local log's.
@@ -191,10 +198,8 @@ fn first_difference(
     for &(sequence, hash) in
         hashes.iter().filter(|(sequence, _)| (local.first..local.next).contains(sequence))
     {
-        match chain.history().hash(sequence) {
-            Ok(ours) if ours != hash => return Ok(Some(sequence)),
-            Err(error) if !error.is_pruned() => return Err(error.into()),
-            _ => {}
+        if chain.hash(sequence)?.is_some_and(|ours| ours != hash) {
+            return Ok(Some(sequence));
         }
     }
     Ok(None)
@@ -211,5 +216,5 @@ fn discard(local: Extent, witness: Extent, differs_at: Option<Sequence>) -> Opti
 /// Whether `shorter` lacks more than the last few entries, which a crash alone would explain.
 fn needs_refill(shorter: Extent, longer: Extent) -> bool {
     shorter.reach() < longer.reach()
-        && (shorter.reach() <= longer.first || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
+        && (shorter.reach() <= longer.needed || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
 }

@@ -68,7 +68,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: 
     let Shared { events, feed, .. } = &connection.shared;
     match hangup {
         Hangup::Fatal(failure) => drop(events.send(Event::Failed(failure)).await),
-        Hangup::Unreadable(error) if feed.damage.note(&error) => {}
+        Hangup::Unreadable(error) if feed.scrubber.note(&error) => {}
         Hangup::Unreadable(error) => tracing::error!(%error, "cannot read the log for a client"),
         Hangup::Link(error) => {
             tracing::debug!(%address, %error, "a client left");

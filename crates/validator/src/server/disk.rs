@@ -48,11 +48,6 @@ impl Writer {
         let _ = self.handle.0.send(Job::Append(entry));
     }
 
-    /// Runs `work` on the writing thread, and does not wait for it.
-    pub(super) fn run(&self, work: impl FnOnce(&mut Chain) + Send + 'static) {
-        let _ = self.handle.0.send(Job::Borrow(Box::new(work)));
-    }
-
     /// The sequence number after the newest synced entry, each time that there has been a sync.
     pub(super) async fn synced(&mut self) -> Result<Sequence, Error> {
         self.synced.recv().await.expect("the thread reports its failure before it ends")

@@ -9,12 +9,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tallyline_chain::{Entry, History};
+use tallyline_chain::{Entry, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Record, Sequence, Utterance};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use super::mending::Damage;
 use crate::rules::{Amnesia, Identity, check_shown};
 
 const TAIL_BYTES: usize = 48 << 20;
@@ -38,8 +37,8 @@ pub(super) enum Standing {
 
 pub(super) struct Feed {
     pub(super) identity: Identity,
-    pub(super) damage: Damage,
-    history: History,
+    pub(super) scrubber: Arc<Scrubber>,
+    pub(super) history: History,
     tail: RwLock<Tail>,
     released: watch::Sender<Sequence>,
     reads: [Arc<Semaphore>; 2],
@@ -65,10 +64,10 @@ impl Tail {
 
 impl Feed {
     /// The feed of a log that has just been reconciled, so that all of it may be signed.
-    pub(super) fn new(identity: Identity, history: History) -> Self {
+    pub(super) fn new(identity: Identity, history: History, scrubber: Arc<Scrubber>) -> Self {
         let (released, reads) =
             (watch::Sender::new(history.next()), [2, 1].map(Semaphore::new).map(Arc::new));
-        Self { identity, damage: Damage::default(), history, tail: RwLock::default(), released, reads }
+        Self { identity, scrubber, history, tail: RwLock::default(), released, reads }
     }
 
     pub(super) fn first(&self) -> Sequence {

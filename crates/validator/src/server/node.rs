@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
-use tallyline_chain::{FromWitness, ToWitness};
+use tallyline_chain::{Entry, FromWitness, ToWitness};
 use tallyline_link::Outbox;
 use tallyline_protocol::wire::{self, FromValidator, Rejection};
 use tallyline_protocol::{BundleError, KnownValid, Network, Sequence, ValidBundle};
@@ -39,6 +39,9 @@ enum Finished {
     Checked(Vec<Submission>, Vec<Result<ValidBundle, BundleError>>),
     Reconciled(Result<Box<WitnessLink>, ReconcileError>),
     Pruned(Result<Pruned, Error>),
+    Mended(Result<bool, tallyline_chain::Error>),
+    /// Entries that the witness lacks.
+    Copied(Vec<Entry>),
 }
 
 /// What start-up hands over.
@@ -230,8 +233,16 @@ impl Node {
                 self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
                 if let Some(witness) = &self.witness {
                     witness.send(&ToWitness::Prune(before));
+                    if let Some(entries) = self.parts.feed.scrubber.poll_damaged() {
+                        witness.send(&ToWitness::Copy(entries));
+                    }
                 }
             }
+            Finished::Mended(outcome) => drop(outcome?),
+            Finished::Copied(entries) => match &self.witness {
+                Some(witness) if !entries.is_empty() => witness.send(&ToWitness::Mend(entries)),
+                _ => {}
+            },
         }
         Ok(())
     }
@@ -270,7 +281,14 @@ impl Node {
                     self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.started.elapsed());
                 }
             }
-            Ok(FromWitness::Copy(copy)) => self.parts.writer.run(|chain| _ = mend(chain, copy)),
+            Ok(FromWitness::Copy(copies)) => {
+                let scrubber = self.parts.feed.scrubber.clone();
+                self.work.spawn_blocking(move || Finished::Mended(mend(&scrubber, &copies)));
+            }
+            Ok(FromWitness::Damaged(entries)) => {
+                let history = self.parts.feed.history.clone();
+                self.work.spawn_blocking(move || Finished::Copied(history.run(entries).unwrap_or_default()));
+            }
             Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),
             lost => {
                 tracing::warn!(reason = ?lost.err(), "lost the witness; nothing is signed until it is back");
@@ -312,7 +330,6 @@ impl Node {
         metrics.busy_holes.set(stamper.memory().busy_holes() as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
-        self.witness.iter().for_each(|witness| feed.damage.ask(witness));
         if !std::mem::replace(&mut self.is_pruning, true) {
             let (pruning, released) = (pruning.clone(), stamper.released());
             self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released)));

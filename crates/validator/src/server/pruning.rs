@@ -5,18 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tallyline_chain::History;
+use tallyline_chain::{History, Pruner, Scrubber};
 use tallyline_protocol::{PublicKey, Sequence};
-use tallyline_store::{Disk, Pruner};
+use tallyline_store::Disk;
 
 use super::Error;
-use super::mending::Damage;
 use crate::config::Config;
 use crate::rules::prunable;
 
 pub(super) struct Pruning {
     history: History,
-    damage: Damage,
+    scrubber: Arc<Scrubber>,
     pruner: Pruner,
     disk: Arc<dyn Disk>,
     retention: Duration,
@@ -37,13 +36,13 @@ impl Pruning {
     pub(super) fn new(
         config: &Config,
         history: History,
-        damage: Damage,
+        scrubber: Arc<Scrubber>,
         pruner: Pruner,
         disk: Arc<dyn Disk>,
     ) -> Self {
         Self {
             history,
-            damage,
+            scrubber,
             pruner,
             disk,
             retention: Duration::from_secs(config.retention_s),
@@ -59,14 +58,15 @@ impl Pruning {
         }
     }
 
-    /// Prunes, and measures the room left. It blocks on the disk.
+    /// Prunes, looks for damage, and measures the room left. It blocks on the disk.
     pub(super) fn run(&self, released: Sequence) -> Result<Pruned, Error> {
         let archived = self.archived.lock().values().min().copied();
         let before = match prunable(&self.history, released, self.retention, archived) {
-            Err(error) if self.damage.note(&error) => Sequence(0),
+            Err(error) if self.scrubber.note(&error) => Sequence(0),
             before => before?,
         };
-        self.pruner.prune(before.0).map_err(tallyline_chain::Error::from)?;
+        self.pruner.prune(before.0)?;
+        self.scrubber.step()?;
         let free_bytes = self.disk.free_bytes()?;
         Ok(Pruned { before, free_bytes, short_of_room: free_bytes < self.reserve_bytes })
     }

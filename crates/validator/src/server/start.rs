@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_chain::{Chain, History};
+use tallyline_chain::{Chain, History, Pruner, Scrubber};
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, SecretKey, ServiceInfo, Utterance};
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Disk, Options, Pruner, RealDisk};
+use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 
 use super::disk::Writer;
@@ -69,6 +69,7 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 struct Reconciled {
     history: History,
     pruner: Pruner,
+    scrubber: Arc<Scrubber>,
     writer: Writer,
     dialer: WitnessDialer,
     witness: WitnessLink,
@@ -78,22 +79,21 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let (identity, link_key) = identify(config)?;
     warn_of_unknown_archives(config, &identity.network);
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
-    let Reconciled { history, pruner, writer, dialer, mut witness } =
+    let Reconciled { history, pruner, scrubber, writer, dialer, mut witness } =
         reconcile(config, &identity, &link_key, environment.disk.clone(), monitor).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let (events, inbox) = mpsc::channel(Node::INBOX);
-    let feed = Arc::new(Feed::new(identity.clone(), history.clone()));
-    let pruning =
-        Arc::new(Pruning::new(config, history.clone(), feed.damage.clone(), pruner, environment.disk));
+    let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
+    let pruning = Arc::new(Pruning::new(config, history.clone(), scrubber.clone(), pruner, environment.disk));
     let guests = Door::guests(&identity.network);
     let listener = Listener::bind_for(guests, config.listen, &link_key, MAX_FRAME_BYTES).await?;
     let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone())?;
     let pace = config.tuning.pace();
     let (memory, (), ()) = tokio::join!(
-        mending::replay(&identity, pace, &history, writer.handle(), &mut witness),
+        mending::replay(&identity, pace, &history, &scrubber, &mut witness),
         ask_archives(&identity, &link_key, &feed, &events),
         tokio::time::sleep(LISTENING),
     );
@@ -127,12 +127,12 @@ async fn reconcile(
     monitor.set_not_ready("opening the log");
     let (opener, layout) = (identity.clone(), config.tuning.layout());
     let chain = blocking(move || open(disk, layout, &opener)).await?;
-    let (history, pruner) = (chain.history().clone(), chain.pruner());
+    let (history, pruner, scrubber) = (chain.history().clone(), chain.pruner(), chain.scrubber().clone());
     let writer = Writer::start(chain)?;
     let dialer =
         WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
     let witness = dialer.reconcile(Phase::Starting).await?;
-    Ok(Reconciled { history, pruner, writer, dialer, witness })
+    Ok(Reconciled { history, pruner, scrubber, writer, dialer, witness })
 }
 
 /// A mistyped key would hold up pruning until the disk was full.
@@ -177,7 +177,7 @@ async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, ev
         {
             // A damaged entry is still one that the log has, and that the witness has agreed with.
             let failure = match failure {
-                Err(error) if feed.damage.note(&error) => return,
+                Err(error) if feed.scrubber.note(&error) => return,
                 failure => failure.map_or_else(Error::from, Error::from),
             };
             let _ = events.send(Event::Failed(failure)).await;

@@ -276,20 +276,6 @@ fn a_witness_discards_only_a_short_tail_and_only_for_a_later_term() {
 }
 
 #[test]
-fn mending_never_replaces_an_entry_with_another() {
-    let mut site = Site::new();
-    let mut running = site.start().unwrap();
-    let entry = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]).entry;
-    let (mut later, mut altered) = (entry.clone(), entry.clone());
-    later.head.header.timestamp.0 += 1;
-    altered.payload = entry.payload.iter().rev().copied().collect();
-    let history = running.chain.history();
-    assert!(history.mend(&later).is_err() && history.mend(&altered).is_err());
-    history.mend(&entry).unwrap();
-    assert_eq!(history.entry(entry.sequence()).unwrap(), entry);
-}
-
-#[test]
 fn a_change_of_shards_loses_no_account_however_soon_the_log_is_pruned() {
     for (earlier, later) in [(0, 3), (2, 5), (3, 9), (5, 6), (8, 20)] {
         let (mut site, mut running) = busy_site();

@@ -1,0 +1,80 @@
+//! Rereads a copy all the time, so that damage is mended while the other copy is still there.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use tallyline_protocol::Sequence;
+
+use crate::history::RUN_ENTRIES;
+use crate::{Entry, Error, History};
+
+/// At two steps a second, this is more than a validator writes.
+const STEP_ENTRIES: usize = 128;
+
+/// Finds the entries of one copy that do not read back, and mends them with the other's. Any thread may use it.
+pub struct Scrubber {
+    history: History,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What is left of this pass over the log.
+    unread: Range<u64>,
+    damaged: Option<Range<Sequence>>,
+}
+
+impl Scrubber {
+    pub(crate) fn new(history: History) -> Self {
+        Self { history, state: Mutex::default() }
+    }
+
+    /// Reads some more of the log, and stops at the first damage.
+    pub fn step(&self) -> Result<(), Error> {
+        for _ in 0..STEP_ENTRIES {
+            let Some(sequence) = self.take_unread() else { break };
+            if self.history.is_damaged(sequence)? {
+                let mut end = sequence.next();
+                while end.0 - sequence.0 < RUN_ENTRIES as u64 && self.history.is_damaged(end)? {
+                    end = end.next();
+                }
+                self.state.lock().damaged = Some(sequence..end);
+                return Ok(());
+            }
+        }
+        let mut state = self.state.lock();
+        if state.unread.is_empty() {
+            state.unread = 0..self.history.next().0;
+        }
+        Ok(())
+    }
+
+    /// Says whether a failed read met damage. If so, the next step starts there.
+    pub fn note(&self, error: &Error) -> bool {
+        let start_at = |sequence: &Sequence| self.state.lock().unread = sequence.0..self.history.next().0;
+        error.damaged().inspect(start_at).is_some()
+    }
+
+    /// The entries to ask the other copy for.
+    pub fn poll_damaged(&self) -> Option<Range<Sequence>> {
+        self.state.lock().damaged.take()
+    }
+
+    /// Durably takes those of the other copy's entries that are damaged here, and counts them.
+    pub fn mend(&self, copies: &[Entry]) -> Result<usize, Error> {
+        let mended = self.history.patch(copies)?;
+        if let [first, .., last] = copies
+            && let mut state = self.state.lock()
+            && state.unread.start == first.sequence().next().0
+        {
+            state.unread.start = last.sequence().next().0;
+        }
+        Ok(mended)
+    }
+
+    fn take_unread(&self) -> Option<Sequence> {
+        let (first, mut state) = (self.history.first(), self.state.lock());
+        state.unread.start = state.unread.start.max(first.0);
+        state.unread.next().map(Sequence)
+    }
+}

@@ -1,0 +1,141 @@
+//! Folders that belong to somebody else, and copies of the log that have rotted.
+
+use std::sync::Arc;
+
+use tallyline_chain::{Chain, FromWitness, ToWitness};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
+use tallyline_store::{MemoryDisk, Options};
+
+use crate::rig::{Running, Site, open};
+
+/// The length of a record's header in the store.
+const HEADER_BYTES: usize = 40;
+
+/// A validator that has stamped the first ten points of forty accounts, and its records from 1 on.
+fn unpruned_site() -> (Site, Vec<Record>) {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let payments: Vec<_> = (1..=40).map(|payer| site.sample.payment(payer, 0, 0, 10)).collect();
+    let mut records: Vec<_> =
+        payments.iter().map(|&paid| site.commit(&mut running, &[paid]).record).collect();
+    records.extend((0..3).map(|_| site.heartbeat(&mut running)));
+    (site, records)
+}
+
+/// Flips a bit `before` bytes before a record's seal.
+fn rot(disk: &MemoryDisk, record: &Record, before: usize) {
+    let (mut files, seal) = (disk.snapshot(), wire::encode(&record.seal.header));
+    let find = |bytes: &[u8]| bytes.windows(seal.len()).position(|it| it == seal);
+    let (at, bytes) = files.values_mut().find_map(|bytes| Some((find(bytes)?, bytes))).unwrap();
+    bytes[at - before] ^= 1;
+    disk.restore(&files);
+}
+
+/// What the two processes do twice a second, done often enough for two passes over the log.
+fn scrub(site: &mut Site, running: &Running) {
+    for _ in 0..6 {
+        let (history, scrubber) = (running.chain.history(), running.chain.scrubber());
+        scrubber.step().unwrap();
+        site.witness.chain().scrubber().step().unwrap();
+        if let Some(entries) = scrubber.poll_damaged()
+            && let FromWitness::Copy(copies) = site.tell_witness(running, ToWitness::Copy(entries))
+        {
+            scrubber.mend(&copies).unwrap();
+        }
+        if let FromWitness::Damaged(entries) = site.tell_witness(running, ToWitness::Prune(Sequence(0))) {
+            site.tell_witness(running, ToWitness::Mend(history.run(entries).unwrap_or_default()));
+        }
+    }
+}
+
+fn damaged(chain: &Chain) -> Vec<u64> {
+    (0..chain.extent().next.0).filter(|&it| chain.history().is_damaged(Sequence(it)).unwrap()).collect()
+}
+
+#[test]
+fn damage_to_either_copy_is_found_and_mended_before_anybody_needs_it() {
+    let (mut site, records) = unpruned_site();
+    for (disk, first) in [(&site.disk, 1), (&site.witness_disk, 2)] {
+        rot(disk, &records[first], 0);
+        rot(disk, &records[first + 10], HEADER_BYTES / 2);
+    }
+    site.restart_witness_on(site.witness_disk.clone());
+    let running = site.start().unwrap();
+    assert_eq!([damaged(&running.chain), damaged(site.witness.chain())], [[2, 12], [3, 13]]);
+    scrub(&mut site, &running);
+    for disk in [&site.disk, &site.witness_disk] {
+        disk.crash(1);
+        assert_eq!(damaged(&open(&site.identity, disk)), [0; 0]);
+    }
+}
+
+#[test]
+fn an_empty_disk_votes_from_the_checkpoint_and_gets_the_older_entries_afterwards() {
+    let (mut site, records) = unpruned_site();
+    site.disk = MemoryDisk::new();
+    let mut running = site.start().unwrap();
+    assert!(site.stamps(&mut running, 3, 10, 1));
+    assert!(damaged(&running.chain).len() > 20, "it copied the whole log first");
+    let (history, newest) = (running.chain.history().clone(), records.last().unwrap().seal.header);
+    assert_eq!(history.last_before(newest.timestamp, history.next()).unwrap().next(), newest.sequence);
+    scrub(&mut site, &running);
+    for record in records {
+        assert_eq!(history.head(record.seal.header.sequence).unwrap().header, record.seal.header);
+    }
+}
+
+#[test]
+fn mending_never_replaces_an_entry_with_another() {
+    let (mut site, records) = unpruned_site();
+    rot(&site.disk, &records[0], 0);
+    let running = site.start().unwrap();
+    let entry = |sequence| site.witness.chain().history().entry(Sequence(sequence)).unwrap();
+    let (mut later, mut altered) = (entry(1), entry(2));
+    later.head.header.timestamp.0 += 1;
+    altered.payload = altered.payload.iter().rev().copied().collect();
+    let scrubber = running.chain.scrubber();
+    assert!(scrubber.mend(&[later]).is_err());
+    assert_eq!(scrubber.mend(&[entry(1), altered]).unwrap(), 1);
+    (1..3).for_each(|it| assert_eq!(running.chain.history().entry(Sequence(it)).unwrap(), entry(it)));
+}
+
+#[test]
+fn a_folder_serves_only_its_own_network_and_validator() {
+    let (site, _) = unpruned_site();
+    let open_as = |sample: Sample, index| {
+        let (disk, network) = (Arc::new(site.disk.clone()), Arc::new(sample.network));
+        Chain::open(disk, Options::default(), network, ValidatorIndex(index)).map(drop)
+    };
+    assert!(open_as(Sample::new(1, 7), 2).is_err(), "it would sign its old seals again for another network");
+    assert!(open_as(Sample::new(1, 6), 3).is_err());
+    open_as(Sample::new(1, 6), 2).unwrap();
+}
+
+#[test]
+fn damage_before_the_checkpoint_does_not_block_a_refill_of_either_copy() {
+    for wipes_witness in [false, true] {
+        let (mut site, records) = unpruned_site();
+        let witness_disk = if wipes_witness { MemoryDisk::new() } else { site.witness_disk.clone() };
+        rot(if wipes_witness { &site.disk } else { &witness_disk }, &records[2], 0);
+        site.restart_witness_on(witness_disk);
+        if !wipes_witness {
+            site.disk = MemoryDisk::new();
+        }
+        let mut running = site.start().unwrap();
+        assert!(!site.stamps(&mut running, 3, 9, 2), "a double spend was stamped");
+    }
+}
+
+#[test]
+fn a_damaged_header_in_the_last_file_is_not_taken_for_a_torn_tail() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let records: Vec<_> = (0..4).map(|_| site.heartbeat(&mut running)).collect();
+    assert_eq!(site.disk.snapshot().keys().filter(|name| name.ends_with(".log")).count(), 1);
+    rot(&site.disk, &records[1], HEADER_BYTES / 2);
+    let chain = open(&site.identity, &site.disk);
+    assert_eq!(chain.extent().next, Sequence(5), "signed seals were dropped");
+    let readable: Vec<_> = (0..5).map(|it| chain.history().entry(Sequence(it)).is_ok()).collect();
+    assert_eq!(readable, [true, true, false, true, true]);
+}
