@@ -1,5 +1,7 @@
 # Restarting without ever signing twice
 
+Superseded by [Mending the log](mending-the-log.md) where it speaks of damage and of refills.
+
 ## The problem
 
 A validator that comes back with an old or empty disk cannot tell, and would sign a fork and stamp double spends.

@@ -21,6 +21,10 @@ pub struct Scrubber {
 struct State {
     /// What is left of this pass over the log.
     unread: Range<u64>,
+    /// Where a read has met damage, and whether the last step looked there. Such places get every other step, so
+    /// one that cannot be mended does not hold up the pass.
+    noted: Option<Sequence>,
+    followed_note: bool,
     damaged: Option<Range<Sequence>>,
 }
 
@@ -31,8 +35,13 @@ impl Scrubber {
 
     /// Reads some more of the log, and stops at the first damage.
     pub fn step(&self) -> Result<(), Error> {
-        for _ in 0..STEP_ENTRIES {
-            let Some(sequence) = self.take_unread() else { break };
+        if let mut state = self.state.lock()
+            && state.unread.is_empty()
+        {
+            state.unread = 0..self.history.next().0;
+        }
+        let unread = std::iter::from_fn(|| self.take_unread()).take(STEP_ENTRIES);
+        for sequence in self.take_noted().into_iter().chain(unread) {
             if self.history.is_damaged(sequence)? {
                 let mut end = sequence.next();
                 while end.0 - sequence.0 < RUN_ENTRIES as u64 && self.history.is_damaged(end)? {
@@ -42,17 +51,12 @@ impl Scrubber {
                 return Ok(());
             }
         }
-        let mut state = self.state.lock();
-        if state.unread.is_empty() {
-            state.unread = 0..self.history.next().0;
-        }
         Ok(())
     }
 
-    /// Says whether a failed read met damage. If so, the next step starts there.
+    /// Says whether a failed read met damage. If so, it is mended ahead of its turn.
     pub fn note(&self, error: &Error) -> bool {
-        let start_at = |sequence: &Sequence| self.state.lock().unread = sequence.0..self.history.next().0;
-        error.damaged().inspect(start_at).is_some()
+        error.damaged().inspect(|&sequence| self.state.lock().noted = Some(sequence)).is_some()
     }
 
     /// The entries to ask the other copy for.
@@ -70,6 +74,13 @@ impl Scrubber {
             state.unread.start = last.sequence().next().0;
         }
         Ok(mended)
+    }
+
+    fn take_noted(&self) -> Option<Sequence> {
+        let state = &mut *self.state.lock();
+        let noted = state.noted.take_if(|_| !state.followed_note);
+        state.followed_note = noted.is_some();
+        noted
     }
 
     fn take_unread(&self) -> Option<Sequence> {

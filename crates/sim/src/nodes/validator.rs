@@ -217,7 +217,13 @@ impl Validator {
             }
             ToValidator::GetBodies(wanted) => {
                 for (sequence, root) in wanted {
-                    context.send(link, &FromValidator::Body(root, self.body(sequence, root)?));
+                    match self.body(sequence, root) {
+                        Err(error) if self.chain.scrubber().note(&error) => {
+                            context.close(link);
+                            break;
+                        }
+                        body => context.send(link, &FromValidator::Body(root, body?)),
+                    }
                 }
             }
             ToValidator::Archived(next) => self.archived = next,
@@ -234,7 +240,7 @@ impl Validator {
         })
     }
 
-    fn body(&mut self, sequence: Sequence, root: BundleRoot) -> Result<Option<Body>, Exit> {
+    fn body(&mut self, sequence: Sequence, root: BundleRoot) -> Result<Option<Body>, tallyline_chain::Error> {
         if !(self.chain.history().first()..self.servable()).contains(&sequence) {
             return Ok(None);
         }
@@ -273,7 +279,14 @@ impl Validator {
                 context.send(link, &FromValidator::Pruned(history.first()));
             }
             while let Some(from) = client.follows_from.filter(|&from| from < end) {
-                let record = history.head(from)?.sign(&self.identity.network, &self.identity.key);
+                let record = match history.head(from) {
+                    Err(error) if self.chain.scrubber().note(&error) => {
+                        client.follows_from = None;
+                        context.close(link);
+                        break;
+                    }
+                    head => head?.sign(&self.identity.network, &self.identity.key),
+                };
                 context.judge().sealed(&record, now);
                 context.send(link, &FromValidator::Record(Box::new(record)));
                 client.follows_from = Some(from.next());

@@ -14,7 +14,7 @@ use super::Identity;
 pub struct Amnesia(pub Sequence);
 
 /// Compares something said to be signed by this validator with its log, whose seals below `released` are all
-/// that it can have signed. A forgery shows nothing, and neither does a seal that has merely been pruned.
+/// that it can have signed. A forgery shows nothing, and neither does a seal that has merely been pruned or damaged.
 pub fn check_shown(
     identity: &Identity,
     history: &History,
@@ -35,10 +35,7 @@ pub fn check_shown(
     if sequence >= released {
         return Ok(Some(Amnesia(sequence)));
     }
-    let head = match history.head(sequence) {
-        Err(error) if error.is_pruned() => return Ok(None),
-        head => head?,
-    };
+    let Some(head) = history.head_if_whole(sequence)? else { return Ok(None) };
     let remembered = match shown {
         Utterance::Seal(seal) => seal.header == head.header,
         Utterance::Vote(bundle, vote) => {

@@ -175,11 +175,7 @@ async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, ev
             && let Some(failure) =
                 feed.check_shown(Utterance::Seal(*seal), Standing::Listed).await.transpose()
         {
-            // A damaged entry is still one that the log has, and that the witness has agreed with.
-            let failure = match failure {
-                Err(error) if feed.scrubber.note(&error) => return,
-                failure => failure.map_or_else(Error::from, Error::from),
-            };
+            let failure = failure.map_or_else(Error::from, Error::from);
             let _ = events.send(Event::Failed(failure)).await;
         }
     };
