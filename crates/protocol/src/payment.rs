@@ -68,6 +68,7 @@ pub struct Payment {
 
 /// Why a payment is invalid. The same bytes are invalid for ever, so retrying cannot help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Invalid {
     #[error("the payment was made for another network")]

@@ -26,15 +26,15 @@ const holes = list(struct({ start: u64, end: u64 }));
 const voteOnBundle = struct({ bundle: hash, vote: Vote });
 const Body = { root: hash, body: optional(bytes) };
 const reason = variants({
-  WrongNetwork: {},
-  UnknownBank: {},
-  WeakKey: {},
-  ZeroAmount: {},
-  Overflow: {},
-  FloorAboveOffset: {},
-  Unfunded: {},
-  ForgedPayment: {},
-  ForgedAllowance: {},
+  wrong_network: {},
+  unknown_bank: {},
+  weak_key: {},
+  zero_amount: {},
+  overflow: {},
+  floor_above_offset: {},
+  unfunded: {},
+  forged_payment: {},
+  forged_allowance: {},
 });
 const error = variants({
   Malformed: {},

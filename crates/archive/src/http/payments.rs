@@ -127,7 +127,7 @@ async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
     let readiness = desk.require_ready();
     let status = desk.read(Lane::Proofs, move |holdings| {
         if let Err(invalid) = payment.verify(&holdings.network) {
-            return Ok(Err(unprocessable("invalid_payment", invalid)));
+            return Ok(Err(unprocessable("invalid_payment", invalid).with("reason", invalid)));
         }
         let mut inquiry = Inquiry::new(holdings);
         let dossier = inquiry.dossier_of(payment)?;

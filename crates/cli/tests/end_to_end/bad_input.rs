@@ -12,28 +12,28 @@ use crate::client::{LIMIT, payer};
 use crate::program::{PATIENCE, eventually};
 use crate::rig::Rig;
 
-/// Invalid payments, each with words that its refusal must have.
+/// Invalid payments, each with the rule of docs/protocol.md that it breaks.
 fn invalid_payments(rig: &Rig) -> Vec<(Payment, &'static str)> {
     let (network, terms) = (rig.devnet.network(), rig.terms(0, 10));
     let sign = |terms: Terms| terms.sign(network, &payer());
     let mut inflated = terms;
     inflated.allowance.limit = Offset(2 * LIMIT);
     vec![
-        (terms.sign(network, &SecretKey::generate()), "payer's signature"),
-        (sign(inflated), "bank's signature"),
-        (rig.payment(0, LIMIT + 1), "beyond its allowance"),
-        (rig.payment(1, u64::MAX), "overflows"),
-        (rig.payment(0, 0), "zero"),
-        (sign(Terms { network: terms.network.map(|byte| !byte), ..terms }), "another network"),
+        (terms.sign(network, &SecretKey::generate()), "forged_payment"),
+        (sign(inflated), "forged_allowance"),
+        (rig.payment(0, LIMIT + 1), "unfunded"),
+        (rig.payment(1, u64::MAX), "overflow"),
+        (rig.payment(0, 0), "zero_amount"),
+        (sign(Terms { network: terms.network.map(|byte| !byte), ..terms }), "wrong_network"),
     ]
 }
 
 #[test]
 fn invalid_payments_are_refused_for_good_and_take_no_range() {
     let mut rig = Rig::bare();
-    for (validator, (payment, words)) in invalid_payments(&rig).into_iter().enumerate() {
+    for (validator, (payment, rule)) in invalid_payments(&rig).into_iter().enumerate() {
         let problem = rig.submit(0, &payment).unwrap_err();
-        assert!(problem.code == "invalid_payment" && problem.detail.contains(words), "{problem:?}");
+        assert!(problem.code == "invalid_payment" && problem.extensions["reason"] == rule, "{problem:?}");
         let refused = rig.offer(validator, &[rig.payment(20, 1), payment]);
         assert!(matches!(refused, Err(Rejection::Bad(_))), "{refused:?}");
     }
