@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount};
 use tallyline_service::{HttpConfig, NodeConfig};
 
 /// All that a bank's service is told.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The network file.
@@ -29,12 +30,14 @@ pub struct Config {
 }
 
 /// An account's first money.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OpeningDeposit {
     /// An account at this bank.
+    #[schemars(with = "String")]
     pub account: Account,
     /// What it starts with.
+    #[schemars(with = "u64")]
     pub amount: Amount,
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 
@@ -9,7 +10,7 @@ use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 const LONGEST_SHARE_MS: u64 = 100;
 
 /// When a bundle is cut. A full one always is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Pacing {
     /// Once it is worth its votes, and otherwise once in [`Options::longest_interval_ms`] on average. So in a
@@ -20,7 +21,7 @@ pub enum Pacing {
 }
 
 /// A relay's tuning.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
     /// When a bundle is cut.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::PublicKey;
 use tallyline_service::{HttpConfig, NodeConfig};
@@ -12,7 +13,7 @@ use tallyline_store::Options;
 use crate::rules::{MOST_HOLES, Pace, Quotas};
 
 /// Everything that a validator needs to start.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The network file.
@@ -28,6 +29,7 @@ pub struct Config {
     pub retention_s: u64,
     /// The link keys of archives that must all hold an entry before it is pruned. It has no default, because
     /// with none, history is gone for good once it is past the retention time.
+    #[schemars(with = "Vec<String>")]
     pub prune_after_archives: Vec<PublicKey>,
     /// The validator's witness.
     pub witness: WitnessAddress,
@@ -39,17 +41,18 @@ pub struct Config {
 }
 
 /// Where the witness is, and how to recognise it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessAddress {
     /// `host:port`.
     pub address: String,
     /// Its link key.
+    #[schemars(with = "String")]
     pub link_key: PublicKey,
 }
 
 /// Settings whose defaults suit the peak load.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
     /// The most threads that check signatures at once, or that read the log at a start.

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::ValidatorIndex;
 use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Everything that a witness needs to start.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The network file.
@@ -20,6 +21,7 @@ pub struct Config {
     /// Where the validator connects.
     pub listen: SocketAddr,
     /// Whose witness this is. No other link key is let in.
+    #[schemars(with = "u16")]
     pub validator: ValidatorIndex,
     /// With less room than this on the disk, the validator is told to stop stamping.
     #[serde(default = "default_reserve_mib")]

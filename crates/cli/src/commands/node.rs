@@ -8,7 +8,10 @@ use tallyline_service::{NodeConfig, Shutdown};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples of every role's config file are in deploy/config.")]
+#[command(after_help = "Example:
+  tallyline gateway --config gateway.toml
+
+docs/configuration.md has every key of every role's config file.")]
 pub struct Args {
     /// The node's config file; relative paths in it start from its folder
     #[arg(long)]

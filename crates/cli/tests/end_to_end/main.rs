@@ -6,6 +6,7 @@ mod amnesia;
 mod auditing;
 mod bad_input;
 mod client;
+mod configuration;
 mod crashes;
 mod devnet;
 mod disks;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
@@ -12,7 +12,6 @@ use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTE
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
@@ -24,7 +23,7 @@ const MAX_DETAIL_BYTES: usize = 4096;
 
 /// Wraps `routes` as a whole, so that the guards see what the router itself answers, `Allow` included.
 pub(super) fn protect(routes: Router, config: &HttpConfig) -> io::Result<Router> {
-    let rate = Arc::new(Mutex::new(RateLimit::new(config.requests_per_second, Instant::now())));
+    let rate = Arc::new(RateLimit::new(config.requests_per_second));
     Ok(Router::new()
         .fallback_service(routes)
         .layer(from_fn_with_state(rate, admit))
@@ -34,13 +33,13 @@ pub(super) fn protect(routes: Router, config: &HttpConfig) -> io::Result<Router>
 }
 
 async fn admit(
-    State(rate): State<Arc<Mutex<RateLimit>>>,
+    State(rate): State<Arc<RateLimit>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     request: Request,
     next: Next,
 ) -> Result<Response, Response> {
     let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
-    if !monitoring && !rate.lock().admit(tallyline_link::source(client.ip()), Instant::now()) {
+    if !monitoring && !rate.admit(tallyline_link::source(client.ip())) {
         let detail = "too many requests from this address; try again in a second";
         return Err(Problem::from_status(StatusCode::TOO_MANY_REQUESTS, detail).into_response());
     }
