@@ -71,6 +71,15 @@ pub(crate) struct Packed {
 }
 
 impl Job {
+    /// How many payments and how many votes it checks, which is nearly all of its cost.
+    pub fn size(&self) -> (usize, usize) {
+        match &self.work {
+            Work::Pack { batch, .. } => (batch.len(), 0),
+            Work::Check { unknown, .. } => (0, unknown.len()),
+            Work::Decode { .. } => (0, 0),
+        }
+    }
+
     /// Does the work.
     pub fn run(self, network: &Network) -> Done {
         let outcome = match self.work {

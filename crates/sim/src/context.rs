@@ -9,12 +9,14 @@ use serde::Serialize;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Timestamp, ValidatorIndex, wire};
 use tallyline_store::MemoryDisk;
+use tallyline_validator::rules::Stamper;
 
 use crate::Scenario;
 use crate::dice::{Dice, ms};
 use crate::host::{Address, Host, Process};
 use crate::judge::Judge;
 use crate::links::LinkId;
+use crate::load::meter::Meter;
 use crate::nodes::Input;
 use crate::world::{Event, World};
 
@@ -37,6 +39,11 @@ impl<'a> Context<'a> {
 
     pub fn judge(&mut self) -> &mut Judge {
         &mut self.world.judge
+    }
+
+    /// The judge, unless the run is under load and has too many votes to show it.
+    pub fn judge_of_logs(&mut self) -> Option<&mut Judge> {
+        self.scenario.load.is_none().then_some(&mut self.world.judge)
     }
 
     pub fn started_at(&self) -> Duration {
@@ -75,8 +82,45 @@ impl<'a> Context<'a> {
     }
 
     pub fn send_bytes(&mut self, link: LinkId, bytes: Bytes) {
-        let (to, arrival) = self.world.links.carry(link, self.me.address, self.now, &mut self.world.dice);
+        self.send_payments(link, bytes, 0);
+    }
+
+    /// Sends a message that takes `payment_bytes` of the machines' links.
+    pub fn send_payments(&mut self, link: LinkId, bytes: Bytes, payment_bytes: usize) {
+        let (from, to, now) = (self.me.address, self.peer(link), self.now);
+        let World { machines, links, dice, .. } = &mut *self.world;
+        let carried_at =
+            machines.as_mut().map_or(now, |machines| machines.carry(from, to, now, payment_bytes));
+        let (to, arrival) = links.carry(link, from, now, carried_at - now, dice);
         self.world.schedule(arrival, Event::Input(to, Input::Message(link, bytes)));
+    }
+
+    pub fn peer(&self, link: LinkId) -> Address {
+        self.world.links.other_end(link, self.me.address).address
+    }
+
+    /// When `work` on one core is done, after all that this process has asked for before. Only under load does it
+    /// take any time.
+    pub fn compute(&mut self, work: Duration) -> Duration {
+        let machines = self.world.machines.as_mut();
+        machines.map_or(self.now, |machines| machines.compute(self.me.address, self.now, work))
+    }
+
+    pub fn is_under_load(&self) -> bool {
+        self.scenario.load.is_some()
+    }
+
+    pub fn meter(&mut self) -> &mut Meter {
+        self.world.meter.as_mut().expect("only what runs under load asks")
+    }
+
+    pub fn withholds(&self) -> bool {
+        self.now < self.host().withholds_until
+    }
+
+    /// See [`Host::stamper`].
+    pub fn take_stamper(&mut self) -> Option<Stamper> {
+        self.world.host(self.me.address).stamper.take()
     }
 
     pub fn close(&mut self, link: LinkId) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::ValidatorIndex;
 use tallyline_store::{MemoryDisk, Snapshot};
+use tallyline_validator::rules::Stamper;
 
 use crate::nodes::Node;
 
@@ -17,6 +18,8 @@ pub(crate) enum Address {
     /// A dishonest gateway.
     Rogue,
     Wallet,
+    /// Under load, the payers who try this gateway first.
+    Fleet(usize),
     Reader(usize),
     /// Works offline, once the run is over.
     Auditor,
@@ -25,6 +28,14 @@ pub(crate) enum Address {
 impl Address {
     /// This reader is never restarted, and stands in for an archive: validators prune only what it has read.
     pub const ARCHIVE: Self = Self::Reader(0);
+
+    pub fn validator(number: usize) -> Self {
+        Self::Validator(ValidatorIndex(number as u16))
+    }
+
+    pub fn witness(number: usize) -> Self {
+        Self::Witness(ValidatorIndex(number as u16))
+    }
 
     /// The validator whose log this machine keeps.
     pub fn keeper_of(self) -> Option<ValidatorIndex> {
@@ -53,5 +64,9 @@ pub(crate) struct Host {
     pub skew_us: i64,
     pub disk: MemoryDisk,
     pub slow_disk: bool,
+    /// Until then it keeps its votes, or its receipts, to itself.
+    pub withholds_until: Duration,
+    /// Under load, logs hold no payments to replay, so a validator's memory outlives its process.
+    pub stamper: Option<Stamper>,
     pub backups: Vec<Snapshot>,
 }

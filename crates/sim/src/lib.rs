@@ -9,6 +9,9 @@
 //!
 //! The same seed always gives the same run:
 //! `cargo run --profile sim -p tallyline-sim --example seeds -- --first 7 --count 1 --trace`.
+//!
+//! A [`load::Load`] puts the same nodes on machines with finite processors and links, and measures what payers see:
+//! `cargo run --release -p tallyline-sim --example load -- outage`.
 
 mod context;
 mod dice;
@@ -16,6 +19,7 @@ mod fault;
 mod host;
 mod judge;
 mod links;
+pub mod load;
 mod nodes;
 mod scenario;
 mod traffic;

@@ -47,17 +47,23 @@ impl Links {
         self.cuts.iter().filter(blocks).map(|cut| cut.until).fold(now, Ord::max)
     }
 
-    /// Who gets what `sender` sends now, and when.
+    pub fn other_end(&self, id: LinkId, from: Address) -> Process {
+        let ends = self.links[id.0 as usize].ends;
+        ends[usize::from(ends[0].address == from)]
+    }
+
+    /// Who gets what `sender` sends now, and when. The machines take `transit` over it.
     pub fn carry(
         &mut self,
         id: LinkId,
         sender: Address,
         now: Duration,
+        transit: Duration,
         dice: &mut Dice,
     ) -> (Process, Duration) {
         let ends = self.links[id.0 as usize].ends;
         let end = usize::from(ends[0].address == sender);
-        let mut arrival = self.clear_at(sender, ends[end].address, now) + dice.up_to(self.latency);
+        let mut arrival = self.clear_at(sender, ends[end].address, now) + transit + dice.up_to(self.latency);
         if dice.percent(self.loss_percent) {
             arrival += RETRANSMISSION;
         }

@@ -14,6 +14,7 @@ use tallyline_validator::rules::Pace;
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
 use crate::host::Address;
+use crate::load::Load;
 use crate::traffic::{self, Kind, Planned};
 
 /// Links are up by now, and traffic and faults begin.
@@ -30,6 +31,8 @@ pub struct Scenario {
     pub(crate) payments: Vec<Planned>,
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) dice: Dice,
+    /// If set, fleets make the payments, and machines are finite.
+    pub(crate) load: Option<Load>,
 }
 
 #[derive(Debug)]
@@ -42,6 +45,8 @@ pub(crate) struct Setting {
     /// If set, faults hit these validators alone. With the liars they are at most β, so P4 holds throughout.
     pub only_victims: Option<Vec<ValidatorIndex>>,
     pub gateways: usize,
+    /// The payers, the readers and the rogue.
+    pub clients: Vec<Address>,
     /// Whether one payer meets the limit on holes.
     pub has_busy_payer: bool,
     pub heals_at: Duration,
@@ -68,7 +73,25 @@ impl Scenario {
             setting,
             sample,
             dice,
+            load: None,
         }
+    }
+
+    pub(crate) fn under(load: Load) -> Self {
+        let sample = Sample::new(load.seed, load.validators.len()).with_gateways(load.gateways.len() as u64);
+        Self {
+            setting: Setting::under(&load),
+            network: Arc::new(sample.network.clone()),
+            sample,
+            payments: Vec::new(),
+            faults: load.faults(),
+            dice: Dice::new(load.seed),
+            load: Some(load),
+        }
+    }
+
+    pub(crate) fn load(&self) -> &Load {
+        self.load.as_ref().expect("only what runs under load asks")
     }
 
     /// Whether these very bytes are one of the run's valid payments. A forgery has the id of the one it copies.
@@ -96,6 +119,7 @@ impl Setting {
             amnesiacs: others.iter().copied().filter(|_| dice.percent(20)).collect(),
             only_victims: mild.then_some(others),
             gateways: 1 + dice.index(3),
+            clients: (0..READERS).map(Address::Reader).chain([Address::Rogue, Address::Wallet]).collect(),
             has_busy_payer,
             heals_at: WARM_UP + ms(200) + length,
             latency: dice.pick(&[ms(1), ms(10), ms(40)]),
@@ -116,6 +140,26 @@ impl Setting {
         }
     }
 
+    /// Logs are pruned as they go, to save memory.
+    fn under(load: &Load) -> Self {
+        Self {
+            validators: load.validators.len() as u16,
+            liars: BTreeSet::new(),
+            amnesiacs: BTreeSet::new(),
+            only_victims: None,
+            gateways: load.gateways.len(),
+            clients: (0..load.gateways.len()).map(Address::Fleet).collect(),
+            has_busy_payer: false,
+            heals_at: Duration::ZERO,
+            latency: Duration::ZERO,
+            loss_percent: 0,
+            sync_time: load.longest_sync,
+            pace: load.pace(),
+            segment_bytes: 16 << 10,
+            retention: Some(ms(1000)),
+        }
+    }
+
     pub fn indexes(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.validators).map(ValidatorIndex)
     }
@@ -129,8 +173,7 @@ impl Setting {
         let witnesses = self.indexes().filter(|index| !self.liars.contains(index)).map(Address::Witness);
         (self.indexes().map(Address::Validator).chain(witnesses))
             .chain((0..self.gateways).map(Address::Gateway))
-            .chain((0..READERS).map(Address::Reader))
-            .chain([Address::Rogue, Address::Wallet])
+            .chain(self.clients.iter().copied())
             .collect()
     }
 }

@@ -13,6 +13,9 @@ use crate::fault::Fault;
 use crate::host::{Address, Host, Process};
 use crate::judge::{Judge, Promise, Violation};
 use crate::links::{LinkId, Links};
+use crate::load::Figures;
+use crate::load::machines::Machines;
+use crate::load::meter::Meter;
 use crate::nodes::{self, Exit, Input};
 use crate::{Run, Scenario};
 
@@ -39,6 +42,9 @@ pub(crate) struct World {
     pub hosts: BTreeMap<Address, Host>,
     pub links: Links,
     pub judge: Judge,
+    /// Only under load.
+    pub machines: Option<Machines>,
+    pub meter: Option<Meter>,
     /// The validators that have a twin now.
     pub twins: BTreeSet<ValidatorIndex>,
     /// Which copy of a log was lost, and when, until the two have been reconciled.
@@ -55,9 +61,12 @@ impl World {
         let scenario = Arc::new(scenario);
         let mut links = Links::default();
         (links.latency, links.loss_percent) = (scenario.setting.latency, scenario.setting.loss_percent);
+        let mut dice = scenario.dice.clone();
         Self {
             now: Duration::ZERO,
-            dice: scenario.dice.clone(),
+            machines: scenario.load.as_ref().map(|load| Machines::new(load, &mut dice)),
+            meter: scenario.load.as_ref().map(|load| Meter::new(load, scenario.network.clone())),
+            dice,
             hosts: BTreeMap::new(),
             links,
             judge: Judge::new(scenario.clone()),
@@ -72,19 +81,16 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Run, Violation> {
-        self.begin();
-        loop {
-            let (key, event) = self.events.pop_first().expect("a review is always to come");
-            self.now = key.0;
-            if matches!(event, Event::Review) && self.is_over()? {
-                break;
-            }
-            self.happen(key, event);
-            self.judge.verdict_so_far()?;
-        }
+        self.run_to_the_end()?;
         self.judge.check_reports();
         self.judge.verdict_so_far()?;
         Ok(Run { fingerprint: self.fingerprint.finish(), counts: self.judge.counts })
+    }
+
+    pub fn run_load(mut self) -> Result<Figures, Violation> {
+        self.schedule(self.now, Event::Review);
+        self.run_to_the_end()?;
+        Ok(self.meter.expect("there is a load").finish())
     }
 
     pub fn schedule(&mut self, at: Duration, event: Event) {
@@ -101,7 +107,9 @@ impl World {
     }
 
     pub fn start(&mut self, address: Address) {
-        self.host(address).started_at = self.now;
+        if self.host(address).stamper.is_none() {
+            self.host(address).started_at = self.now;
+        }
         let me = self.process(address);
         match nodes::start(&mut Context::new(self, me)) {
             Ok(node) => {
@@ -115,6 +123,11 @@ impl World {
     /// Ends the process, if there is one, and any plan to restart it.
     pub fn stop(&mut self, address: Address, power_loss: bool) {
         let seed = self.dice.seed();
+        if let Some(machines) = &mut self.machines {
+            machines.forget_work(address);
+            let host = self.host(address);
+            host.stamper = host.node.take().and_then(|node| node.into_stamper()).or(host.stamper.take());
+        }
         let host = self.host(address);
         (host.node, host.wakes_at, host.life) = (None, None, host.life + 1);
         if power_loss {
@@ -140,9 +153,24 @@ impl World {
     /// Some of what is on its way still arrives, and each end finds out in its own time.
     pub fn break_link(&mut self, link: LinkId) {
         let ends_at = self.now + self.dice.up_to(self.links.latency);
-        for end in self.links.end(link, ends_at).into_iter().flatten() {
-            let noticed = ends_at + self.dice.spell(ms(300));
+        let Some(ends) = self.links.end(link, ends_at) else { return };
+        let distance = self.machines.as_ref().map(|it| it.distance(ends[0].address, ends[1].address));
+        for end in ends {
+            let noticed = ends_at + distance.unwrap_or_else(|| self.dice.spell(ms(300)));
             self.schedule(noticed, Event::Input(end, Input::Closed(link)));
+        }
+    }
+
+    fn run_to_the_end(&mut self) -> Result<(), Violation> {
+        self.begin();
+        loop {
+            let (key, event) = self.events.pop_first().expect("a review is always to come");
+            self.now = key.0;
+            if matches!(event, Event::Review) && self.is_over()? {
+                return Ok(());
+            }
+            self.happen(key, event);
+            self.judge.verdict_so_far()?;
         }
     }
 
@@ -166,6 +194,9 @@ impl World {
     }
 
     fn is_over(&mut self) -> Result<bool, Violation> {
+        if let Some(meter) = &self.meter {
+            return Ok(meter.is_over(self.now));
+        }
         match self.judge.outstanding() {
             Some(detail) if self.now > self.scenario.setting.heals_at + SETTLING => {
                 Err(Violation { promise: Promise::Liveness, detail })
@@ -180,12 +211,13 @@ impl World {
             if host.life != me.life {
                 return;
             }
-            if host.paused_until > key.0 {
+            let unpaused = host.paused_until.max(key.0);
+            let resumed = self.machines.as_ref().map_or(unpaused, |it| it.runs_at(me.address, unpaused));
+            if resumed > key.0 {
                 // It keeps its number, and so its place among the others on its link.
-                let resumed = (host.paused_until, key.1);
-                return drop(self.events.insert(resumed, event));
+                return drop(self.events.insert((resumed, key.1), event));
             }
-            (key, me).hash(&mut self.fingerprint);
+            self.note((key, me));
         }
         if self.trace && matches!(event, Event::Fault(_) | Event::Start(_)) {
             println!("{:>12.3?} {event:?}", self.now);
@@ -226,7 +258,7 @@ impl World {
 
     fn step(&mut self, me: Process, input: Option<Input>) {
         if let Some(Input::Message(_, bytes)) = &input {
-            bytes.hash(&mut self.fingerprint);
+            self.note(bytes);
         }
         let mut node = self.host(me.address).node.take().expect("events are for live processes");
         let mut context = Context::new(self, me);
@@ -237,6 +269,13 @@ impl World {
                 deadline.into_iter().for_each(|at| self.wake_by(me, at));
             }
             Err(exit) => self.exited(me.address, exit),
+        }
+    }
+
+    /// Under load that would take too long, and the figures tell two runs apart.
+    fn note(&mut self, what: impl Hash) {
+        if self.meter.is_none() {
+            what.hash(&mut self.fingerprint);
         }
     }
 

@@ -30,6 +30,8 @@ pub(crate) enum Fault {
     Skew(Address, i64),
     Cut(Cut),
     LinksBreak(Address),
+    /// A validator sends no votes, or a gateway no outcomes. Otherwise it behaves.
+    Withholds(Address, Duration),
     /// Every fault ends, and the rogue leaves. Liars go on lying.
     Heal,
 }

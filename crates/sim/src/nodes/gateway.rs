@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromValidator, ToGateway};
+use tallyline_protocol::wire::{FromGateway, FromValidator, ToGateway};
 use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
 use tallyline_relay::{Client, Dispatcher, Job, Options, Origin, Output};
 
@@ -23,7 +23,10 @@ pub(super) struct Gateway {
 
 impl Gateway {
     pub fn start(context: &mut Context) -> Self {
-        let options = Options { full_payments: context.dice().pick(&[1, 3, 512]), ..Options::default() };
+        let options = match &context.scenario.load {
+            Some(load) => load.relay_options(),
+            None => Options { full_payments: context.dice().pick(&[1, 3, 512]), ..Options::default() },
+        };
         Self {
             relay: Dispatcher::new(context.scenario.network.clone(), options),
             validators: Dialer::to_validators(context),
@@ -42,6 +45,12 @@ impl Gateway {
         }
         self.relay.handle_message(context.steady(), ValidatorIndex(peer as u16), message);
     }
+}
+
+fn done_at(context: &mut Context, job: &Job) -> Duration {
+    let Some(load) = &context.scenario.load else { return context.now + context.dice().spell(ms(10)) };
+    let (payments, votes) = job.size();
+    context.compute(load.costs.payment * load.scale * payments as u32 + load.costs.vote * votes as u32)
 }
 
 impl Node for Gateway {
@@ -70,15 +79,17 @@ impl Node for Gateway {
         }
         self.relay.handle_timeout(now);
         while let Some(job) = self.relay.poll_job(now) {
-            self.jobs.push((context.now + context.dice().spell(ms(10)), job));
+            self.jobs.push((done_at(context, &job), job));
         }
         while let Some(output) = self.relay.poll_output() {
             match output {
                 Output::Send(validator, bytes) => {
                     if let Some(link) = self.validators.link(validator.as_usize()) {
-                        context.send_bytes(link, bytes);
+                        context.send_payments(link, bytes.clone(), bytes.len());
                     }
                 }
+                Output::Reply(_, FromGateway::Receipts(_) | FromGateway::Failed(_))
+                    if context.withholds() => {}
                 Output::Reply(session, reply) => context.send(LinkId(session), &reply),
                 Output::Measure(_) => {}
             }

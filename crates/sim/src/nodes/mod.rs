@@ -1,6 +1,7 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
 mod dialer;
+mod fleet;
 mod gateway;
 mod liar;
 mod reader;
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tallyline_chain::Chain;
 use tallyline_protocol::wire;
 use tallyline_store::{MemoryDisk, Options};
-use tallyline_validator::rules::ReconcileError;
+use tallyline_validator::rules::{ReconcileError, Stamper};
 
 use crate::Scenario;
 use crate::context::Context;
@@ -46,6 +47,10 @@ pub(crate) trait Node {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit>;
     /// Does what is due, and says when to be woken. It is called after every input too.
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit>;
+    /// See [`crate::host::Host::stamper`].
+    fn into_stamper(self: Box<Self>) -> Option<Stamper> {
+        None
+    }
 }
 
 pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
@@ -61,6 +66,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
         Address::Auditor => unreachable!("the judge runs the audit"),
         Address::Rogue => Box::new(rogue::Rogue::start(context)),
         Address::Wallet => Box::new(wallet::Wallet::start(context)),
+        Address::Fleet(number) => Box::new(fleet::Fleet::start(context, number)),
         Address::Reader(_) => Box::new(reader::Reader::start(context)),
     })
 }

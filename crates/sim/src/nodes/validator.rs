@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_chain::{Chain, FromWitness, ToWitness, WitnessStatus};
-use tallyline_protocol::wire::{FromValidator, Greeting, Rejection, Start, ToValidator};
-use tallyline_protocol::{Body, BundleRoot, KnownValid, Sequence, Utterance, ValidatorIndex};
+use bytes::Bytes;
+use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
+use tallyline_protocol::wire::{self, FromValidator, Greeting, Rejection, Start, ToValidator};
+use tallyline_protocol::{
+    Body, BundleError, BundleRoot, KnownValid, Sequence, Utterance, ValidBundle, ValidatorIndex,
+};
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
     check_batch, check_shown, prunable,
@@ -17,6 +20,7 @@ use crate::context::Context;
 use crate::dice::ms;
 use crate::host::Address;
 use crate::links::LinkId;
+use crate::load::Load;
 
 const HOUSEKEEPING: Duration = ms(500);
 
@@ -30,11 +34,19 @@ pub(super) struct Validator {
     stamper: Option<Stamper>,
     intake: Intake,
     known: KnownValid,
+    checking: Option<Checking>,
     at_the_door: Vec<(LinkId, Greeting)>,
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
     archived: Sequence,
     keeps_house_at: Duration,
+}
+
+/// A batch that has all the validator's cores.
+struct Checking {
+    done_at: Duration,
+    batch: Vec<Submission>,
+    verdicts: Vec<Result<ValidBundle, BundleError>>,
 }
 
 struct Connection {
@@ -71,10 +83,18 @@ impl Node for Validator {
         self.seal(context)?;
         if self.keeps_house_at <= context.now {
             self.keeps_house_at = context.now + HOUSEKEEPING;
+            self.intake.handle_time(uptime(context));
             self.prune(context)?;
         }
-        let uptimes = [self.stamper().deadline(), self.intake.deadline()].into_iter().flatten();
-        Ok(uptimes.map(|uptime| context.started_at() + uptime).chain(self.sync_ends).min())
+        let batch_at = self.intake.deadline().filter(|_| self.can_check());
+        let uptimes = [self.stamper().deadline(), batch_at].into_iter().flatten();
+        let checked_at = self.checking.as_ref().map(|checking| checking.done_at);
+        Ok(uptimes.map(|uptime| context.started_at() + uptime).chain(self.sync_ends).chain(checked_at).min())
+    }
+
+    fn into_stamper(mut self: Box<Self>) -> Option<Stamper> {
+        self.sync().expect("no disk fails under load");
+        self.stamper
     }
 }
 
@@ -87,12 +107,13 @@ impl Validator {
             witness: Dialer::new(context, [Address::Witness(index)]),
             reconciler: None,
             stamper: None,
-            intake: Intake::new(Quotas::default()),
+            intake: Intake::new(context.scenario.load.as_ref().map_or_else(Quotas::default, Load::quotas)),
             known: KnownValid::default(),
+            checking: None,
             at_the_door: Vec::new(),
             clients: BTreeMap::new(),
             sync_ends: None,
-            archived: Sequence(0),
+            archived: Sequence(if context.is_under_load() { u64::MAX } else { 0 }),
             keeps_house_at: context.now,
         })
     }
@@ -158,6 +179,10 @@ impl Validator {
         next: Sequence,
         status: WitnessStatus,
     ) -> Result<(), Exit> {
+        if let Some(mut stamper) = context.take_stamper() {
+            stamper.handle_synced(next);
+            self.stamper = Some(stamper);
+        }
         if self.stamper.is_none() {
             let pace = context.scenario.setting.pace;
             if self.chain.extent().first > Sequence(0) {
@@ -205,8 +230,8 @@ impl Validator {
             ToValidator::Greeting(greeting) => self.at_the_door.push((link, *greeting)),
             _ if !self.clients.contains_key(&link) => {}
             ToValidator::Submit(root, body) => {
-                context.judge().submitted(root, &body);
-                let (client, sender) = (Client(link.0), Sender::Listed(link.0 as usize));
+                context.judge_of_logs().into_iter().for_each(|judge| judge.submitted(root, &body));
+                let (client, sender) = (Client(link.0), sender_of(context, link));
                 let address = u128::from(client.0).to_be_bytes().into();
                 self.intake
                     .handle_submission(Submission { client, sender, address, root, body }, uptime(context));
@@ -217,13 +242,16 @@ impl Validator {
             }
             ToValidator::GetBodies(wanted) => {
                 for (sequence, root) in wanted {
-                    match self.body(sequence, root) {
-                        Err(error) if self.chain.scrubber().note(&error) => {
-                            context.close(link);
-                            break;
-                        }
-                        body => context.send(link, &FromValidator::Body(root, body?)),
+                    let body = match context.is_under_load() {
+                        true => Ok(context.meter().body(&root)),
+                        false => self.body(sequence, root),
+                    };
+                    if body.as_ref().is_err_and(|error| self.chain.scrubber().note(error)) {
+                        context.close(link);
+                        break;
                     }
+                    let frame = wire::encode(&FromValidator::Body(root, body?));
+                    context.send_payments(link, frame.clone(), frame.len());
                 }
             }
             ToValidator::Archived(next) => self.archived = next,
@@ -255,10 +283,14 @@ impl Validator {
     fn release(&mut self, context: &mut Context) {
         while let Some(release) = self.stamper().poll_release() {
             let now = context.now;
-            context.judge().sealed(&release.record, now);
+            if let Some(judge) = context.judge_of_logs() {
+                judge.sealed(&release.record, now);
+                release.answers.iter().for_each(|(_, answer)| judge.answered(answer));
+            }
             for (client, answer) in release.answers {
-                context.judge().answered(&answer);
-                context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
+                if !context.withholds() {
+                    context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
+                }
             }
             let sequence = release.entry.sequence();
             for (&link, client) in
@@ -296,30 +328,72 @@ impl Validator {
     }
 
     fn check_bundles(&mut self, context: &mut Context) {
-        while let Some(batch) = self.intake.poll_batch(uptime(context)) {
-            for (sent, verdict) in batch.iter().zip(check_batch(&self.identity.network, &self.known, &batch))
-            {
-                match verdict {
-                    Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
-                    Err(error) => {
-                        self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
-                        let refusal = FromValidator::Rejected(sent.root, Rejection::Bad(error));
-                        context.send(LinkId(sent.client.0), &refusal);
-                    }
-                }
-            }
+        self.take_verdicts(context);
+        while self.can_check()
+            && let Some(batch) = self.intake.poll_batch(uptime(context))
+        {
+            self.checking = Some(self.check(context, batch));
+            self.take_verdicts(context);
         }
         while let Some(shed) = self.intake.poll_shed() {
+            if context.is_under_load() {
+                let now = context.now;
+                context.meter().work(now).shed += shed.body.claimed_count() as u64;
+            }
             context.send(LinkId(shed.client.0), &FromValidator::Rejected(shed.root, Rejection::Busy));
+        }
+    }
+
+    fn can_check(&mut self) -> bool {
+        let checked = self.stamper().waiting_payments();
+        self.checking.is_none() && self.intake.may_check(checked)
+    }
+
+    fn check(&self, context: &mut Context, batch: Vec<Submission>) -> Checking {
+        let now = context.now;
+        if !context.is_under_load() {
+            let verdicts = check_batch(&self.identity.network, &self.known, &batch);
+            return Checking { done_at: now, batch, verdicts };
+        }
+        let check =
+            |sent: &Submission| context.meter().check(self.identity.index, sent.root, &sent.body, now);
+        let (verdicts, costs): (_, Vec<_>) =
+            batch.iter().map(check).map(|(bundle, cost)| (Ok(bundle), cost)).unzip();
+        Checking { done_at: context.compute(costs.iter().sum()), batch, verdicts }
+    }
+
+    fn take_verdicts(&mut self, context: &mut Context) {
+        let Some(Checking { batch, verdicts, .. }) = self.checking.take_if(|it| it.done_at <= context.now)
+        else {
+            return;
+        };
+        for (sent, verdict) in batch.iter().zip(verdicts) {
+            match verdict {
+                Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
+                Err(error) => {
+                    self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
+                    let refusal = FromValidator::Rejected(sent.root, Rejection::Bad(error));
+                    context.send(LinkId(sent.client.0), &refusal);
+                }
+            }
         }
     }
 
     fn seal(&mut self, context: &mut Context) -> Result<(), Exit> {
         let moment = Moment { wall: context.wall(), uptime: uptime(context) };
-        if let Some(entry) = self.stamper().poll_entry(moment) {
-            let (me, now) = (context.me, context.now);
-            context.judge().made(&entry.head.header, me, now);
-            self.witness.send(context, 0, &ToWitness::Append(vec![entry.clone()]));
+        if let Some(mut entry) = self.stamper().poll_entry(moment) {
+            let (me, now, payment_bytes) = (context.me, context.now, entry.payload.len());
+            match context.judge_of_logs() {
+                Some(judge) => judge.made(&entry.head.header, me, now),
+                None => drop_payments(&mut entry),
+            }
+            if let Some(link) = self.witness.link(0) {
+                context.send_payments(
+                    link,
+                    wire::encode(&ToWitness::Append(vec![entry.clone()])),
+                    payment_bytes,
+                );
+            }
             self.chain.append(&entry)?;
             self.sync_ends = self.sync_ends.or_else(|| Some(context.sync_ends()));
         }
@@ -341,6 +415,20 @@ impl Validator {
             }
         }
         Ok(())
+    }
+}
+
+/// Under load, 300 copies of every payment would not fit in memory. See [`crate::host::Host::stamper`].
+fn drop_payments(entry: &mut Entry) {
+    entry.head.spans.iter_mut().for_each(|span| span.bytes = 0);
+    (entry.head.replay_from, entry.payload) = (entry.sequence(), Bytes::new());
+}
+
+fn sender_of(context: &Context, link: LinkId) -> Sender {
+    match (&context.scenario.load, context.peer(link)) {
+        (Some(Load { stranger_payments_per_s: Some(_), .. }), _) => Sender::Stranger(Client(link.0)),
+        (Some(_), Address::Gateway(number)) => Sender::Listed(number),
+        _ => Sender::Listed(link.0 as usize),
     }
 }
 

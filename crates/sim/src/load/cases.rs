@@ -1,0 +1,161 @@
+//! The networks that have been measured for real, and named runs on them.
+
+use std::time::Duration;
+
+use tallyline_validator::rules::Pace;
+
+use super::{Costs, Gateway, Load, Machine, Phase, Trouble, Validator};
+use crate::dice::ms;
+
+/// The payments a second that the network is built for.
+pub const PEAK: u32 = 120_000;
+/// The highest rate at which [`Size::reference`], with no fault, has a p99 under 300 ms.
+pub const CAPACITY: u32 = 170_000;
+/// A machine that loses no time, with a link that never fills.
+pub const STEADY: Machine =
+    Machine { bytes_per_s: 1 << 40, stolen_percent: 0, longest_stall: Duration::ZERO };
+
+const fn s(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+const fn us(microseconds: f64) -> Duration {
+    Duration::from_nanos((1000.0 * microseconds) as u64)
+}
+
+/// How many validators and gateways stand for the 150 and the 16 that were measured.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the type's comment says it")]
+pub struct Size {
+    pub validators: usize,
+    pub gateways: usize,
+}
+
+impl Size {
+    /// One for one.
+    pub const FULL: Self = Self { validators: 150, gateways: 16 };
+
+    /// Validators on shared machines at three sites. Most machines lose 3 to 9% of their time, one in five 15%, and
+    /// one in 25 a third.
+    pub fn reference(self, phases: impl Into<Vec<Phase>>) -> Load {
+        let validator = |index: usize| Validator {
+            round_trip: ms([20, 40, 80][index / 2 % 3]),
+            witness_round_trip: ms(1),
+            cores: 3.0,
+        };
+        let machine = |number: u64| {
+            let (stolen_percent, longest_ms) = match number {
+                _ if number % 25 == 7 => (33, 150),
+                _ if number % 5 == 3 => (15, 80),
+                _ => (3 + number % 7, 40),
+            };
+            Machine { bytes_per_s: 200_000_000, stolen_percent, longest_stall: ms(longest_ms) }
+        };
+        let validators_each = Self::FULL.validators as f64 / self.validators as f64;
+        let gateways_each = Self::FULL.gateways as f64 / self.gateways as f64;
+        let bytes_per_s = (650e6 * gateways_each / validators_each) as u64;
+        let gateway = Gateway {
+            weight: 1,
+            cores: 3.0 * gateways_each,
+            machine: Machine { bytes_per_s, stolen_percent: 5, longest_stall: ms(20) },
+        };
+        // A simulated gateway has so few payments that it cuts a third as many bundles as a real one.
+        let bundles_each = 3.0 * gateways_each;
+        Load {
+            seed: 1,
+            scale: 16,
+            validators: (0..self.validators).map(validator).collect(),
+            machines: (0..self.validators.div_ceil(2) as u64).map(machine).collect(),
+            gateways: vec![gateway; self.gateways],
+            costs: Costs {
+                payment: us(11.6),
+                known_payment: us(4.6),
+                bundle: us(20.0 * bundles_each),
+                vote: us(7.0 * bundles_each * validators_each),
+            },
+            longest_sync: ms(13),
+            seal_interval: ms(15),
+            recent_payments: Pace::default().recent_payments,
+            stranger_payments_per_s: None,
+            phases: phases.into(),
+            busy_payer_percent: 0,
+            troubles: Vec::new(),
+            drain: s(5),
+        }
+    }
+
+    /// As many validators as may be faulty, from those nearest to the gateways.
+    pub fn nearest(self) -> Vec<usize> {
+        let mut validators: Vec<_> = (0..self.validators).collect();
+        validators.sort_by_key(|index| index / 2 % 3);
+        validators[..(self.validators - 1) / 5].to_vec()
+    }
+
+    /// Every named run.
+    pub fn cases(self) -> Vec<(String, Load)> {
+        let steady = |seconds, payments_per_s| self.reference([Phase::new(s(seconds), payments_per_s)]);
+        let (faulty, gateways) = (|| self.nearest(), (0..self.gateways).collect());
+        let named = [
+            ("reference", steady(10, PEAK)),
+            ("frozen", steady(15, PEAK).with(s(3)..s(12), Trouble::Frozen(faulty()))),
+            ("frozen-150k", steady(15, 150_000).with(s(3)..s(12), Trouble::Frozen(faulty()))),
+            ("outage", self.outage([Phase::new(s(25), PEAK)])),
+            ("outage-rebound", self.outage_with_rebound()),
+            ("leap-frozen", self.leap(Trouble::Frozen(faulty()))),
+            ("leap-killed", self.leap(Trouble::Killed(faulty()))),
+            ("leap-cut", self.leap(Trouble::Cut { validators: faulty(), gateways })),
+            ("never-vote", steady(10, PEAK).with(s(2)..s(15), Trouble::NeverVote(faulty()))),
+            ("never-deliver", steady(10, PEAK).with(s(2)..s(15), Trouble::NeverDeliver(vec![0]))),
+            ("gateways-150", self.many_gateways()),
+            ("twice-capacity", self.reference([Phase::new(s(20), 2 * CAPACITY), Phase::new(s(5), PEAK)])),
+            ("one-machine", one_machine()),
+        ];
+        let offered = [50, 75, 100, 125, 150, 200, 300].map(|percent| {
+            (format!("offered-{percent}"), Load { drain: s(0), ..steady(12, CAPACITY / 100 * percent) })
+        });
+        named.into_iter().map(|(name, load)| (name.to_owned(), load)).chain(offered).collect()
+    }
+
+    /// Half the validators are down for 10 s.
+    fn outage(self, phases: impl Into<Vec<Phase>>) -> Load {
+        self.reference(phases).with(s(2)..s(12), Trouble::Killed((0..self.validators / 2).collect()))
+    }
+
+    /// Then the load rebounds, most payments are sent twice, and a quarter of the gateways die.
+    fn outage_with_rebound(self) -> Load {
+        let rebound = Phase { twice_percent: 60, ..Phase::new(s(3), PEAK * 3 / 2) };
+        self.outage([Phase::new(s(12), PEAK), rebound, Phase::new(s(15), PEAK)])
+            .with(s(13)..s(18), Trouble::GatewaysKilled((0..self.gateways / 4).collect()))
+    }
+
+    /// The trouble begins just as the load leaps to the peak.
+    fn leap(self, trouble: Trouble) -> Load {
+        let phases = [Phase::new(s(3), 25_000), Phase::new(s(12), PEAK)];
+        Load { busy_payer_percent: 5, ..self.reference(phases) }.with(s(3)..s(13), trouble)
+    }
+
+    /// The largest has some 40 times the traffic of the smallest. Each has a part of a machine.
+    fn many_gateways(self) -> Load {
+        let load = Self { gateways: 16, ..self }.reference([Phase::new(s(6), PEAK)]);
+        let whole = load.gateways[0].machine;
+        let gateway = |rank: u32| {
+            let weight = 4000 / (rank + 4);
+            let bytes_per_s = whole.bytes_per_s * u64::from(weight + 60) / 1000;
+            Gateway { weight, cores: 0.5, machine: Machine { bytes_per_s, ..whole } }
+        };
+        let costs = Costs { bundle: load.costs.bundle / 3, vote: load.costs.vote / 3, ..load.costs };
+        Load { gateways: (0..150).map(gateway).collect(), costs, ..load }
+    }
+}
+
+/// 11 validators and 16 gateways share 32 cores, and six of the validators are down for 8 s.
+fn one_machine() -> Load {
+    let phase = Phase { twice_percent: 10, ..Phase::new(s(35), 80_000) };
+    let load = Load {
+        validators: vec![Validator { round_trip: ms(1), witness_round_trip: ms(1), cores: 1.4 }; 11],
+        machines: vec![STEADY; 6],
+        gateways: vec![Gateway { weight: 1, cores: 0.5, machine: STEADY }; 16],
+        ..Size::FULL.reference([phase])
+    };
+    load.with(s(4)..s(12), Trouble::Killed((0..6).collect()))
+}

@@ -1,0 +1,40 @@
+//! The production settings, with each limit that counts payments made smaller by the scale.
+
+use tallyline_relay::Options;
+use tallyline_validator::rules::{Pace, Quotas};
+
+use super::Load;
+
+impl Load {
+    pub(crate) fn pace(&self) -> Pace {
+        Pace {
+            seal_interval: self.seal_interval,
+            recent_payments: self.scaled(self.recent_payments),
+            shard_bits: 4,
+            ..Pace::default()
+        }
+    }
+
+    pub(crate) fn quotas(&self) -> Quotas {
+        let real = Quotas::default();
+        Quotas {
+            waiting_payments: self.scaled(real.waiting_payments),
+            checked_payments: self.scaled(real.checked_payments),
+            stranger_payments_per_s: self.stranger_payments_per_s.unwrap_or_default() / self.scale,
+            ..real
+        }
+    }
+
+    pub(crate) fn relay_options(&self) -> Options {
+        let real = Options::default();
+        Options {
+            max_waiting: self.scaled(real.max_waiting),
+            max_in_flight: self.scaled(real.max_in_flight),
+            ..real
+        }
+    }
+
+    fn scaled(&self, payments: usize) -> usize {
+        payments / self.scale as usize
+    }
+}

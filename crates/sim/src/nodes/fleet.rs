@@ -1,0 +1,152 @@
+//! The payers who try one gateway first, behind one courier. Their payments come at random, whatever the answers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{Failure, FromGateway, ToGateway};
+use tallyline_protocol::{Payment, SecretKey, Terms};
+use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission};
+
+use super::dialer::{Dialer, News};
+use super::{Exit, Input, Node, decode};
+use crate::context::Context;
+use crate::host::Address;
+use crate::judge::Promise;
+use crate::load::START;
+
+/// Each fleet's ordinary payers.
+const PAYERS: u64 = 256;
+
+pub(super) struct Fleet {
+    number: usize,
+    courier: Dispatcher,
+    gateways: Dialer,
+    /// When each payment that is still to be made is due, and whether it goes by two gateways.
+    due: VecDeque<(Duration, bool)>,
+    /// Each payer's next payment.
+    payers: BTreeMap<u64, (Terms, SecretKey)>,
+    open: BTreeSet<u64>,
+    /// Replies, by when they will have been checked.
+    replies: VecDeque<(Duration, usize, FromGateway)>,
+}
+
+impl Fleet {
+    pub fn start(context: &mut Context, number: usize) -> Self {
+        let scenario = context.scenario.clone();
+        let (load, routes) = (scenario.load(), scenario.setting.gateways);
+        let weights: u32 = load.gateways.iter().map(|gateway| gateway.weight).sum();
+        let share = f64::from(load.gateways[number].weight) / f64::from(weights * load.scale);
+        let (mut due, mut start) = (Vec::new(), START);
+        for phase in &load.phases {
+            for _ in 0..(f64::from(phase.payments_per_s) * phase.lasts.as_secs_f64() * share).round() as u64 {
+                let dice = context.dice();
+                due.push((start + dice.up_to(phase.lasts), dice.percent(phase.twice_percent)));
+            }
+            start += phase.lasts;
+        }
+        due.sort_unstable();
+        let options = CourierOptions { prefer: vec![number], seed: number as u64, ..Default::default() };
+        Self {
+            number,
+            courier: Dispatcher::new(scenario.network.clone(), routes, options),
+            gateways: Dialer::new(context, (0..routes).map(Address::Gateway)),
+            due: due.into(),
+            payers: BTreeMap::new(),
+            open: BTreeSet::new(),
+            replies: VecDeque::new(),
+        }
+    }
+
+    /// The busy payer has a stretch of its line for each fleet.
+    fn sign(&mut self, context: &mut Context) -> Payment {
+        let scenario = context.scenario.clone();
+        let (sample, number) = (&scenario.sample, self.number as u64);
+        let (payer, offset) = match context.dice().percent(scenario.load().busy_payer_percent) {
+            true => (1, number << 20),
+            false => ((1 + number) * PAYERS + context.dice().roll(0..=PAYERS - 1), 0),
+        };
+        let (terms, key) = self
+            .payers
+            .entry(payer)
+            .or_insert_with(|| (sample.terms(payer, 0, offset, 1), sample.wallet(payer)));
+        let payment = terms.sign(&sample.network, key);
+        terms.offset.0 += 1;
+        payment
+    }
+
+    fn pay(&mut self, context: &mut Context, due: Duration, twice: bool) {
+        let payment = self.sign(context);
+        let id = payment.id(&context.scenario.network);
+        let tag = context.meter().due(id, self.number, due) as u64;
+        self.open.insert(tag);
+        self.courier.handle_submission(context.steady(), id, Submission { payment, tag, via: None });
+        if twice {
+            let routes = context.scenario.setting.gateways;
+            let via = Some((self.number + 1 + context.dice().index(routes - 1)) % routes);
+            self.courier.handle_submission(context.steady(), id, Submission { payment, tag, via });
+        }
+    }
+
+    fn receive(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
+        let (now, mut votes) = (context.now, 0);
+        if let FromGateway::Receipts(batch) = &reply {
+            votes = batch.certificates.iter().map(|certificate| certificate.votes.len() as u32).sum();
+        }
+        context.meter().work(now).votes += u64::from(votes);
+        let checked_at = context.compute(context.scenario.load().costs.vote * votes);
+        self.replies.push_back((checked_at, route, reply));
+    }
+
+    fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
+        let now = context.now;
+        match reply {
+            FromGateway::Failed(failures) => {
+                let busy = failures.iter().filter(|(_, failure)| matches!(failure, Failure::Busy));
+                context.meter().work(now).busy += busy.count() as u64;
+                self.courier.handle_failures(context.steady(), route, failures)
+            }
+            FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
+                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
+                Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),
+            },
+        }
+    }
+}
+
+impl Node for Fleet {
+    fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
+        match self.gateways.handle(context, input) {
+            News::Up(route) => self.courier.handle_connected(context.steady(), route),
+            News::Down(route) => self.courier.handle_disconnected(context.steady(), route),
+            News::From(route, bytes) => self.receive(context, route, decode(&bytes)),
+            News::Other(..) | News::Nothing => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
+        let now = context.now;
+        while let Some((_, route, reply)) = self.replies.pop_front_if(|(checked_at, ..)| *checked_at <= now) {
+            self.handle_reply(context, route, reply);
+        }
+        while let Some((due, twice)) = self.due.pop_front_if(|(due, _)| *due <= now) {
+            self.pay(context, due, twice);
+        }
+        self.courier.handle_timeout(context.steady());
+        while let Some((route, payments)) = self.courier.poll_send() {
+            context.meter().work(now).sent += payments.len() as u64;
+            self.gateways.send(context, route, &ToGateway::Submit(payments));
+        }
+        for delivery in self.courier.poll_deliveries() {
+            if delivery.outcome.is_final() && self.open.remove(&delivery.tag) {
+                let is_confirmed = matches!(delivery.outcome, Outcome::Confirmed(_));
+                context.meter().ended(delivery.tag as usize, is_confirmed, now);
+            }
+        }
+        let timeout = self.courier.poll_timeout().map(|at| at.since(Sample::EPOCH));
+        let queued = [self.due.front().map(|due| due.0), self.replies.front().map(|reply| reply.0)];
+        Ok(queued.into_iter().flatten().chain(timeout).min())
+    }
+}
