@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
-"""Checks the results that machines.py gathered for a run, writes its report.json, and prints it in brief.
+"""Checks the results that machines.py gathered for a run, writes its report.json, and prints it on one line.
 
     bench/judge.py target/release results/174501-frozen
 """
 
 import json
 import math
+import re
 import subprocess
 import sys
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
+from itertools import accumulate
 from pathlib import Path
 
-from scenarios import AT_S, RIVAL_AFTER_S
+from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
 
 
 def judge(run, programs):
@@ -20,7 +22,7 @@ def judge(run, programs):
         folder = Path(folder)
         for packed in run.glob("*.tar.zst"):
             subprocess.run(["tar", "-xf", packed, "-C", folder], check=False)
-        command = [programs / "tallyline-lab", "merge", folder, "--history", folder, "--json"]
+        command = [programs / "tallyline-lab", "merge", folder, "--history", folder, "--partial", "--json"]
         merged = subprocess.run(command, capture_output=True, text=True, check=False)
         if not merged.stdout:
             return f"{run.name}: NO REPORT: {merged.stderr}"
@@ -29,11 +31,16 @@ def judge(run, programs):
         scenario = [notes.pop("scenario") for notes in machines.values()][0]
         if f"--rival-after-s={RIVAL_AFTER_S}" in scenario["load"]:
             report["late_rivals"] = late_rivals(folder, report, scenario)
+        report["stages_ms"], report["counters"] = metrics(folder)
+        report["readers_slow_until_s"] = [slow_until(path, report) for path in sorted(folder.glob("watch-*.json"))]
+    report["bytes_per_payment"] = bytes_per_payment(machines, report["honest_confirmed"])
+    report.update(recovery(report, scenario))
     # A reader or a machine whose results are missing would take what it saw with it.
     is_whole = not any(key.startswith("missing") for notes in machines.values() for key in notes)
-    is_whole &= report["check"]["readers"] == len(report["readers"]) > 0
+    is_whole &= report["check"]["readers"] == len(report["readers"]) == scenario["readers"]
+    is_whole &= len(report["shard_p99_ms"]) == scenario["shards"]
     passed = merged.returncode == 0 and is_whole
-    report.update(scenario=scenario, machines=machines, passed=passed)
+    report.update(scenario=scenario, machines=machines, whole=is_whole, passed=passed)
     (run / "report.json").write_text(json.dumps(report, separators=(",", ":")) + "\n")
     return brief(run.name, report)
 
@@ -59,45 +66,108 @@ def late_rivals(folder, report, scenario):
     return {"sent": len(firsts), "first_stamped_by_all_struck": len(firsts & stamped)}
 
 
+def metrics(folder):
+    """The mean of every timed stage, and the sum of every counter, over the nodes that were running at the end."""
+    sums = Counter()
+    for path in folder.glob("*.metrics"):
+        for name, value in re.findall(r"^(\S+_(?:seconds_sum|seconds_count|total)(?:\{.*\})?) (\S+)$", path.read_text(), re.M):
+            sums[name.removeprefix("tallyline_")] += float(value)
+    stages = {
+        name.replace("_seconds_sum", ""): round(1000 * total / sums[name.replace("_sum", "_count")], 1)
+        for name, total in sorted(sums.items())
+        if "_seconds_sum" in name and total
+    }
+    return stages, {name: round(total) for name, total in sorted(sums.items()) if "_seconds_" not in name and total}
+
+
+def slow_until(path, report):
+    """The end of the last second in which a payment was due that took this reader over a second."""
+    seconds = json.loads(path.read_text())["watched"]["payee"]
+    slow = [int(second) + 1 - report["start"] // 10**6 for second, waits in seconds.items() if waits["max_us"] > 10**6]
+    return max(slow, default=0)
+
+
+def bytes_per_payment(machines, payments):
+    """What one node of each role sent and received. It falls short if connections were closed during the run."""
+    by_role = defaultdict(list)
+    for notes in machines.values():
+        for node, counts in notes.pop("traffic", {}).items():
+            by_role[node.split("-")[0]].append(counts)
+    mean = lambda counts: round(sum(counts) / len(counts) / max(1, payments), 1)
+    return {role: dict(zip(("sent", "received"), map(mean, zip(*nodes)))) for role, nodes in by_role.items()}
+
+
+def recovery(report, scenario):
+    """`slow_until_s`: from when every payment took under a second. `throughput`: receipts a second during the load,
+    its first second aside. `drain`: how fast the backlog fell once a quorum was back, over the whole seconds that
+    ended with over half a second's load still waiting, and the capacity that new payments left meanwhile."""
+    seconds, completed = report["seconds"], report.get("completed", [])
+    slow = [second["at_s"] + 1 for second in seconds if (second["max_ms"] or math.inf) > 1000]
+    during = completed[1 : int(scenario["seconds"])]
+    figures = {"slow_until_s": max(slow, default=0), "throughput": round(sum(during) / len(during)) if during else None}
+    due = Counter({second["at_s"]: second["due"] for second in seconds})
+    backlogs = accumulate(due[at] - done for at, done in enumerate(completed))
+    back_s = scenario["quorum_at_s"]
+    draining = [at for at, backlog in enumerate(backlogs) if at >= back_s > 0 and backlog > scenario["rate"] / 2]
+    if draining:
+        offered = sum(due[at] for at in draining) / len(draining)
+        rate = sum(completed[at] for at in draining) / len(draining) - offered
+        spare = round(scenario["capacity"] - offered) if scenario["capacity"] else None
+        figures["drain"] = {"per_s": round(rate), "spare_per_s": spare, "for_s": len(draining)}
+    return figures
+
+
 def ms(*values):
     """A report writes an infinite latency as null."""
     return "/".join("inf" if value is None else f"{value:.0f}" for value in values)
 
 
+def share(part, whole):
+    return f"{part}/s" + (f" ({part / whole:.0%} of {whole:.0f})" if whole and whole > 0 else "")
+
+
 def brief(name, report):
-    check, machines, seconds = report["check"], report["machines"], report["seconds"]
-    slow = [second["at_s"] for second in seconds if (second["max_ms"] or math.inf) > 1000]
-    busiest = sorted(machines, key=lambda host: -machines[host].get("busy", 0))[:6]
-    usual = {"nodes", "busy", "stolen"}
-    odd = {host: {key: notes[key] for key in notes.keys() - usual} for host, notes in machines.items()}
-    findings = {
-        "over 1 s": slow and f"{report['over_1s']}, due in seconds {slow[0]} to {slow[-1]}",
-        "broken": check["examples"],
-        "unconverged": check["unconverged"] and f"{check['unconverged']}, {check['unconverged_rivals']} of them rivals",
-        "evidence": check["evidence"],
-        "crashed": report["crashed"],
+    check, scenario, readers = report["check"], report["scenario"], report["readers"]
+    cpu, drain, traffic = report["cpu_us_per_payment"], report.get("drain"), report["bytes_per_payment"]
+    honest, slow_until_s, admitted = report["honest"], report["slow_until_s"], report.get("admitted_latency")
+    ordinary = {"nodes", "busy", "stolen"}
+    odd = [(host, {key: notes[key] for key in notes.keys() - ordinary}) for host, notes in report["machines"].items()]
+    lacking = [honest - part["confirmed"] for part in readers + report["archives"]]
+    most = lambda key: max(notes.get(key, 0) for notes in report["machines"].values())
+    calm = f"{slow_until_s - scenario['calm_at_s']:+.0f} s from calm" if scenario["calm_at_s"] else ""
+    never = slow_until_s > report["seconds"][-1]["at_s"] if report["seconds"] else False
+    thawed_s = EARLY_S + scenario["reader_pause_s"]
+    parts = {
+        "p50/p99/max": ms(report["p50_ms"], report["p99_ms"], report["max_ms"]),
+        "payee p99": ms(*(reader["payee"]["p99_ms"] for reader in readers)),
+        "late p99": ms(report["fleet_lateness"]["p99_ms"]),
+        "confirms": report["throughput"] and share(report["throughput"], scenario["capacity"]),
+        "over 1 s": slow_until_s and f"{report['over_1s']} until {'the end' if never else f'{slow_until_s} s {calm}'}",
+        "drains": drain and f"{share(drain['per_s'], drain['spare_per_s'])} for {drain['for_s']} s",
+        "admitted p99/max": slow_until_s and admitted and ms(admitted["p99_ms"], admitted["max_ms"]),
+        "reader level after": scenario["reader_pause_s"] and f"{max(report['readers_slow_until_s'], default=0) - thawed_s:.0f} s",
+        "hedges/retries/busy": "/".join(str(report.get(count, "-")) for count in ("hedges", "retries", "busy")),
+        "us v/w/g/r": "/".join(str(cpu.get(role)) for role in ("validator", "witness", "gateway", "reader")),
+        "v+w bytes": round(sum(sum(traffic.get(role, {}).values()) for role in ("validator", "witness"))),
+        "MiB v": ms(report["rss_mib"]["validator"]),
+        "receipt": report["receipt_bytes"],
+        "busiest/stolen": f"{most('busy')}/{most('stolen')}",
+        "UNCONFIRMED": honest - report["honest_confirmed"],
+        "READERS AND ARCHIVES LACK": any(count > 0 for count in lacking) and lacking,
+        "UNCONVERGED": check["unconverged"],
+        "VIOLATIONS": report["violations"] and f"{report['violations']} {str(check['examples'])[:300]}",
+        "CRASHED": report["crashed"][:3],
+        "PARTS MISSING": not report["whole"],
+        "evidence against": len(check["evidence"]),
         "late rivals": report.get("late_rivals"),
         "flood": report["flood"],
-        "notes": [(host, notes) for host, notes in odd.items() if notes][:3],
+        "notes": [(host, notes) for host, notes in odd if notes][:2],
     }
-    parts = [
-        f"{name}: {'checks pass' if report['passed'] else 'CHECKS FAIL'};"
-        f" p50/p99/p99.9/max {ms(*(report[f'{key}_ms'] for key in ('p50', 'p99', 'p999', 'max')))};"
-        f" {report['honest_confirmed']} of {report['honest']}, {report['from_archives']} from archives;"
-        f" violations {report['violations']}; census {check['census']}",
-        f"payee p99 {ms(*(reader['payee']['p99_ms'] for reader in report['readers']))};"
-        f" lag p99 {ms(*(reader['past_perfect_lag']['p99_ms'] for reader in report['readers']))};"
-        f" generator late p99/max {ms(report['fleet_lateness']['p99_ms'], report['fleet_lateness']['max_ms'])};"
-        f" hedges/retries/busy {report['hedges']}/{report['retries']}/{report['busy']};"
-        f" archives {[(archive['confirmed'], archive['after_load_ms']) for archive in report['archives']]}",
-        f"p99 by second {ms(*(second['p99_ms'] for second in seconds))}",
-        f"p99 by shard {ms(*report['shard_p99_ms'])}; most cores {report['busiest_cores']}",
-        "busiest " + " ".join(f"{host}={machines[host].get('busy')}" for host in busiest),
-        *(f"{label}: {found}" for label, found in findings.items() if found),
-    ]
-    return "\n  ".join(parts)
+    verdict = "pass" if report["passed"] else "FAIL"
+    figures = "; ".join(f"{label} {value}" for label, value in parts.items() if value)
+    return f"{name[:6]} {scenario['text']}: {verdict}; {figures}"
 
 
 if __name__ == "__main__":
     for gathered in sys.argv[2:]:
-        print(judge(Path(gathered), Path(sys.argv[1])))
+        print(judge(Path(gathered), Path(sys.argv[1])), flush=True)

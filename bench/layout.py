@@ -64,15 +64,20 @@ class Layout:
         usual = statistics.median(measured.values())
         return {host: self.weights.get(host, round(value / usual, 2)) for host, value in measured.items()}
 
-    def plan_options(self, scenario, speeds):
-        """The `--on` options of `tallyline-lab plan`."""
-        options, weights = [], self.relative_speeds(speeds)
+    def shares(self, validators, speeds):
+        """For each group, how many validators each of its machines gets."""
+        weights = self.relative_speeds(speeds)
         for number, group in enumerate(self.groups):
             counts = dict.fromkeys(group, 0)
-            for _ in range(number, scenario.validators, len(self.groups)):
+            for _ in range(number, validators, len(self.groups)):
                 # A quorum goes at the pace of the busiest machines, so each goes where it makes the least load.
                 counts[max(group, key=lambda host: weights[host] / (counts[host] + 1))] += 1
-            options.append("validator=" + ",".join(f"{host}:{count}" for host, count in counts.items()))
+            yield counts
+
+    def plan_options(self, scenario, speeds):
+        """The `--on` options of `tallyline-lab plan`."""
+        groups = self.shares(scenario.validators, speeds)
+        options = ["validator=" + ",".join(f"{host}:{count}" for host, count in group.items()) for group in groups]
         # In turn, since that is how shards take their own gateways.
         machines = hosts(scenario.gateway_hosts) or self.gateways
         options.append("gateway=" + ",".join(machines[index % len(machines)] for index in range(scenario.gateways)))

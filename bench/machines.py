@@ -5,13 +5,15 @@
 
 Each scenario gets a new network. The load starts a few seconds after the last machine is ready, and the first reader's
 machine then gathers everybody's results in --out, checks the history, and prints what judge.py makes of it.
-layout.py says what a layout is, and scenarios.py what can be run. Needs Linux, tar and zstd.
+However badly a run goes, it ends by its scenario's `limit_s`. layout.py says what a layout is, and scenarios.py what
+can be run. Needs Linux, ss, tar and zstd.
 """
 
 import argparse
 import json
 import math
 import os
+import re
 import select
 import shutil
 import signal
@@ -27,11 +29,10 @@ from pathlib import Path
 import scenarios
 from layout import Layout, speed
 from meeting import Venue, Visitor
+from scenarios import SAVING_S
 
 #: How long the nodes get to be ready. A run goes on without those that are not, and its report names them.
 READY_S = 15
-#: A reader or an archive that has come no nearer to the shards for this long is given up on.
-STUCK_S = 15
 LOG_TAIL_BYTES = 30_000
 
 
@@ -44,6 +45,22 @@ def processor_ticks():
     """This machine's ticks so far: all of them, the idle ones, and those that its hypervisor took."""
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     return sum(ticks), ticks[3] + ticks[4], ticks[7]
+
+
+def traffic():
+    """For each node on this machine, the bytes sent and received on those of its connections that are still open."""
+    listing = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=False).stdout
+    by_pid, by_node = {}, {}
+    for line in listing.splitlines():
+        if pid := re.search(r"pid=(\d+)", line):
+            counts = by_pid.setdefault(pid[1], {"acked": 0, "received": 0})
+            for direction, count in re.findall(r"bytes_(acked|received):(\d+)", line):
+                counts[direction] += int(count)
+    for pid, counts in by_pid.items():
+        with suppress(OSError):
+            if node := re.search(r"config/(\w+-\d+)\.toml", Path(f"/proc/{pid}/cmdline").read_text()):
+                by_node[node[1]] = [counts["acked"], counts["received"]]
+    return by_node
 
 
 class Run:
@@ -73,6 +90,12 @@ class Run:
         with suppress(KeyError, OSError):
             print(number, file=self.processes[command].stdin, flush=True)
 
+    def wait(self, command, until):
+        """Whether the command has ended by then."""
+        with suppress(subprocess.TimeoutExpired):
+            self.processes[command].communicate(timeout=max(0.01, until - time.time()))
+        return self.processes[command].poll() is not None
+
     def meet(self, stage, value, needed, patience_s):
         meeting = self.visitor.meet(f"{self.name}/{stage}", value, needed, patience_s)
         if meeting["missing"]:
@@ -88,7 +111,9 @@ class Run:
 
     def workload(self):
         scenario = self.scenario
-        return [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}", f"--start-at={self.start}", *scenario.load]
+        built_in = [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}"]
+        source = [f"--trace={scenario.trace}"] if scenario.trace else built_in
+        return [*source, f"--start-at={self.start}", *scenario.load]
 
     def plan(self, speeds):
         scenario = self.scenario
@@ -138,8 +163,10 @@ class Run:
             self.lab("flood", f"--dir={self.net}", f"--kind={scenario.flood}", *self.workload(), self.saving("flood"))
         state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed}
         (self.folder / "state.json").write_text(json.dumps(state))
-        subprocess.run(["sync", "--file-system", self.folder], check=True)
         threading.Thread(target=self.meter, daemon=True).start()
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+        if scenario.reader_pause_s and self.host == self.layout.readers[-1]:
+            self.pause_reader()
         if scenario.step_ms:
             self.step_clock()
 
@@ -149,6 +176,12 @@ class Run:
         time.sleep(self.scenario.seconds - 0.5)
         total, idle, stolen = (now - then for now, then in zip(processor_ticks(), before))
         self.notes.update(busy=round(1 - idle / total, 2), stolen=round(stolen / total, 2))
+
+    def pause_reader(self):
+        time.sleep(max(0, self.start + scenarios.EARLY_S - time.time()))
+        self.processes["watch"].send_signal(signal.SIGSTOP)
+        time.sleep(self.scenario.reader_pause_s)
+        self.processes["watch"].send_signal(signal.SIGCONT)
 
     def step_clock(self):
         indexes = [int(node.split("-")[1]) for node in self.placed.get(self.host, []) if node.startswith("validator")]
@@ -165,24 +198,28 @@ class Run:
     def finish(self):
         """Waits for the shards, then for readers and archives to catch up with them, and ends the network."""
         scenario, receipts = self.scenario, 0
+        paid_by = self.start + scenario.seconds + scenario.patience_s + SAVING_S
         for command in {"load", "flood"} & set(self.processes):
-            self.processes[command].communicate()
+            if not self.wait(command, paid_by):
+                self.notes[f"missing_{command}"] = True
         with suppress(FileNotFoundError):
             saved = json.loads((self.results / f"load-{self.host}.json").read_text())
             receipts = saved["paid"]["tally"]["honest_confirmed"]
             self.visitor.offer(self.name, self.own_rivals.read_bytes())
-        longest_s = scenario.lead_s + scenario.seconds + scenario.patience_s + 10
-        paid = self.meet("paid", receipts, self.layout.loads + self.layout.attackers, longest_s)
-        receipts = sum(paid["values"].values())
+        paid = self.meet("paid", receipts, self.layout.loads + self.layout.attackers, paid_by + 1 - time.time())
+        receipts, read_by = sum(paid["values"].values()), time.time() + scenario.catch_up_s
+        self.notes["traffic"] = traffic()
         if "watch" in self.processes:
             with ThreadPoolExecutor(4) as pool:
                 list(pool.map(self.take_rivals, self.layout.loads))
         self.tell("watch", receipts)
         if self.host in self.layout.archives:
-            self.await_archive(receipts)
-        if "watch" in self.processes:
-            self.processes["watch"].communicate()
-        self.meet("read", None, self.layout.readers + self.layout.archives, 3 * STUCK_S)
+            self.await_archive(receipts, read_by)
+        if "watch" in self.processes and not self.wait("watch", read_by):
+            self.notes["reader_cut_short"] = True
+            self.processes["watch"].terminate()
+            self.wait("watch", read_by + SAVING_S)
+        self.meet("read", None, self.layout.readers + self.layout.archives, read_by + SAVING_S + 1 - time.time())
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
         self.stop()
@@ -196,14 +233,12 @@ class Run:
         port = (self.net / "config" / f"{node}.toml").read_text().split("[http]")[1].split('"')[1].split(":")[1]
         return f"http://{self.host}:{port}"
 
-    def await_archive(self, receipts):
-        index, began = self.layout.archives.index(self.host), time.monotonic()
-        confirmed, give_up_at = 0, began + STUCK_S
-        while confirmed < receipts and time.monotonic() < give_up_at:
+    def await_archive(self, receipts, until):
+        index, began, confirmed = self.layout.archives.index(self.host), time.monotonic(), 0
+        while confirmed < receipts and time.time() < until:
             time.sleep(0.1)
             count = json.loads(get(self.url(f"archive-{index}") + "/v1/status") or "{}").get("confirmed", 0)
-            if count > confirmed:
-                confirmed, give_up_at = count, time.monotonic() + STUCK_S
+            confirmed = max(confirmed, count)
         archived = {"index": index, "confirmed": confirmed, "after_load_ms": int((time.monotonic() - began) * 1000)}
         (self.results / f"archive-{self.host}.json").write_text(json.dumps({"archived": archived}))
 
@@ -214,24 +249,35 @@ class Run:
 
     def stop(self):
         for command, process in self.processes.items():
-            process.terminate() if command == "host" else process.kill()
+            if command == "host":
+                process.terminate()
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(SAVING_S)
+            process.kill()
             process.wait()
 
     def hand_in(self):
         """Leaves the results with the first reader's machine, and returns a seed for the next run."""
-        notes = {"scenario": vars(self.scenario), "nodes": self.placed.get(self.host, []), **self.notes}
+        counts = {"readers": len(self.layout.readers), "shards": len(self.layout.loads)}
+        scenario = {**vars(self.scenario), "text": self.text, **counts}
+        notes = {"scenario": scenario, "nodes": self.placed.get(self.host, []), **self.notes}
         (self.results / f"{self.host}.notes").write_text(json.dumps(notes))
         packed = subprocess.run(["tar", "-c", "--zstd", "-C", self.results, "."], check=True, stdout=subprocess.PIPE)
         self.visitor.leave(self.name, packed.stdout)
+        shutil.rmtree(self.folder, ignore_errors=True)
         return int(self.meet("done", None, self.layout.everyone, 15)["time"])
 
 
-def run_all(args, layout):
-    for scenario in (scenarios.parse(text, layout.validators, len(layout.gateways)) for text in args.scenarios):
+def check(args, layout, texts):
+    for scenario in (scenarios.parse(text, layout.validators, len(layout.gateways)) for text in texts):
         if scenario.step_ms and not args.may_step_clock:
             sys.exit(f"{scenario.name} sets the machines' clocks, and needs --may-step-clock")
         if scenario.flood and not layout.attackers:
             sys.exit(f"{scenario.name} needs a layout with attackers")
+
+
+def begin(args, layout):
+    """Meets the other machines, and returns a seed for the first run and everybody's speed."""
     # Measured once, so that every run on these machines has the same placement.
     remembered = args.work / "speed"
     if not remembered.exists():
@@ -246,21 +292,37 @@ def run_all(args, layout):
     seed, speeds = int(met["time"]), {host: value["speed"] for host, value in met["values"].items()}
     slowest = sorted(layout.relative_speeds(speeds).items(), key=lambda pair: pair[1])[:8]
     print("slowest validator machines:", *(f"{host}={value}" for host, value in slowest), flush=True)
-    for text in args.scenarios:
-        run = Run(args, layout, text, seed)
-        try:
-            run.plan(speeds)
-            run.get_ready()
+    return seed, speeds
+
+
+def run_one(args, layout, text, seed, speeds):
+    """Returns a seed for the next run, and the process that judges this one, if that is this machine's task."""
+    run = Run(args, layout, text, seed)
+    try:
+        run.plan(speeds)
+        run.get_ready()
+        if run.scenario.name == "outside":
             print(f"{run.name} starts at {run.start}", flush=True)
-            run.pay()
-            run.finish()
-        finally:
-            run.stop()
-        seed = run.hand_in()
-        if args.host == layout.readers[0]:
-            # In a process of its own, so that results which it cannot read do not end the runs that follow.
-            command = [sys.executable, Path(__file__).with_name("judge.py"), run.scenario.programs or args.programs]
-            subprocess.run([*command, args.out / run.name], check=False)
+        run.pay()
+        run.finish()
+    finally:
+        run.stop()
+    seed = run.hand_in()
+    if args.host != layout.readers[0]:
+        return seed, None
+    # In a process of its own, so that it neither delays nor ends the runs that follow.
+    command = ["nice", sys.executable, Path(__file__).with_name("judge.py"), run.scenario.programs or args.programs]
+    return seed, subprocess.Popen([*command, args.out / run.name])
+
+
+def run_all(args, layout):
+    check(args, layout, args.scenarios)
+    (seed, speeds), judges = begin(args, layout), []
+    for text in args.scenarios:
+        seed, judge = run_one(args, layout, text, seed, speeds)
+        judges.append(judge)
+    for judge in filter(None, judges):
+        judge.wait()
 
 
 def resume(args, layout):

@@ -1,13 +1,18 @@
 """The runs that machines.py can make. Each is written for any number of validators, of which `f` may fail.
 
 A scenario is asked for by its name, with any of `Scenario`'s fields after commas: `frozen,rate=90000`. A list takes
-one more item each time, as in `reference,set=validator.tuning.seal_interval_ms=10`.
+one more item each time, as in `reference,set=validator.retention_s=60`. `trace,trace=FILE,faults=FILE` replays any
+trace with any faults; every machine needs the files.
 """
 
+import json
+import math
 from dataclasses import dataclass, field
+from pathlib import Path
 
 FLOODS = """forged-links forged-churn forged-http forged-bundles forged-listed replays replays-http scraps status deaf
 old-bodies rewinds handshakes idle""".split()
+RETENTION = "validator.retention_s=10"
 
 
 @dataclass
@@ -22,11 +27,22 @@ class Scenario:
     #: The history keeps about this many honest payments in full.
     kept: int = 30_000
     #: From when the network is ready to when the load starts. The shards connect and sign meanwhile.
-    lead_s: float = 4
+    lead_s: float = 2.5
     #: How far ahead of the load the shards sign.
     signed_s: float = 20
     #: How long the shards wait for receipts after the last payment.
-    patience_s: float = 20
+    patience_s: float = 10
+    #: How long readers and archives then get to catch up with the shards.
+    catch_up_s: float = 10
+    #: The highest rate with no fault at which p99 is under 300 ms, on these machines. Some figures are shares of it.
+    capacity: float = 0
+    #: When the trouble is over, and when a quorum is back. Recovery counts from the first, draining from the second.
+    calm_at_s: float = 0
+    quorum_at_s: float = 0
+    #: For how long the last reader is frozen, from `EARLY_S`.
+    reader_pause_s: float = 0
+    #: A CSV file to replay, in place of the built-in load.
+    trace: str = ""
     #: The folder of `tallyline` and `tallyline-lab`, and the gateways' machines, if not the usual ones.
     programs: str = ""
     gateway_hosts: str = ""
@@ -36,16 +52,25 @@ class Scenario:
     #: Further options for `tallyline-lab load` and `host`, and settings for `plan`.
     load: list = field(default_factory=list)
     host: list = field(default_factory=list)
-    set: list = field(default_factory=lambda: ["validator.retention_s=10"])
+    set: list = field(default_factory=lambda: [RETENTION])
     faults: list = field(default_factory=list)
 
     @property
     def f(self):
         return (self.validators - 1) // 5
 
+    @property
+    def limit_s(self):
+        """By this long after the start, whatever is still running is killed."""
+        return self.seconds + self.patience_s + self.catch_up_s + 2 * SAVING_S
 
-#: When most faults strike, and for how long.
-AT_S, FOR_S = 10, 10
+
+#: When most faults strike, and for how long. Where the recovery is what counts, they strike early.
+AT_S, FOR_S, EARLY_S = 10, 10, 5
+#: How long a shard or a reader gets to save its figures.
+SAVING_S = 5
+#: A shard reads a trace through before it signs, at about this many rows a second.
+TRACE_ROWS_A_SECOND = 1_500_000
 MISCHIEF = ["--mischief-percent=1"]
 #: Each rival comes after the faults have ended, when its first payment came before they began.
 RIVAL_AFTER_S = 20
@@ -71,6 +96,25 @@ def catalogue(n, f, gateways):
     # It gets 2.8 times the share of each other gateway.
     hot_gateway = ["--shape=hot-gateway", f"--hot-percent={round(180 / (gateways + 1.8))}"]
     late_rivals = {"seconds": 35, "load": [*MISCHIEF, f"--rival-after-s={RIVAL_AFTER_S}"]}
+    back_s = EARLY_S + FOR_S
+    outage = {
+        "seconds": back_s + 15,
+        "quorum_at_s": back_s,
+        "calm_at_s": back_s,
+        "faults": [fault("kill", range(n // 2), EARLY_S)],
+    }
+    # Gateways die just as they hold the most, and are back two seconds after the rebound.
+    rebound = {
+        **outage,
+        "seconds": back_s + 18,
+        "calm_at_s": back_s + 3,
+        "load": [f"--copies={EARLY_S}..{back_s}=80", f"--scale={back_s}..{back_s + 3}=1.5"],
+        "faults": [*outage["faults"], fault("kill_entry_point", (), back_s, 5, entry_points=list(range(1, gateways, 4)))],
+    }
+    leap = {"seconds": back_s + 2, "load": [f"--scale=0..{EARLY_S}=0.2", "--shape=hot-pair", "--hot-percent=5"]}
+    # A shard's wallets all have one address.
+    unlimited = ["gateway.http.requests_per_second=0", "gateway.http.max_connections=200000"]
+    wallets = {"load": ["--standalone-percent=100"], "set": [RETENTION, *unlimited]}
     shapes = {
         "steady": {},
         "trickle": {"rate": 20},
@@ -79,11 +123,30 @@ def catalogue(n, f, gateways):
         "hot-merchant": {"load": ["--shape=hot-merchant"]},
         "hot-gateway": {"load": hot_gateway},
         "gateways-150": {"gateways": 150},
+        "uneven-gateways": {"gateways": 150, "load": ["--uneven-gateways"]},
+        "wallets": wallets,
+        "twice-peak": {"rate": 240_000},
         **{f"flood-{kind}": {"flood": kind} for kind in FLOODS},
     }
     return {
         **{name: {"seconds": 15, **changes} for name, changes in shapes.items()},
         "reference": {"seconds": 120},
+        "trace": {"patience_s": 60, "catch_up_s": 60},
+        "outage": outage,
+        "rebound": rebound,
+        "wallets-rebound": {**rebound, **wallets, "load": rebound["load"] + wallets["load"]},
+        # At twice `capacity`.
+        "overload": {"seconds": 20, "calm_at_s": 20, "lead_s": 4, "patience_s": 30},
+        **{
+            f"leap-{name}": {**leap, "faults": [fault(kind, nearest, EARLY_S)]}
+            for name, kind in {"frozen": "pause", "killed": "kill", "cut": "cut"}.items()
+        },
+        "hiding-liars": {
+            "seconds": 25,
+            "load": MISCHIEF,
+            "faults": [fault("withhold", nearest, EARLY_S), fault("equivocate", nearest, back_s, 8)],
+        },
+        "reader-paused": {"seconds": EARLY_S + 50, "reader_pause_s": 30},
         "new-payers": {"seconds": 120, "load": ["--shape=new-payers"]},
         # 14 million accounts, and then 72 million payments missed. It needs a layout with no archive, or a large disk.
         "long-outage": {"seconds": 760, "load": ["--shape=in-turn"], "faults": [fault("kill", [0], 120, 600)]},
@@ -129,6 +192,33 @@ def parse(text, validators, gateways):
         raise SystemExit(f"no scenario `{name}`; there are: {' '.join(known)}")
     scenario = Scenario(**{**vars(sized), **known[name]})
     for key, value in options:
-        kind = Scenario.__annotations__[key]
-        setattr(scenario, key, [*getattr(scenario, key), value] if kind is list else kind(value))
+        if (kind := Scenario.__annotations__.get(key)) is None:
+            raise SystemExit(f"{text}: a scenario has no `{key}`")
+        items = json.loads(Path(value).read_text()) if key == "faults" else [value]
+        setattr(scenario, key, [*getattr(scenario, key), *items] if kind is list else kind(value))
+    # The last setting of a key wins.
+    scenario.set = list({setting.split("=")[0]: setting for setting in scenario.set}.values())
+    if name == "trace":
+        fit_to_trace(scenario)
+    if name == "overload":
+        scenario.rate = 2 * scenario.capacity
+    if not scenario.rate:
+        raise SystemExit(f"{text}: this needs a `capacity`")
     return scenario
+
+
+def fit_to_trace(scenario):
+    """Takes the length and the mean rate from the trace, and waits for faults that end up to a minute after it."""
+    if not scenario.trace:
+        raise SystemExit("write it as trace,trace=FILE or trace,trace=FILE,faults=FILE")
+    with open(scenario.trace, "rb") as file:
+        rows = sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 20), b""))
+        file.seek(max(0, file.tell() - 4096))
+        last_us = int(file.read().strip().splitlines()[-1].split(b",")[0])
+    scenario.seconds = math.floor(last_us / 1e6) + 1
+    scenario.rate = rows / scenario.seconds
+    scenario.lead_s += rows / TRACE_ROWS_A_SECOND
+    ends = [fault["at_s"] + (fault.get("for_s") or 0) for fault in scenario.faults]
+    last_end = max((end for end in ends if end <= scenario.seconds + 60), default=0)
+    scenario.calm_at_s = scenario.calm_at_s or last_end
+    scenario.patience_s += max(0, last_end - scenario.seconds)

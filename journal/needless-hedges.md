@@ -42,7 +42,7 @@ tried: needless ones would spend it, and leave none for the gateway that really 
 ## With real processes
 
 Eleven validators, one frozen and two pairs stuttering, and eight gateways. `4ef185d` and `59f98cd` were run alternately, and the second also has [paced seals](seals-in-flight.md).
-The narrow links are those into the four that stutter (`bench/narrow-links.sh`), on a shared machine at 30,000 a second, which needs about 58 Mbit/s. Cells are p99 in ms.
+The narrow links are those into the four that stutter (`bench/narrow-links.sh`, last in commit `53a01c0`), on a shared machine at 30,000 a second, which needs about 58 Mbit/s. Cells are p99 in ms.
 
 | | Before | After | Hedges before | After |
 |---|---|---|---|---|

@@ -47,7 +47,7 @@ That model now has TCP's slow start, and can freeze the nearest fifth of the val
 | 150 validators | 89 / 92 / 66 | 91 / 136 / 90 | 89 / 92 / 67 |
 | 29 validators | 94 / 127 / 84 | 100 / 130 / 94 | 98 / 127 / 90 |
 
-`bench/far-reader.py --rate 60000 --seconds 22 faults` uses real processes and real TCP. Six validators are 20, 40 and 80 ms from the reader, and the nearest are killed, frozen
+`bench/far-reader.py --rate 60000 --seconds 22 faults` (last in commit `53a01c0`) uses real processes and real TCP. Six validators are 20, 40 and 80 ms from the reader, and the nearest are killed, frozen
 and stalled in turn. The slab's limit comes in second 19, after the faults. The machine could not carry 120,000 a second, and its load average was 60 to 140, so **most of these
 runs measure the machine**. Payers have no delay here, and their p99 shows how starved each run was. These are all six pairs, in ms, in the order run:
 

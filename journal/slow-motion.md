@@ -1,5 +1,8 @@
 # The whole network on one machine, in slow motion
 
+Superseded by the [simulator](simulator.md) and by [runs on separate machines](lab-load.md). The scripts were last in commit `53a01c0`.
+Slow motion gave 124 ms with 29 frozen and 213 ms with 150 gateways, where separate machines gave 369 to 500 ms and 11 s.
+
 ## The problem
 
 A run of 150 validators at the peak takes some 700 cores, so it can seldom be made. Changes to sparing, hedging and bundle timing were judged by models and by
@@ -14,7 +17,7 @@ slices: 11 or 29 validators, or one gateway. But those rules depend on the size 
 | Slow every clock down | One thread then seems 25 times faster, so no process is ever short of CPU. Not run. |
 | **Slow the clocks, and make each thread wait out its own CPU time** | Real links and disks. |
 
-[bench/slow_motion.c](../bench/slow_motion.c) is preloaded into the unchanged programs. Time runs normally while the network starts and the wallets sign, and then some 25 times slower.
+`bench/slow_motion.c` is preloaded into the unchanged programs. Time runs normally while the network starts and the wallets sign, and then some 25 times slower.
 Each process has four cores' worth of the slow time. A run of 6 s takes under four minutes on 32 cores, and about 60 GiB.
 
 ## Can it be believed?

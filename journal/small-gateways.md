@@ -82,7 +82,7 @@ cut, and it spent that on the first two payments of the run. And a lone payment 
 Now a busy relay, among 64 gateways or more, waits for a lull of 2 ms, or 16 ms at most. It may owe one cut, and only a payment that comes
 straight after a cut counts as a stream's last. The longest wait is still 75 ms. In virtual time, runs make 14 bundles a second where they made 19 to 20.
 
-`bench/small-gateways.sh` runs 150 gateways and 16 couriers at 120,000 a second, from cold, against **one** validator that is 80 ms away.
+`bench/small-gateways.sh` (last in commit `53a01c0`) runs 150 gateways and 16 couriers at 120,000 a second, from cold, against **one** validator that is 80 ms away.
 These are alternate runs of 10 s on 32 cores without IFMA. That machine is nearly full, so a little more work tips it over, and the gain is
 larger than it would be with cores to spare.
 

@@ -15,7 +15,7 @@ use tallyline_service::NodeKeys;
 use crate::clock::parse_seconds;
 use crate::fleet::{Habits, Presigned};
 use crate::usage::Usage;
-use crate::workload::{BuiltIn, Shape, Shard, Signer, Source, Workload};
+use crate::workload::{BuiltIn, During, Shape, Shard, Signer, Source, Workload};
 
 /// The fleet's customers are spread over at least this many banks.
 const BANKS: usize = 12;
@@ -30,7 +30,7 @@ pub struct LoadOptions {
     #[arg(long, requires = "rate", value_parser = positive)]
     seconds: Option<f64>,
     /// Replay a CSV file instead: `at_us,payer,payee,amount,kind[,gateway]`
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "shape", "mischief_percent"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "shape", "mischief_percent", "scale", "copies"])]
     trace: Option<PathBuf>,
     /// How many accounts pay
     #[arg(long, default_value_t = 14_000_000, value_parser = value_parser!(u64).range(1..1 << 40))]
@@ -44,6 +44,15 @@ pub struct LoadOptions {
     /// The share that a hot shape gives to its one payer, merchant or gateway
     #[arg(long, default_value_t = 60.0, value_parser = percent)]
     hot_percent: f64,
+    /// Multiply the rate for a time, as in 15..18=1.5
+    #[arg(long, value_name = "FROM_S..TO_S=FACTOR")]
+    scale: Option<During>,
+    /// Resend or hedge a share of the payments for a time, as in 5..15=80
+    #[arg(long, value_name = "FROM_S..TO_S=PERCENT")]
+    copies: Option<During>,
+    /// Give each of a shard's gateways six tenths as many payments as the one before
+    #[arg(long)]
+    uneven_gateways: bool,
     /// The share of resends, hedges, double spends, overdrafts and forgeries together
     #[arg(long, default_value_t = 0.0, value_parser = percent)]
     mischief_percent: f64,
@@ -106,6 +115,8 @@ impl LoadOptions {
                 shape: self.shape,
                 hot_share: self.hot_percent / 100.0,
                 mischief_share: self.mischief_percent / 100.0,
+                scale: self.scale.unwrap_or_default(),
+                copies: self.copies.unwrap_or_default(),
                 seed: self.seed,
             }),
         };
@@ -113,8 +124,12 @@ impl LoadOptions {
     }
 
     pub fn habits(&self) -> Habits {
-        let standalone_share = self.standalone_percent / 100.0;
-        Habits { standalone_share, rival_after: self.rival_after_s, sample: self.sample }
+        Habits {
+            standalone_share: self.standalone_percent / 100.0,
+            uneven_gateways: self.uneven_gateways,
+            rival_after: self.rival_after_s,
+            sample: self.sample,
+        }
     }
 
     /// Shards that start together pay the same merchants, and no two runs of one load share an account.

@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value = "1")]
     sample: NonZero<u64>,
     /// Print `ready` once it is following. Then read from stdin how many receipts the shards have, and stop when
-    /// it has confirmed as many or comes no nearer
+    /// it has confirmed as many, comes no nearer, or gets SIGTERM
     #[arg(long, conflicts_with_all = ["seconds", "supervised"])]
     until_told: bool,
     /// A folder that by then holds every shard's `--save-rivals`. It is shown those receipts for which it lacks
@@ -82,7 +82,7 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
         let rivals = args.rivals.as_deref().map(read_rivals).transpose()?.unwrap_or_default();
         // Only a fault that never ends excuses a validator's absence now.
         let (liars, struck) = (faults.liars(), faults.struck_at(Duration::MAX));
-        payee.catch_up(Goal { honest, rivals, liars, struck }).await;
+        Shutdown::on_signals()?.until(payee.catch_up(Goal { honest, rivals, liars, struck })).await;
         return save(payee.finish().await?).map(drop);
     }
     let (shutdown, mut save_at) = (Shutdown::on_signals()?, start);

@@ -22,6 +22,9 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// How long to wait for answers that nobody is owed, such as to a contested double spend.
 const GRACE: Duration = Duration::from_secs(3);
 
+/// With uneven gateways, each gets this share of what the one before gets. Of ten, the first gets 100 times the last.
+const NEXT_GATEWAYS_SHARE: f64 = 0.6;
+
 /// How a payment travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
@@ -106,7 +109,7 @@ impl Ledger {
         let second = (first + 1) % self.gateways;
         let way = match kind {
             Kind::Pay if standalone => Way::Standalone(first),
-            Kind::Pay => Way::Courier(named),
+            Kind::Pay => Way::Courier(named.or(self.habits.uneven_gateways.then_some(first))),
             Kind::Resend | Kind::Hedge => Way::Courier(Some(first)),
             Kind::DoubleSpend if signed.rival => Way::Cheat(second),
             Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Way::Cheat(first),
@@ -237,6 +240,8 @@ impl Ledger {
     /// Both payments of a double spend have the same offset, so they start from the same gateway.
     fn own_gateway(&self, signed: &Signed) -> usize {
         let choice = crate::workload::scatter(signed.payer ^ signed.payment.terms.offset.0);
+        let skewed = || (choice as f64 / u64::MAX as f64).log(NEXT_GATEWAYS_SHARE) as u64;
+        let choice = if self.habits.uneven_gateways { skewed() } else { choice };
         self.preferred[choice as usize % self.preferred.len()]
     }
 
@@ -271,6 +276,7 @@ impl Ledger {
             self.paid.tally.honest_confirmed += 1;
             self.sampler.count(Stage::Confirmed, signed.id, &signed.payment.terms);
             self.paid.seconds.entry(clock::second_of(due)).or_default().waits.record(at.since(due));
+            *self.paid.completed.entry(clock::second_of(at)).or_default() += 1;
         }
         if standalone {
             self.paid.standalone.record(at.since(due));

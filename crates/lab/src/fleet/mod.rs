@@ -53,6 +53,8 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 pub struct Habits {
     /// The share of payments that go alone.
     pub standalone_share: f64,
+    /// Whether some of the shard's gateways are tried first far more often than others.
+    pub uneven_gateways: bool,
     /// How long after the first payment of a double spend its rival is sent.
     pub rival_after: Duration,
     /// The history holds one account in this many.

@@ -21,7 +21,12 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
 }
 
 fn habits(standalone_share: f64) -> Habits {
-    Habits { standalone_share, rival_after: Duration::ZERO, sample: NonZero::<u64>::MIN }
+    Habits {
+        standalone_share,
+        uneven_gateways: false,
+        rival_after: Duration::ZERO,
+        sample: NonZero::<u64>::MIN,
+    }
 }
 
 fn ways(ledger: &mut Ledger) -> Vec<Way> {

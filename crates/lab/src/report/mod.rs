@@ -71,6 +71,8 @@ pub struct Report {
     pub shard_p99_ms: Vec<Option<f64>>,
     /// Second by second.
     pub seconds: Vec<Moment>,
+    /// How many honest payments got their receipts in each second from the start, whenever they were due.
+    pub completed: Vec<u64>,
 }
 
 /// A distribution in brief.
@@ -150,6 +152,9 @@ impl Report {
                 .map(|(waits, fleet)| waits.quantile_ms(0.99, fleet.tally.honest))
                 .collect(),
             seconds,
+            completed: (second_of(start)..=second_of(window.end))
+                .map(|second| fleets.iter().filter_map(|fleet| fleet.completed.get(&second)).sum())
+                .collect(),
         }
     }
 

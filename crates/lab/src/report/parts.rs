@@ -39,6 +39,8 @@ pub struct Paid {
     pub end: Timestamp,
     /// Honest payments, by the Unix second in which they were due.
     pub seconds: BTreeMap<u64, Second>,
+    /// How many honest payments got their receipts in each Unix second.
+    pub completed: BTreeMap<u64, u64>,
     /// The waits of stand-alone wallets, which are in `seconds` too.
     pub standalone: Latencies,
     /// How long after its due time the fleet sent each payment.

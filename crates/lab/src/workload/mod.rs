@@ -20,7 +20,7 @@ use tallyline_protocol::Reference;
 use crate::usage::Usage;
 use lines::Lines;
 pub use lines::Order;
-pub use shape::{BuiltIn, Shape};
+pub use shape::{BuiltIn, During, Shape};
 pub use signer::{Signed, Signer};
 
 /// What a row of load does.

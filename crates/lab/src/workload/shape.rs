@@ -1,5 +1,7 @@
 //! Built-in load. The same seed gives the same rows on every machine, so shards need not talk to each other.
 
+use std::str::FromStr;
+
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -20,6 +22,8 @@ pub enum Shape {
     HotPayer,
     /// One merchant takes the hot share.
     HotMerchant,
+    /// One payer makes the hot share, and one merchant takes half of all payments.
+    HotPair,
     /// Gateway 0 is tried first for the hot share.
     HotGateway,
     /// One payment, then silence for half of the time, then the full rate at once.
@@ -28,6 +32,29 @@ pub enum Shape {
     NewPayers,
     /// Every wallet pays in turn, so validators soon hold all the accounts.
     InTurn,
+}
+
+/// A value that holds for part of a load, written `FROM_S..TO_S=VALUE`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct During {
+    from_us: u64,
+    to_us: u64,
+    value: f64,
+}
+
+impl FromStr for During {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = |text: &str| text.parse().ok().filter(|number| (0.0..1e6).contains(number));
+        let micros = |text| number(text).map(|seconds: f64| (seconds * 1e6) as u64);
+        let parse = || {
+            let ((from, to), value) =
+                text.split_once('=').and_then(|(span, value)| span.split_once("..").zip(Some(value)))?;
+            Some(Self { from_us: micros(from)?, to_us: micros(to)?, value: number(value)? })
+        };
+        parse().filter(|it| it.from_us <= it.to_us).ok_or("write it as FROM_S..TO_S=VALUE, such as 5..8=1.5")
+    }
 }
 
 /// The description of a built-in load.
@@ -47,6 +74,10 @@ pub struct BuiltIn {
     pub hot_share: f64,
     /// The share of rows that are not plain payments, split evenly among the other kinds.
     pub mischief_share: f64,
+    /// A time in which the rate is multiplied.
+    pub scale: During,
+    /// A time in which a percentage of the plain payments are resent or hedged instead.
+    pub copies: During,
     /// Decides everything else.
     pub seed: u64,
 }
@@ -78,7 +109,10 @@ impl BuiltIn {
             Shape::Burst => (u64::from(at_us > 0), self.end_us() / 2 / SLICE_US * SLICE_US),
             _ => (0, 0),
         };
-        opening + (self.rate * at_us.saturating_sub(silence_us) as f64 / 1e6).round() as u64
+        let During { from_us, to_us, value: factor } = self.scale;
+        let scaled_us = at_us.min(to_us).saturating_sub(from_us.max(silence_us));
+        let usual_us = at_us.saturating_sub(silence_us) - scaled_us;
+        opening + (self.rate * (usual_us as f64 + scaled_us as f64 * factor) / 1e6).round() as u64
     }
 
     fn row(&self, number: u64, at_us: u64, random: &mut Xoshiro256PlusPlus) -> Row {
@@ -86,19 +120,36 @@ impl BuiltIn {
         let payer = match hot {
             _ if self.shape == Shape::NewPayers => number,
             _ if self.shape == Shape::InTurn => number % self.wallets,
-            Some(Shape::HotPayer) => 0,
+            Some(Shape::HotPayer | Shape::HotPair) => 0,
             _ if random.random_bool(BUSY_PAYERS_SHARE) => zipf(self.wallets, random),
             _ => random.random_range(0..self.wallets),
         };
-        let merchant = if hot == Some(Shape::HotMerchant) { 0 } else { zipf(self.merchants, random) };
+        let merchant = match hot {
+            Some(Shape::HotMerchant) => 0,
+            _ if self.shape == Shape::HotPair && random.random() => 0,
+            _ => zipf(self.merchants, random),
+        };
         let mischief = random.random_bool(self.mischief_share);
         Row {
             at_us,
             payer: self.merchants + payer,
             payee: merchant,
             amount: 1 + zipf(LARGEST_AMOUNT, random),
-            kind: if mischief { Kind::ALL[random.random_range(1..Kind::ALL.len())] } else { Kind::Pay },
+            kind: if mischief {
+                Kind::ALL[random.random_range(1..Kind::ALL.len())]
+            } else {
+                self.honest_kind(at_us, random)
+            },
             gateway: (hot == Some(Shape::HotGateway)).then_some(0),
+        }
+    }
+
+    fn honest_kind(&self, at_us: u64, random: &mut Xoshiro256PlusPlus) -> Kind {
+        let During { from_us, to_us, value: percent } = self.copies;
+        if (from_us..to_us).contains(&at_us) && random.random_range(0.0..100.0) < percent {
+            if random.random() { Kind::Resend } else { Kind::Hedge }
+        } else {
+            Kind::Pay
         }
     }
 }

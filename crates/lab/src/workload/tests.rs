@@ -18,6 +18,8 @@ fn built_in(shape: Shape) -> BuiltIn {
         shape,
         hot_share: 0.6,
         mischief_share: 0.0,
+        scale: During::default(),
+        copies: During::default(),
         seed: 7,
     }
 }
@@ -52,12 +54,28 @@ fn built_in_load_has_its_exact_rate_in_order_and_follows_its_seed() {
 }
 
 #[test]
+fn a_stretch_of_the_load_can_have_another_rate_and_be_mostly_copies() {
+    let (scale, copies) = ("1..3=1.5".parse().unwrap(), "2..4=80".parse().unwrap());
+    let load = BuiltIn { scale, copies, ..built_in(Shape::Uneven) };
+    let rows: Vec<_> = load.rows().collect();
+    let due_in = |second| rows.iter().filter(move |row| row.at_us / 1_000_000 == second);
+    assert_eq!([0, 1, 2, 3].map(|second| due_in(second).count()), [5000, 7500, 7500, 5000]);
+    assert_eq!(load.count(), 25_000);
+    assert!(due_in(1).all(|row| row.kind == Kind::Pay));
+    for kind in [Kind::Resend, Kind::Hedge] {
+        assert!((1800..2200).contains(&due_in(3).filter(|row| row.kind == kind).count()));
+    }
+    assert!("3..1=2".parse::<During>().is_err());
+}
+
+#[test]
 fn each_shape_is_what_its_name_says() {
     let (payer, payee) = (|row: Row| Some(row.payer), |row: Row| Some(row.payee));
     assert!((0.003..0.01).contains(&top_share(Shape::Uneven, payer)));
     assert!((0.05..0.15).contains(&top_share(Shape::Uneven, payee)));
     assert!(top_share(Shape::HotPayer, payer) > 0.58);
     assert!(top_share(Shape::HotMerchant, payee) > 0.58);
+    assert!(top_share(Shape::HotPair, payer) > 0.58 && top_share(Shape::HotPair, payee) > 0.5);
     assert!(top_share(Shape::HotGateway, |row| row.gateway) > 0.58);
     assert_eq!(top_share(Shape::NewPayers, payer), 1.0 / 20_000.0);
     let burst: Vec<_> = built_in(Shape::Burst).rows().collect();
