@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Confirmation, Payment, PaymentId, Range, Timestamp};
+use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 
 use super::inquiries::{self, Inquiries};
+use super::news::Finality;
 use super::refills::Refills;
 use super::{Habits, News};
 use crate::clock;
@@ -36,6 +37,12 @@ pub enum Way {
     Standalone(usize),
     /// Not at all: the archives are asked for its receipt.
     Archives,
+}
+
+impl Way {
+    fn honest(standalone: bool, gateway: usize) -> Self {
+        if standalone { Self::Standalone(gateway) } else { Self::Courier(Some(gateway)) }
+    }
 }
 
 struct Flight {
@@ -104,21 +111,21 @@ impl Ledger {
         let Signed { payment, id, kind, .. } = *signed;
         let named = signed.gateway.map(|gateway| gateway % self.gateways);
         self.standalone_owed += self.habits.standalone_share;
-        let standalone = kind == Kind::Pay && self.standalone_owed > 0.0;
+        let standalone = kind.is_honest() && self.standalone_owed > 0.0;
+        self.standalone_owed -= f64::from(standalone);
         let first = named.unwrap_or_else(|| self.own_gateway(signed));
         let second = (first + 1) % self.gateways;
         let way = match kind {
-            Kind::Pay if standalone => Way::Standalone(first),
-            Kind::Pay => Way::Courier(named.or(self.habits.uneven_gateways.then_some(first))),
-            Kind::Resend | Kind::Hedge => Way::Courier(Some(first)),
+            Kind::Pay if !standalone && named.is_none() && !self.habits.uneven_gateways => Way::Courier(None),
+            Kind::Pay | Kind::Resend | Kind::Hedge => Way::honest(standalone, first),
             Kind::DoubleSpend if signed.rival => Way::Cheat(second),
             Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Way::Cheat(first),
         };
         self.sends.push((payment, way));
         match kind {
-            Kind::Hedge => self.sends.push((payment, Way::Courier(Some(second)))),
+            Kind::Hedge => self.sends.push((payment, Way::honest(standalone, second))),
             Kind::Resend => self.later.push_back((now + RESEND_AFTER, id, second)),
-            _ => self.standalone_owed -= f64::from(standalone),
+            _ => {}
         }
         let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
         self.flights.insert(id, Flight { signed: *signed, copies, confirmed: false, standalone });
@@ -151,11 +158,12 @@ impl Ledger {
             self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
         }
         match news.confirmation {
-            Some(confirmation) => self.record_receipt(at, &signed, &confirmation),
+            Some(confirmation) => self.record_receipt(at, &signed, confirmation),
             None => self.paid.tally.honest_refusals += u64::from(kind.is_honest()),
         }
         if is_first {
             self.count_confirmed(at, &signed, standalone);
+            news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));
         }
     }
 
@@ -178,7 +186,7 @@ impl Ledger {
         self.flights.remove(&id);
         self.withdrawals.push(id);
         self.paid.tally.from_archives += 1;
-        self.record_receipt(at, &signed, &confirmation);
+        self.record_receipt(at, &signed, confirmation);
         self.count_confirmed(at, &signed, standalone);
     }
 
@@ -186,7 +194,7 @@ impl Ledger {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some((_, id, gateway)) = self.later.pop_front_if(|(at, ..)| *at <= now) {
             if let Some(flight) = self.flights.get(&id) {
-                self.sends.push((flight.signed.payment, Way::Courier(Some(gateway))));
+                self.sends.push((flight.signed.payment, Way::honest(flight.standalone, gateway)));
                 self.last_sent = now;
             }
         }
@@ -261,10 +269,9 @@ impl Ledger {
         }
     }
 
-    fn record_receipt(&mut self, at: Timestamp, signed: &Signed, confirmation: &Confirmation) {
-        let (id, timestamp, sway) = (confirmation.id(), confirmation.timestamp(), confirmation.sway());
+    fn record_receipt(&mut self, at: Timestamp, signed: &Signed, Finality { timestamp, sway }: Finality) {
         if self.sampler.keeps(&signed.payment.terms) {
-            self.events.push(Event::Receipt { id, timestamp, sway, at_us: at });
+            self.events.push(Event::Receipt { id: signed.id, timestamp, sway, at_us: at });
         }
     }
 

@@ -14,6 +14,7 @@ mod refills;
 mod standalone;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -101,7 +102,7 @@ impl Fleet {
             one.ok().context("no gateway of the network answers")?;
             eprintln!("some gateways do not answer; going on without them");
         }
-        let standalone = Standalone::start(network.clone(), sender)?;
+        let standalone = Standalone::start(network.clone(), habits.standalone_share, sender)?;
         let ledger = Ledger::new(gateways, prefer, habits);
         Ok(Self { shard, courier, cheats, standalone, news, complaints, ledger, rivals })
     }

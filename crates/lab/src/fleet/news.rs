@@ -5,7 +5,7 @@ use crate::workload::Kind;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
-use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Range, Receipt, Timestamp};
+use tallyline_protocol::{Confirmation, Network, PaymentId, ProofFile, Range, Receipt, Sway, Timestamp};
 use tallyline_wallet::{Deliveries, Outcome};
 
 /// Bounds the receipts of double spends that are kept.
@@ -14,12 +14,27 @@ const MAX_KEPT_VOTES: usize = 500_000;
 /// A payment that was refused, the route that said so, and the holes that validators want filled first.
 pub(super) type Holes = (PaymentId, usize, Vec<Range>);
 
+/// What a verified receipt says of its payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Finality {
+    pub timestamp: Timestamp,
+    pub sway: Sway,
+}
+
+impl From<Confirmation> for Finality {
+    fn from(confirmation: Confirmation) -> Self {
+        Self { timestamp: confirmation.timestamp(), sway: confirmation.sway() }
+    }
+}
+
 /// The outcome of one submission, stamped with the time as soon as it was verified.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct News {
     pub id: PaymentId,
     pub at: Timestamp,
-    pub confirmation: Option<Confirmation>,
+    pub confirmation: Option<Finality>,
+    /// When a stand-alone wallet made its first request that no gateway refused.
+    pub admitted_at: Option<Timestamp>,
     /// The size of its stand-alone receipt, if that was measured.
     pub receipt_bytes: Option<usize>,
     /// Whether it is what the archives said.
@@ -28,8 +43,8 @@ pub(super) struct News {
 
 impl News {
     /// What a gateway said.
-    pub fn new(id: PaymentId, at: Timestamp, confirmation: Option<Confirmation>) -> Self {
-        Self { id, at, confirmation, receipt_bytes: None, from_archives: false }
+    pub fn new(id: PaymentId, at: Timestamp, confirmation: Option<Finality>) -> Self {
+        Self { id, at, confirmation, admitted_at: None, receipt_bytes: None, from_archives: false }
     }
 }
 
@@ -61,7 +76,7 @@ pub(super) async fn stamp_deliveries(
             }
             let size = || ProofFile::Receipt(confirmed.receipt(&network)).encode(&network).len();
             let receipt_bytes = (!std::mem::replace(&mut measured, true)).then(size);
-            News { receipt_bytes, ..News::new(delivery.id, at, Some(confirmed.confirmation())) }
+            News { receipt_bytes, ..News::new(delivery.id, at, Some(confirmed.confirmation().into())) }
         });
         if sender.send(news.collect()).is_err() {
             return;

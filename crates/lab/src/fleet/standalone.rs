@@ -1,7 +1,7 @@
-//! Wallets on their own: each posts one payment to the public HTTP API, and verifies its whole receipt alone.
+//! Wallets on their own: each posts one payment to the public HTTP API, and verifies its receipt.
 //!
-//! They share idle connections and nothing else. Verifying takes a millisecond or two at 150 validators, so they
-//! have threads of their own.
+//! They share idle connections, and no knowledge of the gateways. One payment in a hundred has its whole receipt verified
+//! alone, which takes a millisecond or two at 150 validators, and any more share their [checks of votes](super::votes).
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -9,24 +9,28 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use reqwest::header::ACCEPT;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
+use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
 use tallyline_service::api::gateway::Submission;
 use tallyline_wallet::{Fate, Finding, Inquirer};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use super::news::Finality;
+use super::votes::CheckedVotes;
 use super::{News, inquiries};
 use crate::clock;
 
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// In an outage the rest wait their turn, so that they do not use up the machine's ports.
-const MAX_REQUESTS: usize = 2048;
+const MAX_REQUESTS: usize = 12_000;
+/// The share of all payments whose receipts are verified with no help.
+const UNAIDED_SHARE: f64 = 0.01;
 const MAX_INQUIRIES: usize = 2;
 const MAX_THREADS: usize = 8;
 
@@ -39,13 +43,17 @@ struct Wallets {
     network: Arc<Network>,
     client: reqwest::Client,
     requests: Semaphore,
+    checked: CheckedVotes,
+    /// The share of these wallets that do without `checked`.
+    unaided_share: f64,
     inquirer: Inquirer,
     inquiries: Semaphore,
     news: Sender<Vec<News>>,
 }
 
 impl Standalone {
-    pub fn start(network: Arc<Network>, news: Sender<Vec<News>>) -> Result<Self> {
+    /// Starts wallets that are to make `share` of all payments.
+    pub fn start(network: Arc<Network>, share: f64, news: Sender<Vec<News>>) -> Result<Self> {
         let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
         let client = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
         let runtime = Builder::new_multi_thread()
@@ -55,7 +63,17 @@ impl Standalone {
             .build()?;
         let (requests, inquiries) = (Semaphore::new(MAX_REQUESTS), Semaphore::new(MAX_INQUIRIES));
         let inquirer = Inquirer::new(network.clone());
-        let wallets = Arc::new(Wallets { network, client, requests, inquirer, inquiries, news });
+        let (checked, unaided_share) = (CheckedVotes::default(), UNAIDED_SHARE / share);
+        let wallets = Arc::new(Wallets {
+            network,
+            client,
+            requests,
+            checked,
+            unaided_share,
+            inquirer,
+            inquiries,
+            news,
+        });
         Ok(Self { runtime: Some(runtime), wallets })
     }
 
@@ -94,15 +112,20 @@ impl Wallets {
     /// Fails over at once the first time and with backoff after that. A silent gateway gets one hedge.
     async fn deliver(&self, payment: &Payment, first: usize) -> News {
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), Backoff::new());
-        let (mut gateway, mut pause) = (first, Duration::ZERO);
+        let (mut gateway, mut pause, mut unrefused) = (first, Duration::ZERO, Vec::<Timestamp>::new());
         loop {
-            attempts.push(self.attempt(payment, gateway, pause));
+            let sent = clock::now() + pause;
+            unrefused.push(sent);
+            attempts.push(self.attempt(payment, gateway, pause).map(move |outcome| (sent, outcome)));
             gateway += 1;
             let may_hedge = attempts.len() == 1;
             pause = tokio::select! {
-                Some(outcome) = attempts.next() => match outcome {
-                    Ok(news) => return news,
+                Some((sent, outcome)) = attempts.next() => match outcome {
+                    Ok(news) => return News { admitted_at: unrefused.into_iter().min(), ..news },
                     Err(error) => {
+                        if !error.downcast_ref().is_some_and(reqwest::Error::is_timeout) {
+                            unrefused.retain(|other| *other != sent);
+                        }
                         tracing::debug!("a stand-alone wallet tries again: {error:#}");
                         if gateway == first + 1 { Duration::ZERO } else { backoff.next_delay() }
                     }
@@ -129,7 +152,7 @@ impl Wallets {
     async fn look_up(&self, payment: &Payment) -> News {
         let confirmation = match self.inquirer.look_up(payment).await {
             Finding::Settled(fate) => match *fate {
-                Fate::Paid(paid) => Some(paid.confirmation),
+                Fate::Paid(paid) => Some(paid.confirmation.into()),
                 Fate::Dead(_) => None,
             },
             Finding::Contested | Finding::Nothing => None,
@@ -150,13 +173,20 @@ impl Wallets {
             self.client.post(url).header(ACCEPT, "application/octet-stream").json(&body).send().await?;
         let (status, bytes) = (response.status(), response.bytes().await?);
         ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&bytes));
-        let Verdict::Confirmed(confirmation) =
-            ProofFile::decode(&self.network, &bytes)?.verify(&self.network)?
-        else {
-            bail!("the answer is not a receipt");
-        };
-        let id = payment.id(&self.network);
-        ensure!(confirmation.id() == id, "the receipt is for another payment");
-        Ok(News { receipt_bytes: Some(bytes.len()), ..News::new(id, clock::now(), Some(confirmation)) })
+        let finality = self.verify(payment, &ProofFile::decode(&self.network, &bytes)?).await?;
+        let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
+        Ok(News { receipt_bytes: Some(bytes.len()), ..news })
+    }
+
+    async fn verify(&self, payment: &Payment, proof: &ProofFile) -> Result<Finality> {
+        match proof {
+            ProofFile::Receipt(receipt) if rand::random::<f64>() >= self.unaided_share => {
+                self.checked.verify(&self.network, payment, receipt).await
+            }
+            _ => match proof.verify(&self.network)? {
+                Verdict::Confirmed(it) if it.id() == payment.id(&self.network) => Ok(it.into()),
+                _ => bail!("the answer is not a receipt for this payment"),
+            },
+        }
     }
 }

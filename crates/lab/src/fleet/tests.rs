@@ -16,7 +16,7 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
     let confirmation =
         sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0).verify(&sample.network).ok();
     let id = payment.id(&sample.network);
-    let news = News { id, at: at(confirmed_ms), confirmation, receipt_bytes: None, from_archives: false };
+    let news = News::new(id, at(confirmed_ms), confirmation.map(Into::into));
     (Signed { payment, id, payer, earlier: 5000, kind, rival: false, gateway: Some(4) }, news)
 }
 
@@ -106,6 +106,44 @@ fn at_least_the_asked_share_goes_alone() {
     let mut ledger = Ledger::new(2, vec![0], habits(0.1));
     (0..25).for_each(|payer| ledger.handle_due(at(0), &payment(payer, Kind::Pay, 0).0));
     assert_eq!(ways(&mut ledger).iter().filter(|way| matches!(way, Way::Standalone(_))).count(), 3);
+}
+
+#[test]
+fn when_every_payment_goes_alone_so_does_every_copy() {
+    let mut ledger = Ledger::new(3, vec![0], habits(1.0));
+    let (hedged, news) = payment(1, Kind::Hedge, 700);
+    ledger.handle_due(at(0), &hedged);
+    ledger.handle_due(at(0), &payment(2, Kind::Resend, 0).0);
+    ledger.handle_timeout(at(1000));
+    assert_eq!(ways(&mut ledger), [1, 2, 1, 2].map(Way::Standalone));
+    ledger.handle_news(News { admitted_at: Some(at(500)), ..news });
+    assert_eq!(report(ledger).admitted_latency.max_ms, Some(200.0));
+}
+
+#[tokio::test]
+async fn shared_checks_accept_only_what_a_wallet_alone_would() {
+    let (sample, checked) = (Sample::new(1, 6), votes::CheckedVotes::default());
+    let (network, payments) = (&sample.network, [1, 2].map(|payer| sample.payment(payer, 0, 0, 1)));
+    let bundle = Bundle::new(network, payments.to_vec());
+    let receipts = [0, 1].map(|index| sample.receipt(&bundle, index));
+    for (payment, receipt) in payments.iter().zip(&receipts) {
+        let alone = receipt.verify(network).unwrap().into();
+        assert_eq!(checked.verify(network, payment, receipt).await.unwrap(), alone);
+    }
+    assert!(checked.verify(network, &payments[0], &receipts[1]).await.is_err());
+    let spoilers: [fn(&mut tallyline_protocol::Part); 5] = [
+        |part| part.votes.truncate(4),
+        |part| part.votes[0] = part.votes[1].clone(),
+        |part| part.votes[0].timestamp.0 += 1,
+        |part| part.votes[0].exclusions.insert(1),
+        |part| part.place.path.siblings[0].0[0] ^= 1,
+    ];
+    for spoil in spoilers {
+        let mut receipt = receipts[0].clone();
+        spoil(&mut receipt.0.parts[0]);
+        assert!(receipt.verify(network).is_err());
+        assert!(checked.verify(network, &payments[0], &receipt).await.is_err());
+    }
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub struct Report {
     pub over_1s: u64,
     /// From due time to the verified receipt, for stand-alone wallets alone.
     pub standalone_latency: Quantiles,
+    /// For the same wallets, from their first request that no gateway refused. It leaves out those with no receipt.
+    pub admitted_latency: Quantiles,
     /// From due time to the slowest reader's confirmation. It is `null` too if there was no reader.
     pub payee_p99_ms: Option<f64>,
     /// The largest stand-alone receipt.
@@ -135,6 +137,7 @@ impl Report {
             worst_second_p99_ms: worst(seconds.iter().map(|moment| moment.payer.p99_ms)),
             over_1s: all.count_above(Duration::from_secs(1)) + tally.honest - tally.honest_confirmed,
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
+            admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),
             payee_p99_ms: worst(readers.iter().map(|reader| reader.payee.p99_ms)),
             receipt_bytes: fleets.iter().filter_map(|fleet| fleet.receipt_bytes).max(),
             cpu_us_per_payment: costs.cpu_us_per(tally.honest_confirmed),

@@ -43,6 +43,8 @@ pub struct Paid {
     pub completed: BTreeMap<u64, u64>,
     /// The waits of stand-alone wallets, which are in `seconds` too.
     pub standalone: Latencies,
+    /// The part of each of those waits that followed the first request which no gateway refused.
+    pub admitted: Latencies,
     /// How long after its due time the fleet sent each payment.
     pub lateness: Latencies,
     /// The largest stand-alone receipt.
