@@ -11,6 +11,8 @@ use tallyline_wallet::{Route, Wallet, WalletOptions};
 
 use crate::exit::Usage;
 
+pub const DEFAULT_TIMEOUT_S: u64 = 30;
+
 /// Which wallet, on which network.
 #[derive(clap::Args)]
 pub struct Place {
@@ -35,7 +37,7 @@ pub struct Sending {
     #[arg(long)]
     direct: bool,
     /// How long to wait for a receipt. The payment stays saved after that
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = DEFAULT_TIMEOUT_S)]
     timeout_s: u64,
 }
 

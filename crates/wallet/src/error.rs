@@ -55,6 +55,10 @@ pub enum Error {
     OtherTill(Mark),
     #[error("the till could not save a payment; open it again, and it gets that payment again")]
     TillStopped,
+    #[error("this is no receipt for a payment to this account: {0}")]
+    NotPaid(String),
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, #[source] std::io::Error),
 }
 
 impl From<tallyline_store::Error> for Error {

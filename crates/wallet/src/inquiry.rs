@@ -1,28 +1,31 @@
 //! What a wallet asks of its bank and of the archives. It believes only what is signed.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tallyline_protocol::{Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, wire};
-use tallyline_service::api::archive::{Direction, History, HistoryQuery, Lookup, PaymentStatus, State};
+use tallyline_link::Backoff;
+use tallyline_protocol::{Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
+use tallyline_service::api::archive::{self, Direction, HistoryQuery, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::Standing;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
-use crate::purse::MAX_SETTLED;
-use crate::{Error, Fate};
+use crate::{Error, Fate, History};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+/// A server that takes longer than this has not answered.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+/// Usually the newest payment shows that nothing is new, so the first page is short.
+const FIRST_PAGE: u32 = 8;
 const PAGE: u32 = 500;
-/// A payment that sits in several bundles takes a place in a page for each.
-const GLIMPSE: u32 = 8;
-/// A page may be empty without being the last, so a liar could otherwise go on for ever.
-const MAX_PAGES: usize = 2 * MAX_SETTLED / PAGE as usize;
+/// Each so many payments that an archive lists earn it the same patience again. So a history of any length is read to
+/// its end, while a liar cannot go on for ever with pages that are empty or repeat themselves.
+const PAYMENTS_PER_PATIENCE: usize = 100;
 
 /// The most that any archive could say of a payment.
 #[derive(Debug)]
@@ -82,60 +85,81 @@ impl Inquirer {
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
     }
 
-    /// The account's payments above its floor, from every archive that answers. Each bears the account's own
-    /// signature, so an archive can leave some out but add none.
-    pub async fn history(&self, account: &Account) -> Result<Vec<Payment>, Error> {
-        let (mut found, mut failure) = (None::<BTreeMap<_, _>>, Error::NoArchive);
-        for answer in join_all(self.archives().into_iter().map(|url| self.history_at(url, account))).await {
-            match answer {
-                Ok(payments) => found.get_or_insert_default().extend(payments),
-                Err(error) => failure = Error::Archive(error),
+    /// The account's payments whose ranges end above `from`. It waits for every archive, since one that is quick may
+    /// be behind, or lie. The error is that of an archive that failed.
+    pub async fn history(
+        &self,
+        account: &Account,
+        from: Offset,
+        patience: Duration,
+    ) -> (History, Option<Error>) {
+        let read = async |archive| {
+            let mut found = HashMap::new();
+            (self.history_at(archive, account, from, patience, &mut found).await, found)
+        };
+        let (mut history, mut failure) = (History::default(), None);
+        for (ending, found) in join_all(self.archives().into_iter().map(read)).await {
+            history.payments.extend(found.into_values());
+            match ending {
+                Ok(()) => history.answered += 1,
+                Err(error) => (history.failed, failure) = (history.failed + 1, Some(Error::Archive(error))),
             }
         }
-        Ok(found.ok_or(failure)?.into_values().collect())
+        (history, failure)
     }
 
-    /// The account's few highest payments, from the archives that answer within `patience`.
-    pub async fn glimpse(&self, account: &Account, patience: Duration) -> Vec<Payment> {
-        let query = HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(GLIMPSE) };
-        let pages = self.archives().into_iter().map(|archive| self.page(archive, account, &query, patience));
-        let found = join_all(pages).await.into_iter().flatten().flat_map(|(payments, _)| payments);
-        found.map(|(_, payment)| payment).collect()
+    /// Makes sure that an archive has a payment as confirmed, and gives it the receipt if it has not.
+    pub async fn forward(&self, archive: &str, receipt: &Receipt) -> Result<(), CallError> {
+        let (http, id) = (self.http().await?, receipt.payment().id(&self.network));
+        match call::<PaymentStatus>(http.get(format!("{archive}/v1/payments/{id}")), PATIENCE).await {
+            Ok(status) if status.state == State::Confirmed => return Ok(()),
+            Err(error @ CallError::Unreachable(_)) => return Err(error),
+            _ => {}
+        }
+        let proof = Proof { proof: Base64(ProofFile::Receipt(receipt.clone()).encode(&self.network)) };
+        let status: PaymentStatus =
+            call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE).await?;
+        let unmoved = || CallError::Malformed("it takes a receipt, and confirms nothing".to_owned());
+        (status.state == State::Confirmed).then_some(()).ok_or_else(unmoved)
     }
 
-    /// A page of history, verified, and the cursor of the next.
-    async fn page(
-        &self,
-        archive: &str,
-        account: &Account,
-        query: &HistoryQuery,
-        patience: Duration,
-    ) -> Result<(Vec<(PaymentId, Payment)>, Option<String>), CallError> {
-        let request = self.http().await?.get(format!("{archive}/v1/accounts/{account}/payments"));
-        let page: History = call(request.query(query), patience).await?;
-        Ok((self.verify_page(account, &page.payments)?, page.next))
+    /// The base URLs of the network's archives.
+    pub(crate) fn archives(&self) -> Vec<&str> {
+        self.network.file().archives.iter().map(|archive| archive.http.as_str()).collect()
     }
 
     async fn history_at(
         &self,
         archive: &str,
         account: &Account,
-    ) -> Result<Vec<(PaymentId, Payment)>, CallError> {
+        from: Offset,
+        patience: Duration,
+        found: &mut HashMap<PaymentId, Payment>,
+    ) -> Result<(), CallError> {
+        let (http, url) = (self.http().await?, format!("{archive}/v1/accounts/{account}/payments"));
         let mut query =
-            HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(PAGE) };
-        let (mut found, mut floor) = (Vec::new(), Offset(0));
-        for _ in 0..MAX_PAGES {
-            let (payments, next) = self.page(archive, account, &query, PATIENCE).await?;
-            floor = payments.iter().map(|(_, payment)| payment.terms.floor).fold(floor, Offset::max);
-            let reached_floor = payments.last().is_some_and(|(_, last)| last.terms.range().end <= floor);
+            HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(FIRST_PAGE) };
+        let (started, mut backoff) = (Instant::now(), Backoff::new());
+        loop {
+            let earned = patience * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
+            if started.elapsed() > earned {
+                return Err(CallError::Malformed("its history does not end".to_owned()));
+            }
+            let page: archive::History = match call(http.get(&url).query(&query), patience).await {
+                Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
+                    backoff.wait().await;
+                    continue;
+                }
+                page => page?,
+            };
+            let payments = self.verify_page(account, &page.payments)?;
+            let is_far_enough = payments.last().is_some_and(|(_, last)| last.terms.range().end <= from);
             found.extend(payments);
-            query.cursor = next;
-            if reached_floor || query.cursor.is_none() || found.len() >= MAX_SETTLED {
-                break;
+            (query.cursor, query.limit) = (page.next, Some(PAGE));
+            if is_far_enough || query.cursor.is_none() {
+                return Ok(());
             }
         }
-        found.retain(|(_, payment)| payment.terms.range().end > floor);
-        Ok(found)
     }
 
     fn verify_page(
@@ -152,11 +176,9 @@ impl Inquirer {
         verdicts.map(|(id, payment)| Ok((id.map_err(|_| lie())?, payment))).collect()
     }
 
-    fn archives(&self) -> Vec<&str> {
-        self.network.file().archives.iter().map(|archive| archive.http.as_str()).collect()
-    }
-
     async fn http(&self) -> Result<&reqwest::Client, CallError> {
-        self.http.get_or_try_init(async || client::new()).await
+        let make =
+            async || tokio::task::spawn_blocking(client::new).await.expect("making a client does not panic");
+        self.http.get_or_try_init(make).await
     }
 }

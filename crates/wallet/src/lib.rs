@@ -8,6 +8,7 @@
 
 mod courier;
 mod error;
+mod forwarder;
 mod identity;
 mod inquiry;
 mod purse;
@@ -23,7 +24,10 @@ pub use courier::{
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
-pub use purse::{Balance, Declined, Entry, Fate, Held, MAX_SETTLED, Misfit, Paid, Purse, State};
+pub use purse::{Balance, Declined, Entry, Fate, Held, History, Misfit, Paid, Purse, State};
 pub use refill::{REFILL_PAUSE, to_refill};
-pub use till::{BadMark, Events, Mark, Taking, Till};
+pub use till::{BadMark, Events, Inbox, Mark, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};
+
+/// How often to look at what cannot be waited on: another process's files, or a bank's balance.
+pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);

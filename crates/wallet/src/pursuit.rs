@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
+use tallyline_protocol::{Payment, PaymentId, Range, RangeSet, Timestamp};
 
 use crate::{Purse, REFILL_PAUSE, State, to_refill};
 
@@ -49,7 +49,7 @@ impl Pursuit {
             return;
         }
         self.chases.insert(id, Chase { with_courier: false, due: None, pause: SHORTEST_PAUSE });
-        self.schedule(id, now + HEAD_START);
+        self.schedule(id, if purse.to_send(id).is_some() { now + HEAD_START } else { now });
         for rival in purse.rivals(id).filter(|rival| purse.to_send(rival.id).is_none()) {
             self.withdraw(rival.id);
         }
@@ -91,7 +91,10 @@ impl Pursuit {
         }
         self.refills_from = now + REFILL_PAUSE;
         let is_sent = |id| self.chases.get(id).is_some_and(|chase| chase.with_courier);
-        let sent = purse.all_held().filter(|held| held.state == State::Confirmed || is_sent(&held.id));
+        let joined = RangeSet::from(holes.to_vec());
+        let near = joined.ranges().iter().flat_map(|hole| purse.payments_around(*hole));
+        let near: BTreeMap<_, _> = near.map(|held| (held.id, held)).collect();
+        let sent = near.into_values().filter(|held| held.state == State::Confirmed || is_sent(&held.id));
         to_refill(holes, sent.map(|held| &held.payment))
     }
 

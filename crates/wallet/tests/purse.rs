@@ -9,7 +9,7 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
     Reference, Timestamp,
 };
-use tallyline_wallet::{Balance, Declined, Entry, Fate, Identity, Purse, State};
+use tallyline_wallet::{Balance, Declined, Entry, Fate, History, Identity, Purse, State};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -24,7 +24,7 @@ impl Bench {
     fn new() -> Self {
         let sample = Sample::new(1, 6);
         let mut purse = empty_purse(&sample);
-        purse.handle_history(Vec::new());
+        purse.handle_history(Offset(0), history(Vec::new()));
         purse.handle_allowance(Allowance::issue(
             &sample.network,
             &sample.banks[0],
@@ -99,6 +99,10 @@ fn empty_purse(sample: &Sample) -> Purse {
     )
 }
 
+fn history(payments: Vec<Payment>) -> History {
+    History { payments, answered: 1, failed: 0 }
+}
+
 fn balance(spendable: u64, in_flight: u64, unclaimed: u64) -> Balance {
     Balance { spendable: Amount(spendable), in_flight: Amount(in_flight), unclaimed: Amount(unclaimed) }
 }
@@ -169,7 +173,7 @@ fn an_unknown_rival_forces_a_restore_and_only_what_it_left_is_reclaimed() {
     assert_eq!(bench.pay_bill(1, ""), Err(Declined::NotWhole));
 
     let later = bench.twin(30, 20);
-    bench.purse.handle_history(vec![later, bench.twin(10, 5)]);
+    bench.purse.handle_history(Offset(0), history(vec![later, bench.twin(10, 5)]));
     assert_eq!(bench.purse.balance(), balance(50, 20, 25));
     let cancels = bench.purse.reclaim(bench.now).unwrap();
     assert_eq!(cancels.iter().map(|&id| bench.range(id)).collect::<Vec<_>>(), [0..10, 15..30]);
@@ -209,7 +213,7 @@ fn the_floor_does_not_pass_what_a_dead_payment_left_behind() {
     bench.purse.handle_contested(bench.now, id);
     bench.now = bench.now + 5 * MINUTE;
     bench.kill(id, bench.twin(0, 4), 0..5);
-    bench.purse.handle_history(Vec::new());
+    bench.purse.handle_history(Offset(0), history(Vec::new()));
     assert_eq!(bench.next_floor(600 * MINUTE), 4);
 }
 
@@ -221,7 +225,7 @@ fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
     let cancel = bench.purse.cancel(bench.now, cancelled).unwrap()[0];
     bench.confirm(cancel);
     bench.kill(beaten, bench.twin(40, 30), 0..5);
-    bench.purse.handle_history(Vec::new());
+    bench.purse.handle_history(Offset(0), history(Vec::new()));
     let entries: Vec<_> = bench.purse.poll_unsaved().into_iter().map(|(entry, _)| entry).collect();
 
     for kept in 0..=entries.len() {
@@ -255,4 +259,32 @@ fn an_entry_that_cannot_follow_the_others_is_refused() {
         assert!(purse.replay(&entry).is_ok());
         assert!(purse.replay(&entry).is_err());
     }
+}
+
+#[test]
+fn a_bill_is_remembered_after_any_number_of_other_payments() {
+    let mut bench = Bench::new();
+    let rent = bench.pay_bill(1, "rent").unwrap();
+    bench.confirm(rent);
+    let mut later = bench.payment(rent);
+    (later.terms.reference, later.terms.allowance.limit) = (Reference::EMPTY, Offset(1_000_000));
+    for offset in 1..150_000 {
+        later.terms.offset = Offset(offset);
+        bench.purse.replay(&Entry::Added(later.into())).unwrap();
+        bench.purse.replay(&Entry::Confirmed(later.id(&bench.sample.network), bench.now)).unwrap();
+    }
+    assert_eq!(bench.pay_bill(1, "rent"), Ok(rent));
+}
+
+#[test]
+fn what_one_archive_did_not_answer_is_asked_again() {
+    let mut bench = Bench::new();
+    bench.pay(10);
+    assert_eq!(bench.purse.known_up_to(), Offset(10));
+    let partly = History { failed: 1, ..history(vec![bench.twin(20, 5)]) };
+    bench.purse.handle_history(Offset(10), partly);
+    bench.pay(10);
+    assert_eq!(bench.purse.known_up_to(), Offset(10));
+    bench.purse.handle_history(Offset(10), history(Vec::new()));
+    assert_eq!(bench.purse.known_up_to(), Offset(35));
 }

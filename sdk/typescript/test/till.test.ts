@@ -4,8 +4,8 @@ import { once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { base64 } from "@scure/base";
-import { type TillOptions, watchIncoming } from "@tallyline/sdk";
-import { Devnet, PATIENCE_MS, stranger } from "./devnet.js";
+import { Till, type TillOptions, type Waiting, watchIncoming } from "@tallyline/sdk";
+import { Devnet, eventually, PATIENCE_MS, stranger } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
@@ -16,7 +16,7 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   after(() => devnet.stop());
 
   /** Opens the till, and returns each taking's number and amount up to the one numbered `last`. */
-  async function takings(account: string, last: number, options: Partial<TillOptions> = {}) {
+  async function takings(account: string, last: number, options: Partial<TillOptions & Waiting> = {}) {
     const [journal, taken] = [await devnet.journal(account), []] as [
       TillOptions["journal"],
       [number, bigint][],
@@ -79,6 +79,7 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     spoiled.set([~(spoiled.at(-9) ?? 0)], spoiled.length - 9);
     const connections = [[first, first, foreign], [spoiled], [first, last]];
     const archive = await liar(t, (response) => {
+      if (!response.req.url?.includes("/incoming")) return;
       const event = (proof: Uint8Array) =>
         `data: ${JSON.stringify({ cursor: "x", proof: base64.encode(proof) })}\n\n`;
       response.write((connections.shift() ?? []).map(event).join(""));
@@ -101,6 +102,43 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       [0, 1n],
       [1, 2n],
     ]);
+  });
+
+  test("takes a receipt from its payer, and sees it into every archive across a restart", async (t) => {
+    const [wallet, account] = [await devnet.wallet(await devnet.customer()), stranger()];
+    const pay = (payee: string) => wallet.pay({ payee, amount: 1n });
+    const [stuck, paid, foreign] = await Promise.all([pay(account), pay(account), pay(stranger())]);
+    const open = async (archives: string[]) => {
+      const till = await Till.open({
+        network: devnet.network,
+        account,
+        journal: await devnet.journal(account),
+        archives,
+      });
+      t.after(() => till.close());
+      return till;
+    };
+    const alone = await open(["http://127.0.0.1:1"]);
+    await rejects(alone.accept(foreign.proof), { code: "wrong_payment" });
+    for (const { proof } of [stuck, stuck, paid]) await alone.accept(proof);
+    deepEqual([(await alone.next()).id, (await alone.next()).id], [stuck.id, paid.id]);
+    await rejects(alone.forwarded({ signal: AbortSignal.timeout(300) }), { name: "TimeoutError" });
+    await alone.close();
+
+    let refused = base64.encode(stuck.proof);
+    const taken = [new Set<string>(), new Set<string>()];
+    const blind = taken.map((proofs) =>
+      liar(t, (response, body) => {
+        if (!body || body.includes(refused)) return says(404, { code: "unknown_payment" })(response);
+        proofs.add(JSON.parse(body).proof);
+        return says(200, { state: "confirmed" })(response);
+      }),
+    );
+    const till = await open(await Promise.all(blind));
+    await eventually("the second passes the first", () => taken.every(({ size }) => size === 1));
+    refused = "nothing at all";
+    await till.forwarded();
+    await eventually("each has both", () => taken.every(({ size }) => size === 2));
   });
 
   test("the examples pay each other, once", async (t) => {

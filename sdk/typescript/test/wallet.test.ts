@@ -1,7 +1,8 @@
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
 import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
@@ -63,6 +64,70 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const journal = await devnet.journal(`${key.publicKey}-old`);
     const old = await devnet.wallet(key, { journal, archivePatienceMs: PATIENCE_MS });
     equal((await old.pay(rent)).id, id);
+  });
+
+  /** An archive that passes requests on to a real one, when `gate` lets it. */
+  const relayed = (t: TestContext, gate: () => Promise<unknown>) =>
+    liar(t, async (response, body) => {
+      const pass = () =>
+        call(devnet.node("archive", 0).http, response.req.url ?? "", {
+          body: body ? JSON.parse(body) : undefined,
+        });
+      await gate()
+        .then(pass)
+        .then(
+          (answer) => says(200, answer),
+          () => says(503, { code: "catching_up" }),
+        )
+        .then((say) => say(response));
+    });
+
+  /** Pays the rent high on the line, so that an old copy's next ranges are free. */
+  async function rentPaidSince() {
+    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+    const wallet = await devnet.wallet(key);
+    await wallet.prepare(bill(100n));
+    const { id } = await wallet.pay(rent);
+    await eventually("the archive has it", () =>
+      call(devnet.node("archive", 0).http, `/v1/payments/${id}`).catch(() => null),
+    );
+    const old = async (archive: string) =>
+      devnet.wallet(key, { journal: await devnet.journal(`${key.publicKey}-old`), archives: [archive] });
+    return { rent, id, old };
+  }
+
+  test("waits for a slow archive before it pays a bill", async (t) => {
+    const { rent, id, old } = await rentPaidSince();
+    equal((await (await old(await relayed(t, () => sleep(600)))).pay(rent)).id, id);
+  });
+
+  test("pays on with no archive, and finds the bills under those payments later", async (t) => {
+    for (const reopens of [false, true]) {
+      const { rent, id, old } = await rentPaidSince();
+      let isUp = false;
+      const archive = await relayed(t, async () => ok(isUp));
+      let wallet = await old(archive);
+      await wallet.pay(bill(5n, "tea"));
+      await wallet.prepare(bill(200n));
+      await Promise.all(Array.from({ length: 10 }, () => wallet.pay(bill(1n))));
+      isUp = true;
+      if (reopens) wallet = await wallet.close().then(() => old(archive));
+      equal((await wallet.pay(rent)).id, id);
+    }
+  });
+
+  test("gives an archive its receipts once that is back", async (t) => {
+    const key = await devnet.customer();
+    const wallet = await devnet.wallet(key, { archives: [] });
+    const { proof } = await wallet.pay(bill(5n));
+    await wallet.close();
+    let offered = "";
+    const blind = await liar(t, (response, body) => {
+      offered ||= body;
+      says(200, { state: body ? "confirmed" : "pending" })(response);
+    });
+    await devnet.wallet(key, { archives: [blind] });
+    await eventually("it has the receipt", () => offered.includes(base64.encode(proof)));
   });
 
   test("sends nothing that it could not save", async (t) => {

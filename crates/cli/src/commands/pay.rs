@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use serde_json::json;
 use tallyline_protocol::{Amount, PaymentId, Reference};
-use tallyline_service::write_atomic;
+use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Error, Fate, Wallet};
 
 use crate::wallets::{Place, Sending};
@@ -46,7 +46,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (network, payee) = (args.place.network()?, args.place.account(&args.to)?);
     let wallet = args.place.open(&network, args.sending.options(&network)).await?;
-    let (earlier, started) = (wallet.payments(), Instant::now());
+    let (now, started) = (SystemClock.now(), Instant::now());
     let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
     let paid = tokio::select! {
         biased;
@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         });
         println!("{result}");
     } else {
-        if earlier.iter().any(|held| held.id == id) {
+        if paid.receipt.payment().terms.issued_at < now {
             println!("This bill already has its payment of {} to {}. It is final.", args.amount, args.to);
         } else {
             println!("Paid {} to {} in {elapsed_ms:.0} ms. It is final.", args.amount, args.to);

@@ -1,21 +1,22 @@
 //! `tallyline wallet`: all that a wallet does besides paying.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, RefundProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Fate, Held, Mark, Till, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Error, Fate, Held, Inbox, Mark, POLL, Till, Wallet, WalletOptions};
 
 use super::pay::wait;
 use crate::exit::Usage;
-use crate::wallets::{Place, Sending};
+use crate::wallets::{DEFAULT_TIMEOUT_S, Place, Sending};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
   tallyline wallet watch --dir net --name bob
+  tallyline wallet accept --dir net --name bob paid.receipt
   tallyline wallet create --network network.toml --wallet mine --bank 0
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
@@ -60,6 +61,16 @@ pub enum Args {
     Reclaim(Errand),
     /// Take on every payment of this key that the archives know
     Restore(Errand),
+    /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
+    Accept {
+        #[command(flatten)]
+        common: Common,
+        /// The receipt. Accepting it again changes nothing: `watch` prints each payment once
+        file: PathBuf,
+        /// How long to wait for the archives. After that, `watch` or the next `accept` hands it to them
+        #[arg(long, default_value_t = 10)]
+        timeout_s: u64,
+    },
     /// Print each payment received, verified, until Ctrl-C
     Watch {
         #[command(flatten)]
@@ -116,6 +127,9 @@ pub async fn run(args: Args) -> Result<()> {
             errand.see_out(&wallet, unsettled(&wallet)).await?;
             balance(&errand.common, &wallet).await
         }
+        Args::Accept { common, file, timeout_s } => {
+            accept(&common, &file, Duration::from_secs(timeout_s)).await
+        }
         Args::Watch { common, start, count } => watch(&common, start, count).await,
     }
 }
@@ -147,9 +161,11 @@ async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
 async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: bool) -> Result<()> {
     let wallet = common.look().await?;
     let held = wallet.payment(id).ok_or(Declined::Unknown(id))?;
-    if !held.state.is_settled() {
+    if held.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", held.state);
     }
+    wait(&wallet, id, Duration::from_secs(DEFAULT_TIMEOUT_S), wallet.fate(id)).await?;
+    let held = wallet.payment(id).unwrap_or(held);
     let network = common.place.network()?;
     let proof = match refund {
         true => refund_proof(&network, &wallet, &held.payment.terms).await?,
@@ -186,10 +202,45 @@ async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {
     }
 }
 
+async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> Result<()> {
+    let (folder, network) = (common.place.folder(), common.place.network()?);
+    let (account, folder) = (Wallet::account_in(&folder)?, folder.join("till"));
+    let receipt =
+        std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
+    let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
+        // The till that is running takes it from here.
+        Err(Error::InUse(_)) => Inbox::new(&folder, network, account).put(&receipt)?,
+        till => {
+            let mut till = till?;
+            let paid = till.accept(&receipt).await?;
+            if tokio::time::timeout(patience, till.forwarded()).await.is_err() {
+                eprintln!(
+                    "No archive has taken this till's receipts yet, so the bank may not credit them. They are saved, and `tallyline wallet watch` hands them over."
+                );
+            }
+            paid
+        }
+    };
+    let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
+    let (amount, payer, purpose) = (terms.amount, terms.payer, purpose(terms));
+    common.print(
+        describe(id, terms),
+        format!("{id}\n  received {amount} from {payer}{purpose}, and it is final"),
+    );
+    Ok(())
+}
+
 async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
     let folder = common.place.folder();
-    let mut till =
-        Till::open(folder.join("till"), common.place.network()?, Wallet::account_in(&folder)?, start)?;
+    let (network, account) = (common.place.network()?, Wallet::account_in(&folder)?);
+    // `accept` has the till open for a moment.
+    let deadline = Instant::now() + WalletOptions::default().lock_patience;
+    let mut till = loop {
+        match Till::open(folder.join("till"), network.clone(), account, start) {
+            Err(Error::InUse(_)) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
+            opened => break opened?,
+        }
+    };
     for _ in 0..count.unwrap_or(u64::MAX) {
         let taking = till.next().await?;
         let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
@@ -207,7 +258,7 @@ async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
 }
 
 fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
-    wallet.payments().iter().filter(|held| !held.state.is_settled()).map(|held| held.id).collect()
+    wallet.payments().iter().filter(|held| held.state.is_open()).map(|held| held.id).collect()
 }
 
 fn describe(id: PaymentId, terms: &Terms) -> Value {

@@ -24,6 +24,7 @@ mod power;
 mod power_cuts;
 mod program;
 mod readme;
+mod receipts;
 mod rig;
 mod settling;
 mod usage;

@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, Range, Timestamp};
-use tallyline_wallet::{MAX_SETTLED, REFILL_PAUSE, to_refill};
+use tallyline_wallet::{REFILL_PAUSE, to_refill};
 
 use crate::workload::Signed;
 
-/// The payments of some forty wallets with full memories.
+/// Holes are among a payer's latest payments.
+const MAX_KEPT_EACH: usize = 100_000;
+/// The payments of some forty busy payers.
 const MAX_KEPT: usize = 4_000_000;
 /// A refusal names the highest of thousands of holes, so this many of a payer's first payments are not kept.
 const NEVER_ASKED_FOR: u64 = 4096;
@@ -34,7 +36,7 @@ impl Refills {
         }
         let sent = &mut self.payers.entry(signed.payer).or_default().sent;
         sent.push_back(signed.payment);
-        if sent.len() > MAX_SETTLED || self.kept == MAX_KEPT {
+        if sent.len() > MAX_KEPT_EACH || self.kept == MAX_KEPT {
             sent.pop_front();
         } else {
             self.kept += 1;

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Allowance, Amount, Confirmation, DeathProof, Payment, PaymentId, ProofFile, Receipt, Stamped, Timestamp,
+    Account, Allowance, Amount, Confirmation, DeathProof, Network, Offset, Payment, PaymentId, ProofFile,
+    Receipt, Stamped, Timestamp,
 };
 
 /// One change to a purse. A purse is nothing but its entries, replayed.
@@ -22,6 +23,21 @@ pub enum Entry {
     Confirmed(PaymentId, Timestamp),
     /// The payment's proof of death was verified, with these stamps in it.
     Dead(PaymentId, Timestamp, Vec<Stamped>),
+    /// From this point of the line on, the purse has not been compared with every archive. `None` once it has.
+    Unchecked(Option<Offset>),
+    /// The account has signed a payment with this floor.
+    Floor(Offset),
+}
+
+/// What the archives said of an account's payments.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    /// Valid payments of the account. An archive can leave some out, but add none.
+    pub payments: Vec<Payment>,
+    /// How many archives gave all that was asked for.
+    pub answered: usize,
+    /// How many did not.
+    pub failed: usize,
 }
 
 /// A payment that is final, and the proof.
@@ -42,6 +58,23 @@ pub enum Fate {
     Dead(DeathProof),
 }
 
+impl Paid {
+    /// Checks that a proof file is the receipt of a payment to `payee` from someone else.
+    pub fn to(payee: &Account, network: &Network, file: &[u8]) -> Result<Self, String> {
+        let receipt = match ProofFile::decode(network, file).map_err(|error| error.to_string())? {
+            ProofFile::Receipt(receipt) => receipt,
+            ProofFile::Packed(packed) => packed.unpack(network).map_err(|error| error.to_string())?,
+            _ => return Err("it is another kind of proof".to_owned()),
+        };
+        let confirmation = receipt.verify(network).map_err(|error| error.to_string())?;
+        match receipt.payment().terms {
+            terms if terms.payee != *payee => Err(format!("it pays {}", terms.payee)),
+            terms if terms.is_self_payment() => Err("it is a cancel".to_owned()),
+            _ => Ok(Self { receipt, confirmation }),
+        }
+    }
+}
+
 impl Fate {
     /// The proof, as a file.
     pub fn proof(&self) -> ProofFile {
@@ -52,7 +85,7 @@ impl Fate {
     }
 
     /// Checks a receipt or a proof of death for the payment `id`.
-    pub fn verify(network: &tallyline_protocol::Network, id: PaymentId, proof: ProofFile) -> Option<Self> {
+    pub fn verify(network: &Network, id: PaymentId, proof: ProofFile) -> Option<Self> {
         match proof {
             ProofFile::Receipt(receipt) => {
                 let confirmation = receipt.verify(network).ok().filter(|proved| proved.id() == id)?;
@@ -72,6 +105,8 @@ pub enum State {
     Pending,
     /// It is said to have split the vote with a rival.
     Contested,
+    /// It was restored from below the floor, so it is not sent again. Its proof is fetched when it is asked for.
+    Past,
     /// It has a receipt.
     Confirmed,
     /// It has a proof of death.
@@ -83,6 +118,11 @@ impl State {
     pub fn is_settled(self) -> bool {
         matches!(self, Self::Confirmed | Self::Dead)
     }
+
+    /// Whether the wallet is still working to settle the payment.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Pending | Self::Contested)
+    }
 }
 
 impl fmt::Display for State {
@@ -90,6 +130,7 @@ impl fmt::Display for State {
         f.pad(match self {
             Self::Pending => "on its way; it may still be paid, so do not pay the bill again",
             Self::Contested => "stuck behind another payment for the same money; do not pay the bill again",
+            Self::Past => "from before the wallet was restored; the archives know how it ended",
             Self::Confirmed => "paid, and final",
             Self::Dead => "not paid, and never will be; the bill can be paid again",
         })

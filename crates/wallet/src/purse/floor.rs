@@ -34,6 +34,11 @@ impl Floor {
         self.reached = self.reached.max(floor);
     }
 
+    /// The highest floor that is known to have been reached.
+    pub fn reached(&self) -> Offset {
+        self.reached
+    }
+
     /// The floor for a payment made at `now`.
     pub fn at(&self, now: Timestamp) -> Offset {
         let old = self.marks.iter().take_while(|&&(time, _)| now.since(time) > AGE);

@@ -5,29 +5,27 @@
 //! never gives one range to two bills, and sends the same bytes again.
 //!
 //! A purse that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
-//! a payment that it does not know, it signs nothing until it has been restored.
+//! a payment that it does not know, it signs nothing until it has been restored. It forgets no payment, so the answer
+//! to "was this bill paid?" does not depend on the bill's age.
 
 mod entry;
 mod floor;
 mod replay;
 mod spending;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use entry::{Balance, Entry, Fate, Held, Paid, State};
+pub use entry::{Balance, Entry, Fate, Held, History, Paid, State};
 use floor::Floor;
 pub use replay::Misfit;
 pub use spending::Declined;
 use tallyline_protocol::{
-    Account, Allowance, DeathProof, MAX_REFUND_PAYMENTS, Network, Offset, Payment, PaymentId, Range,
-    RangeSet, Receipt, Reference, Stamped, Timestamp,
+    Account, Allowance, DeathProof, Network, Offset, Payment, PaymentId, Range, RangeSet, Receipt, Reference,
+    Stamped, Timestamp,
 };
 
 use crate::Identity;
-
-/// How many settled payments a purse remembers. Older ones are in its log and in the archives.
-pub const MAX_SETTLED: usize = 100_000;
 
 /// A payee, and a reference that is not empty.
 type Bill = (Account, Vec<u8>);
@@ -38,6 +36,10 @@ pub struct Purse {
     network: Arc<Network>,
     identity: Identity,
     whole: bool,
+    /// Payments that the purse does not know may lie under its own from here on.
+    unchecked: Option<Offset>,
+    /// Whether every archive has answered since the purse was opened, so that what it signs now hides nothing.
+    is_checked: bool,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
@@ -45,12 +47,14 @@ pub struct Purse {
     closed: RangeSet,
     floor: Floor,
     held: BTreeMap<PaymentId, Held>,
-    bills: BTreeMap<Bill, PaymentId>,
+    /// Every payment, in the order of the line.
+    line: BTreeSet<(Offset, Timestamp, PaymentId)>,
+    /// The payments for each bill that are not dead. Only a key that was used in two places has several.
+    bills: BTreeMap<Bill, Vec<PaymentId>>,
     /// The payments that are not settled.
     open: BTreeMap<PaymentId, Range>,
     /// Those of them that may overlap another. Normally there are none, and nothing is searched.
     contending: BTreeSet<PaymentId>,
-    settled: VecDeque<PaymentId>,
     /// The stamps from the latest proofs of death. A split vote needs both sides' to show a refund.
     stamped: Vec<Stamped>,
     entries: u64,
@@ -64,15 +68,17 @@ impl Purse {
             network,
             identity,
             whole: false,
+            unchecked: None,
+            is_checked: false,
             allowance: None,
             next: Offset(0),
             closed: RangeSet::default(),
             floor: Floor::default(),
             held: BTreeMap::new(),
+            line: BTreeSet::new(),
             bills: BTreeMap::new(),
             open: BTreeMap::new(),
             contending: BTreeSet::new(),
-            settled: VecDeque::new(),
             stamped: Vec::new(),
             entries: 0,
             unsaved: Vec::new(),
@@ -86,17 +92,33 @@ impl Purse {
         }
     }
 
-    /// The valid payments of this account that the archives know. The purse is whole after this.
-    pub fn handle_history(&mut self, mut payments: Vec<Payment>) {
-        payments.sort_by_key(|payment| payment.terms.offset);
-        payments.into_iter().for_each(|payment| _ = self.adopt(payment));
-        self.record(Entry::Whole(true), None);
+    /// Every bill whose range ends at or below this point is known. The archives must be asked for the rest.
+    pub fn known_up_to(&self) -> Offset {
+        if self.whole { self.unchecked.unwrap_or(self.next) } else { Offset(0) }
     }
 
-    /// Some valid payments of this account that an archive knows. If one is news, there may be more.
-    pub fn handle_glimpse(&mut self, payments: &[Payment]) {
-        if self.whole && payments.iter().any(|payment| self.is_news(payment)) {
+    /// The archives' answer to a question about the payments that end above `from`.
+    pub fn handle_history(&mut self, from: Offset, History { mut payments, answered, failed }: History) {
+        let is_enough = answered > 0 && from <= self.known_up_to();
+        payments.retain(|payment| self.is_news(payment));
+        payments.sort_by_key(|payment| payment.terms.offset);
+        // In this order, a crash after any entry leaves a purse that asks again.
+        if self.whole && !payments.is_empty() {
             self.record(Entry::Whole(false), None);
+        }
+        if let Some(floor) = payments.iter().map(|payment| payment.terms.floor).max() {
+            self.record(Entry::Floor(floor), None);
+        }
+        payments.into_iter().for_each(|payment| self.adopt(payment));
+        if is_enough {
+            self.is_checked = failed == 0;
+            let unchecked = (failed > 0).then_some(from);
+            if self.unchecked != unchecked {
+                self.record(Entry::Unchecked(unchecked), None);
+            }
+            if !self.whole {
+                self.record(Entry::Whole(true), None);
+            }
         }
     }
 
@@ -135,21 +157,20 @@ impl Purse {
         self.allowance
     }
 
-    /// One payment, if it is remembered.
+    /// One payment.
     pub fn held(&self, id: PaymentId) -> Option<&Held> {
         self.held.get(&id)
     }
 
     /// The payment that is not dead, if there is one, to this payee with this reference.
     pub fn payment_for(&self, payee: Account, reference: Reference) -> Option<&Held> {
-        self.bills.get(&(payee, reference.as_bytes().to_vec())).map(|id| &self.held[id])
+        let alive = self.bills.get(&(payee, reference.as_bytes().to_vec()))?.iter().map(|id| &self.held[id]);
+        alive.min_by_key(|held| held.state != State::Confirmed)
     }
 
-    /// Every payment remembered, in the order of the line.
+    /// Every payment, in the order of the line.
     pub fn payments(&self) -> Vec<Held> {
-        let mut payments: Vec<_> = self.held.values().copied().collect();
-        payments.sort_by_key(|held| (held.payment.terms.offset, held.payment.terms.issued_at));
-        payments
+        self.line.iter().map(|(.., id)| self.held[id]).collect()
     }
 
     /// The payments that are not settled, in the order of the line.
@@ -170,14 +191,16 @@ impl Purse {
 
     /// The payment `id`, if it is open and the payer has not called it off.
     pub fn to_send(&self, id: PaymentId) -> Option<Payment> {
-        let payment = self.held(id).filter(|held| !held.state.is_settled())?.payment;
+        let payment = self.held(id).filter(|held| held.state.is_open())?.payment;
         let is_cancel = |payment: &Payment| payment.terms.is_self_payment();
         (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
     }
 
-    /// Every payment remembered, in no useful order.
-    pub(crate) fn all_held(&self) -> impl Iterator<Item = &Held> {
-        self.held.values()
+    /// The payments that start in `range`, after the last that starts below it.
+    pub(crate) fn payments_around(&self, range: Range) -> impl Iterator<Item = &Held> {
+        let start = (range.start, Timestamp::ZERO, PaymentId([0; 32]));
+        let inside = self.line.range(start..).take_while(move |(offset, ..)| *offset < range.end);
+        self.line.range(..start).next_back().into_iter().chain(inside).map(|(.., id)| &self.held[id])
     }
 
     fn record(&mut self, entry: Entry, fate: Option<Fate>) {
@@ -185,24 +208,24 @@ impl Purse {
         self.unsaved.push((entry, fate));
     }
 
-    /// Takes on a payment that this key signed elsewhere. Returns whether it was news.
-    fn adopt(&mut self, payment: Payment) -> bool {
-        let is_news = self.is_news(&payment);
-        if is_news {
+    /// Takes on a payment that this key signed elsewhere, unless it has it.
+    fn adopt(&mut self, payment: Payment) {
+        if self.is_news(&payment) {
             self.record(Entry::Added(Box::new(payment)), None);
         }
-        is_news
     }
 
     fn is_news(&self, payment: &Payment) -> bool {
-        payment.terms.payer == self.account()
-            && !self.held.contains_key(&payment.id(&self.network))
-            && self.closed.missing(payment.terms.range()).next().is_some()
+        payment.terms.payer == self.account() && !self.held.contains_key(&payment.id(&self.network))
+    }
+
+    fn is_unsettled(&self, id: PaymentId) -> bool {
+        self.held(id).is_some_and(|held| !held.state.is_settled())
     }
 
     fn confirm(&mut self, now: Timestamp, paid: Paid) {
         let id = paid.confirmation.id();
-        if !self.open.contains_key(&id) {
+        if !self.is_unsettled(id) {
             return;
         }
         // A receipt is a proof of death for every rival, so a cancel needs no archive.
@@ -214,13 +237,14 @@ impl Purse {
 
     fn bury(&mut self, now: Timestamp, proof: DeathProof) {
         let id = proof.payment.id(&self.network);
-        if !self.open.contains_key(&id) {
+        if !self.is_unsettled(id) {
             return;
         }
         let (mut stamped, mut receipts) = (Vec::new(), Vec::new());
-        for rival in proof.rivals.iter().take(MAX_REFUND_PAYMENTS) {
-            if self.adopt(rival.payment) {
+        for rival in &proof.rivals {
+            if self.is_news(&rival.payment) {
                 self.record(Entry::Whole(false), None);
+                self.adopt(rival.payment);
             }
             let rival_id = rival.payment.id(&self.network);
             stamped.push(Stamped::new(
@@ -228,7 +252,7 @@ impl Purse {
                 &rival.payment.terms,
                 rival.votes().map(|vote| vote.validator),
             ));
-            receipts.extend(self.open.contains_key(&rival_id).then(|| Receipt(rival.clone())));
+            receipts.extend(self.is_unsettled(rival_id).then(|| Receipt(rival.clone())));
         }
         self.record(Entry::Dead(id, now, stamped), Some(Fate::Dead(proof)));
         for receipt in receipts {

@@ -3,7 +3,7 @@
 //! Nothing else changes one, and nothing here reads a clock or a proof. So a purse that replays its log is the
 //! purse that wrote it.
 
-use super::{Bill, Entry, Held, MAX_SETTLED, Purse, State};
+use super::{Bill, Entry, Held, Purse, State};
 use tallyline_protocol::{
     Allowance, MAX_REFUND_PAYMENTS, Offset, Payment, PaymentId, Range, Stamped, Terms, Timestamp, refundable,
 };
@@ -16,7 +16,7 @@ impl Purse {
     /// Takes the next entry that was saved earlier.
     pub fn replay(&mut self, entry: &Entry) -> Result<(), Misfit> {
         let fits = match entry {
-            Entry::Whole(_) | Entry::Allowed(_) => true,
+            Entry::Whole(_) | Entry::Allowed(_) | Entry::Unchecked(_) | Entry::Floor(_) => true,
             Entry::Added(payment) => {
                 let terms = &payment.terms;
                 terms.payer == self.account()
@@ -27,9 +27,8 @@ impl Purse {
                         .is_some_and(|end| end <= terms.allowance.limit.0)
                     && !self.held.contains_key(&payment.id(&self.network))
             }
-            Entry::Contested(id, _) | Entry::Confirmed(id, _) | Entry::Dead(id, ..) => {
-                self.open.contains_key(id)
-            }
+            Entry::Contested(id, _) => self.open.contains_key(id),
+            Entry::Confirmed(id, _) | Entry::Dead(id, ..) => self.is_unsettled(*id),
         };
         fits.then(|| self.apply(entry)).ok_or(Misfit)
     }
@@ -37,11 +36,13 @@ impl Purse {
     pub(super) fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Whole(whole) => self.whole = *whole,
+            Entry::Unchecked(from) => self.unchecked = *from,
+            Entry::Floor(floor) => self.raise_floor(*floor),
             Entry::Allowed(allowance) => self.allow(*allowance),
             Entry::Added(payment) => self.add(**payment),
             Entry::Contested(id, at) => self.set_state(*id, State::Contested, *at),
             Entry::Confirmed(id, at) => {
-                self.closed.insert(self.open[id]);
+                self.closed.insert(self.held[id].payment.terms.range());
                 self.set_state(*id, State::Confirmed, *at);
             }
             Entry::Dead(id, at, rivals) => {
@@ -56,20 +57,29 @@ impl Purse {
         self.allowance = self.allowance.filter(|held| held.limit >= allowance.limit).or(Some(allowance));
     }
 
+    fn raise_floor(&mut self, floor: Offset) {
+        self.closed.insert(Range::below(floor));
+        self.floor.raise(floor);
+    }
+
     fn add(&mut self, payment: Payment) {
         let (id, terms, range) = (payment.id(&self.network), payment.terms, payment.terms.range());
-        if range.start < self.next {
-            let overlapping = self.open.iter().filter(|(_, open)| open.overlaps(&range)).map(|(id, _)| *id);
-            self.contending.extend(overlapping.chain([id]));
+        let state = if range.end <= self.floor.reached() { State::Past } else { State::Pending };
+        if state.is_open() {
+            if range.start < self.next {
+                let overlapping =
+                    self.open.iter().filter(|(_, open)| open.overlaps(&range)).map(|(id, _)| *id);
+                self.contending.extend(overlapping.chain([id]));
+            }
+            self.open.insert(id, range);
         }
         self.next = self.next.max(range.end);
         self.allow(terms.allowance);
-        self.closed.insert(Range::below(terms.floor));
-        self.floor.raise(terms.floor);
-        self.open.insert(id, range);
-        self.held.insert(id, Held { id, payment, state: State::Pending, entry: self.entries });
+        self.raise_floor(terms.floor);
+        self.held.insert(id, Held { id, payment, state, entry: self.entries });
+        self.line.insert((terms.offset, terms.issued_at, id));
         if let Some(bill) = bill(&terms) {
-            self.bills.entry(bill).or_insert(id);
+            self.bills.entry(bill).or_default().push(id);
         }
     }
 
@@ -81,43 +91,22 @@ impl Purse {
     }
 
     fn set_state(&mut self, id: PaymentId, state: State, at: Timestamp) {
-        let held = self.held.get_mut(&id).expect("only open payments change state");
+        let held = self.held.get_mut(&id).expect("only known payments change state");
         held.state = state;
         if state.is_settled() {
             held.entry = self.entries;
             self.open.remove(&id);
             self.contending.remove(&id);
-            self.settled.push_back(id);
         } else {
             self.contending.insert(id);
         }
-        if state == State::Dead {
-            self.release_bill(id);
-        }
-        if self.settled.len() > MAX_SETTLED
-            && let Some(oldest) = self.settled.pop_front()
+        // The bill may be paid again, unless another payment for it is alive.
+        if state == State::Dead
+            && let Some(alive) = bill(&held.payment.terms).and_then(|bill| self.bills.get_mut(&bill))
         {
-            self.release_bill(oldest);
-            self.held.remove(&oldest);
+            alive.retain(|other| *other != id);
         }
         self.floor.note(at, self.lowest_unfinished());
-    }
-
-    /// Lets the bill be paid again, unless another payment for it is still alive.
-    fn release_bill(&mut self, id: PaymentId) {
-        let Some(paid) = bill(&self.held[&id].payment.terms).filter(|bill| self.bills.get(bill) == Some(&id))
-        else {
-            return;
-        };
-        self.bills.remove(&paid);
-        if self.held[&id].state == State::Dead {
-            let alive = |other: &&Held| {
-                other.state != State::Dead && bill(&other.payment.terms).as_ref() == Some(&paid)
-            };
-            if let Some(other) = self.held.values().find(alive) {
-                self.bills.insert(paid, other.id);
-            }
-        }
     }
 
     /// The lowest point that is neither spent, refunded nor contested.

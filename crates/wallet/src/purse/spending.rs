@@ -44,7 +44,7 @@ impl Declined {
 impl Purse {
     /// Signs a payment for the next free range.
     ///
-    /// A payee and a reference that is not empty name a bill. If a remembered payment for that bill is not
+    /// A payee and a reference that is not empty name a bill. If a payment for that bill is not
     /// dead, nothing is signed and that payment is the answer.
     pub fn pay(
         &mut self,
@@ -68,6 +68,9 @@ impl Purse {
         }
         if amount > self.spendable() {
             return Err(Declined::Insufficient { spendable: self.spendable() });
+        }
+        if !self.is_checked && self.unchecked.is_none() {
+            self.record(Entry::Unchecked(Some(self.next)), None);
         }
         self.sign(now, payee, Range { start: self.next, end: Offset(self.next.0 + amount.0) }, reference)
     }

@@ -1,14 +1,15 @@
 //! A till's disk: its takings in order, their ids, and how far each archive has been followed.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
 use tallyline_store::{Batch, Layout, Tables, TablesError};
+use tokio::sync::watch;
 
 use super::Mark;
-use super::stream::Arrival;
 use crate::{Fate, Paid};
 
 type Result<T> = std::result::Result<T, TablesError>;
@@ -21,19 +22,22 @@ const IDS: u8 = 1;
 const POSITIONS: u8 = 2;
 const COUNT_KEY: [u8; 1] = [0];
 
-#[derive(Clone)]
 pub(super) struct Drawer {
     network: Arc<Network>,
-    tables: Arc<Tables>,
+    tables: Tables,
+    /// Dropped after the tables.
+    open: watch::Sender<()>,
 }
 
 impl Drawer {
     pub fn open(folder: &Path, network: Arc<Network>) -> Result<Self> {
-        let drawer = Self { network, tables: Arc::new(Tables::open(folder, LAYOUT)?) };
-        if drawer.mark(drawer.count()?)?.is_none() {
-            drawer.add_marks()?;
-        }
-        Ok(drawer)
+        Ok(Self { network, tables: Tables::open(folder, LAYOUT)?, open: watch::Sender::new(()) })
+    }
+
+    /// Ends once the folder can be opened again.
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        let mut open = self.open.subscribe();
+        async move { _ = open.changed().await }
     }
 
     /// The mark before taking `next`, if there are that many.
@@ -60,41 +64,36 @@ impl Drawer {
         }
     }
 
-    /// Numbers the payments that are news, and moves the cursors past them all.
-    pub fn save(&self, arrivals: Vec<Arrival>) -> Result<()> {
+    /// Numbers the payments that are news, and returns them. The cursors are saved only together with news, so an
+    /// archive that repeats itself costs no writes.
+    pub fn save(&self, payments: Vec<Paid>, cursors: &BTreeMap<String, String>) -> Result<Vec<Paid>> {
         let last = self.mark(self.count()?)?.ok_or_else(|| TablesError::Damaged("a mark is gone".to_owned()));
-        let (mut mark, mut taken, mut batch) = (last?, Vec::new(), Batch::default());
-        for Arrival { archive, cursor, paid } in arrivals {
-            batch.insert(POSITIONS, cursor_key(&archive), cursor);
+        let (mut mark, mut news, mut batch) = (last?, Vec::<Paid>::new(), Batch::default());
+        for paid in payments {
             let id = paid.confirmation.id();
             if paid.receipt.payment().terms.is_self_payment()
-                || taken.contains(&id)
+                || news.iter().any(|other| other.confirmation.id() == id)
                 || self.tables.get(IDS, id.0)?.is_some()
             {
                 continue;
             }
             let number = mark.next.to_be_bytes();
-            batch.insert(TAKINGS, number, wire::encode(&(id, ProofFile::Receipt(paid.receipt))));
+            batch.insert(TAKINGS, number, wire::encode(&(id, ProofFile::Receipt(paid.receipt.clone()))));
             batch.insert(IDS, id.0, number);
             mark = mark.after(id);
             batch.insert(POSITIONS, mark_key(mark.next), wire::encode(&mark.digest));
-            taken.push(id);
+            news.push(paid);
         }
-        batch.insert(POSITIONS, COUNT_KEY, wire::encode(&mark.next));
-        self.tables.write(&batch)
+        if !news.is_empty() {
+            cursors.iter().for_each(|(archive, cursor)| batch.insert(POSITIONS, cursor_key(archive), cursor));
+            batch.insert(POSITIONS, COUNT_KEY, wire::encode(&mark.next));
+            self.tables.write(&batch)?;
+        }
+        Ok(news)
     }
 
-    /// For a folder from a version that kept none.
-    fn add_marks(&self) -> Result<()> {
-        let (mut mark, mut batch) = (Mark::START, Batch::default());
-        while let Some(saved) = self.tables.get(TAKINGS, mark.next.to_be_bytes())? {
-            mark = mark.after(decode::<(PaymentId, ProofFile)>(&saved, "a taking")?.0);
-            batch.insert(POSITIONS, mark_key(mark.next), wire::encode(&mark.digest));
-        }
-        self.tables.write(&batch)
-    }
-
-    fn count(&self) -> Result<u64> {
+    /// How many takings there are.
+    pub fn count(&self) -> Result<u64> {
         self.tables.get(POSITIONS, COUNT_KEY)?.map_or(Ok(0), |count| decode(&count, "its count"))
     }
 }

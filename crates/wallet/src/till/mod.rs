@@ -3,30 +3,35 @@
 //! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
 //! taking, its id and the cursor that moves past it are one atomic write, durable before it is reported.
+//!
+//! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 mod drawer;
 mod events;
+mod inbox;
 mod mark;
+mod recorder;
 mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use drawer::Drawer;
 pub use events::Events;
+pub use inbox::Inbox;
 pub use mark::{BadMark, Mark};
-use stream::{Arrival, Stream};
+use recorder::{MAX_UNSAVED, Recorder};
+use stream::Stream;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
 use tallyline_store::TablesError;
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::{Error, Paid};
-
-const MAX_UNSAVED: usize = 256;
+use crate::forwarder::Forwarder;
+use crate::{Error, Inquirer, Paid};
 
 /// A payment received.
 #[derive(Clone, Debug)]
@@ -42,13 +47,16 @@ pub struct Taking {
 
 /// Watches for payments to one account.
 pub struct Till {
-    drawer: Drawer,
+    drawer: Arc<Drawer>,
+    inbox: Inbox,
     mark: Mark,
-    /// The streams have gone past what a failed write lost, so no later cursor may be saved.
-    has_failed: bool,
-    arrivals: mpsc::Receiver<Arrival>,
-    saving: Option<JoinHandle<Result<(), TablesError>>>,
-    _streams: JoinSet<()>,
+    /// How many takings are durable. It closes if the recorder fails.
+    count: watch::Receiver<u64>,
+    failure: oneshot::Receiver<Error>,
+    /// Has the recorder look in the inbox, and say when it has saved what was there.
+    look: mpsc::Sender<oneshot::Sender<()>>,
+    forwarder: Forwarder,
+    _tasks: JoinSet<()>,
 }
 
 impl Till {
@@ -63,53 +71,78 @@ impl Till {
         if network.file().archives.is_empty() {
             return Err(Error::NoArchive);
         }
-        let name = format!("{:.8}-{}-{}", network.id(), account.bank, account.key);
-        let drawer =
-            Drawer::open(&folder.as_ref().join(name), network.clone()).map_err(|error| match error {
-                TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
-                error => error.into(),
-            })?;
-        let from = from.into();
+        let home = home(folder.as_ref(), &network, account);
+        let drawer = Drawer::open(&home.join("takings"), network.clone()).map_err(|error| match error {
+            TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
+            error => error.into(),
+        })?;
+        let (drawer, from) = (Arc::new(drawer), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let mark = drawer.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
-        let mut streams = JoinSet::new();
+        let mut tasks = JoinSet::new();
         for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
             let cursor = drawer.cursor(&archive)?;
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
-            streams.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
+            tasks.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
         }
-        Ok(Self { drawer, mark, has_failed: false, arrivals, saving: None, _streams: streams })
+        let inbox = Inbox::new(folder, network.clone(), account);
+        let (counted, count) = watch::channel(drawer.count()?);
+        let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
+        let recorder =
+            Recorder { drawer: Arc::downgrade(&drawer), inbox: inbox.clone(), arrivals, looks, counted };
+        tasks.spawn(recorder.run(failed));
+        let saved = Arc::downgrade(&drawer);
+        let receipt = move |number| {
+            let taking = saved.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
+            Ok(taking.map(|paid| paid.receipt))
+        };
+        let forwarder = Forwarder::start(&home, Arc::new(Inquirer::new(network)), count.clone(), receipt);
+        Ok(Self { drawer, inbox, mark, count, failure, look, forwarder, _tasks: tasks })
     }
 
     /// The next payment from someone else. Cancel-safe.
     pub async fn next(&mut self) -> Result<Taking, Error> {
-        if self.has_failed {
-            return Err(Error::TillStopped);
+        let number = self.mark.next;
+        if self.count.wait_for(|&count| count > number).await.is_err() {
+            return Err(self.why_stopped());
         }
-        loop {
-            if let Some(saving) = &mut self.saving {
-                let saved = saving.await;
-                (self.saving, self.has_failed) = (None, !matches!(saved, Ok(Ok(()))));
-                saved.map_err(|_| Error::TillStopped)??;
-            }
-            let number = self.mark.next;
-            if let Some(paid) = self.drawer.taking(number)? {
-                self.mark = self.mark.after(paid.confirmation.id());
-                return Ok(Taking { number, mark: self.mark, paid });
-            }
-            let mut arrivals = Vec::new();
-            self.arrivals.recv_many(&mut arrivals, MAX_UNSAVED).await;
-            let drawer = self.drawer.clone();
-            self.saving = Some(spawn_blocking(move || drawer.save(arrivals)));
-        }
+        let gone = || Error::DamagedTill(format!("taking {number} is gone"));
+        let paid = self.drawer.taking(number)?.ok_or_else(gone)?;
+        self.mark = self.mark.after(paid.confirmation.id());
+        Ok(Taking { number, mark: self.mark, paid })
+    }
+
+    /// Takes a receipt that a payer hands over, as a proof file. It needs no archive to be up.
+    ///
+    /// The same receipt is accepted any number of times, so act on [`Self::next`], which gives each payment once.
+    pub async fn accept(&mut self, file: &[u8]) -> Result<Paid, Error> {
+        let (inbox, file) = (self.inbox.clone(), file.to_vec());
+        let paid = spawn_blocking(move || inbox.put(&file)).await.map_err(|_| Error::TillStopped)??;
+        let (done, saved) = oneshot::channel();
+        let _seen_below = self.look.send(done).await;
+        saved.await.map(|()| paid).map_err(|_| self.why_stopped())
+    }
+
+    /// Waits until the archives have the receipt of every taking so far. The till hands them over by itself while it is open.
+    pub async fn forwarded(&self) {
+        self.forwarder.finish().await;
     }
 
     /// Waits until the folder can be opened again. Dropping the till is as safe, but frees it a moment later.
     pub async fn close(self) {
-        if let Some(saving) = self.saving {
-            let _offered_again_if_lost = saving.await;
-        }
+        let closed = self.drawer.closed();
+        drop(self);
+        closed.await;
     }
+
+    fn why_stopped(&mut self) -> Error {
+        self.failure.try_recv().unwrap_or(Error::TillStopped)
+    }
+}
+
+/// One folder may hold the tills of several accounts and networks.
+fn home(folder: &Path, network: &Network, account: Account) -> PathBuf {
+    folder.join(format!("{:.8}-{}-{}", network.id(), account.bank, account.key))
 }

@@ -1,14 +1,17 @@
 //! A till's disk after damage to its latest writes, and when it is full.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::drawer::Drawer;
+use super::recorder::Recorder;
 use super::stream::Arrival;
-use crate::{Fate, Paid, Till};
+use crate::{Fate, Inbox, Paid};
 
 const TAKINGS: u64 = 3;
 
@@ -19,13 +22,17 @@ fn paid(sample: &Sample, offset: u64) -> Paid {
     paid
 }
 
+fn cursors(cursor: &str) -> BTreeMap<String, String> {
+    [("archive".to_owned(), cursor.to_owned())].into()
+}
+
 fn arrival(paid: &Paid) -> Arrival {
     Arrival { archive: "archive".into(), cursor: "cursor".into(), paid: paid.clone() }
 }
 
 /// The takings, after another archive has shown the same payments in another order.
 fn takings(drawer: &Drawer, payments: &[Paid]) -> Option<Vec<Option<PaymentId>>> {
-    drawer.save(payments.iter().rev().map(arrival).collect()).ok()?;
+    drawer.save(payments.iter().rev().cloned().collect(), &cursors("cursor")).ok()?;
     (0..=TAKINGS).map(|number| Some(drawer.taking(number).ok()?.map(|paid| paid.confirmation.id()))).collect()
 }
 
@@ -35,7 +42,7 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     let (folder, network) = (scratch.path().join("till"), Arc::new(sample.network.clone()));
     let payments: Vec<_> = (0..TAKINGS).map(|offset| paid(&sample, offset)).collect();
     let drawer = Drawer::open(&folder, network.clone()).unwrap();
-    payments.iter().for_each(|paid| drawer.save(vec![arrival(paid)]).unwrap());
+    payments.iter().for_each(|paid| _ = drawer.save(vec![paid.clone()], &cursors("cursor")).unwrap());
     drop(drawer);
     let truth: Vec<_> = payments.iter().map(|paid| Some(paid.confirmation.id())).chain([None]).collect();
 
@@ -55,23 +62,31 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
 #[tokio::test]
 async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let Some(disk) = SmallDisk::for_this_test() else { return };
-    let (sample, (arrived, arrivals)) = (Sample::new(1, 1), tokio::sync::mpsc::channel(1));
-    let drawer = Drawer::open(&disk.path().join("till"), Arc::new(sample.network.clone())).unwrap();
+    let (sample, (arrived, arrivals)) = (Sample::new(1, 1), mpsc::channel(1));
+    let network = Arc::new(sample.network.clone());
+    let drawer = Arc::new(Drawer::open(&disk.path().join("till"), network.clone()).unwrap());
     let cursor = "c".repeat(17 << 20);
-    drawer.save(vec![Arrival { cursor: cursor.clone(), ..arrival(&paid(&sample, 0)) }]).unwrap();
-    let mut till = Till {
-        drawer: drawer.clone(),
-        mark: drawer.mark(1).unwrap().unwrap(),
-        has_failed: false,
-        arrivals,
-        saving: None,
-        _streams: Default::default(),
-    };
+    drawer.save(vec![paid(&sample, 0)], &cursors(&cursor)).unwrap();
+    let (inbox, counted) = (Inbox::new(disk.path(), network, sample.account(1)), watch::Sender::new(1));
+    let (failed, failure) = oneshot::channel();
+    let recorder =
+        Recorder { drawer: Arc::downgrade(&drawer), inbox, arrivals, looks: mpsc::channel(1).1, counted };
+    let recording = tokio::spawn(recorder.run(failed));
     disk.fill(0);
     arrived.send(arrival(&paid(&sample, 1))).await.unwrap();
-    assert!(till.next().await.is_err());
+    failure.await.unwrap();
     disk.make_room();
-    arrived.send(arrival(&paid(&sample, 2))).await.unwrap();
-    assert!(till.next().await.is_err());
+    _ = arrived.send(arrival(&paid(&sample, 2))).await;
+    recording.await.unwrap();
     assert!(drawer.cursor("archive").unwrap() == Some(cursor));
+}
+
+#[test]
+fn an_archive_that_repeats_itself_costs_a_till_no_writes() {
+    let (sample, scratch) = (Sample::new(1, 1), scratch());
+    let drawer = Drawer::open(&scratch.path().join("till"), Arc::new(sample.network.clone())).unwrap();
+    for cursor in ["first", "second"] {
+        drawer.save(vec![paid(&sample, 0)], &cursors(cursor)).unwrap();
+    }
+    assert_eq!(drawer.cursor("archive").unwrap().unwrap(), "first");
 }

@@ -25,7 +25,7 @@ use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Purse, Su
 pub(super) struct Shared {
     pub network: Arc<Network>,
     pub folder: PathBuf,
-    pub inquirer: Inquirer,
+    pub inquirer: Arc<Inquirer>,
     pub purse: Mutex<Purse>,
     /// Who waits for each payment's end; `None` once the keeper has stopped. Locked after the purse.
     pub waiting: Mutex<Option<HashMap<PaymentId, Vec<oneshot::Sender<Fate>>>>>,

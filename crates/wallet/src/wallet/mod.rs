@@ -11,20 +11,19 @@ use std::time::{Duration, Instant};
 use keeper::{Keeper, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Network, PaymentId, Reference, Retry, SecretKey, Terms, wire,
+    Account, Amount, BankIndex, Network, Offset, PaymentId, Reference, Retry, SecretKey, Terms, wire,
 };
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
-use tokio::sync::{Notify, OnceCell, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inquiry::Inquirer;
+use crate::forwarder::Forwarder;
+use crate::inquiry::{Inquirer, PATIENCE};
 use crate::{
-    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, Paid, Purse, Route,
+    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, POLL, Paid, Purse, Route,
 };
-
-const POLL: Duration = Duration::from_millis(25);
 
 /// An account's wallet. Its clones share one purse, and may have many payments in flight.
 ///
@@ -37,11 +36,22 @@ pub struct Wallet {
     saved: watch::Receiver<u64>,
     funds_patience: Duration,
     archive_patience: Duration,
-    /// Set once the archives have been asked whether the purse is behind.
-    glimpsed: Arc<OnceCell<()>>,
+    /// Held while the archives are asked whether the purse is behind, so that many bills wait for one answer.
+    checking: Arc<tokio::sync::Mutex<Check>>,
+    forwarder: Option<Arc<Forwarder>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
     _keeper: Arc<AbortOnDropHandle<()>>,
+}
+
+/// Whether the archives have said, since the wallet was opened, which payments its key has made.
+#[derive(Clone, Copy, Default)]
+enum Check {
+    #[default]
+    NotAsked,
+    /// None had answered by this time.
+    Unanswered(Instant),
+    Answered,
 }
 
 /// How a wallet reaches the network.
@@ -51,14 +61,15 @@ pub struct WalletOptions {
     pub routes: Vec<Route>,
     /// How payments are delivered.
     pub courier: CourierOptions,
-    /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
+    /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
     /// How long to wait for another process to close the wallet.
     pub lock_patience: Duration,
     /// How long a payment waits for money that the bank may be about to credit.
     pub funds_patience: Duration,
-    /// How long the first bill after opening waits for the archives to show a payment that the purse does not know. That is
-    /// the only sign of a disk that was put back from a snapshot. Zero does not ask.
+    /// How long the first bill after opening waits for each archive to show a payment that the purse does not know. That is
+    /// the only sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks
+    /// again. Zero does not ask.
     pub archive_patience: Duration,
 }
 
@@ -70,7 +81,7 @@ impl Default for WalletOptions {
             resume: true,
             lock_patience: Duration::from_secs(10),
             funds_patience: Duration::from_secs(2),
-            archive_patience: Duration::from_millis(250),
+            archive_patience: PATIENCE,
         }
     }
 }
@@ -110,7 +121,7 @@ impl Wallet {
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
         let courier = Courier::start(network.clone(), routes, options.courier);
         let shared = Arc::new(Shared {
-            inquirer: Inquirer::new(network.clone()),
+            inquirer: Arc::new(Inquirer::new(network.clone())),
             network,
             folder: std::path::absolute(folder).map_err(tallyline_store::Error::from)?,
             resumed: Mutex::new(if options.resume { purse.open() } else { Vec::new() }),
@@ -119,12 +130,18 @@ impl Wallet {
             changed: Notify::new(),
         });
         let (progress, saved) = watch::channel(log.next());
+        let forwarder = options.resume.then(|| {
+            let (log, network) = (log.reader(), shared.network.clone());
+            let receipt = move |number| Ok(storage::receipt(&log, &network, number)?);
+            Arc::new(Forwarder::start(&shared.folder, shared.inquirer.clone(), saved.clone(), receipt))
+        });
         Ok(Self {
+            forwarder,
             log: log.reader(),
             saved,
             funds_patience: options.funds_patience,
             archive_patience: options.archive_patience,
-            glimpsed: Arc::default(),
+            checking: Arc::default(),
             asking: Arc::default(),
             _keeper: AbortOnDropHandle::new(tokio::spawn(
                 Keeper::new(shared.clone(), courier, progress).run(log),
@@ -143,7 +160,7 @@ impl Wallet {
     /// nothing was signed.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and
-    /// makes no second, unless the first is dead or over [`crate::MAX_SETTLED`] payments old.
+    /// makes no second, unless the first is dead.
     pub async fn begin(
         &self,
         payee: Account,
@@ -151,7 +168,7 @@ impl Wallet {
         reference: Reference,
     ) -> Result<PaymentId, Error> {
         if !reference.as_bytes().is_empty() {
-            self.glimpsed.get_or_init(|| self.glimpse()).await;
+            self.check().await;
         }
         let attempt = || self.shared.purse.lock().pay(SystemClock.now(), payee, amount, reference);
         let id = match attempt() {
@@ -223,9 +240,15 @@ impl Wallet {
 
     /// Takes on every payment of this key that the archives know, and sees each to its end.
     pub async fn restore(&self) -> Result<(), Error> {
-        let history = self.shared.inquirer.history(&self.account()).await?;
-        self.shared.purse.lock().handle_history(history);
+        self.catch_up(Offset(0), PATIENCE).await?;
         self.save().await
+    }
+
+    /// Waits until the archives have every receipt that the wallet has. It hands them over by itself while it is open.
+    pub async fn forwarded(&self) {
+        if let Some(forwarder) = &self.forwarder {
+            forwarder.finish().await;
+        }
     }
 
     /// Asks the bank for the allowance, restores the purse if it has to, and returns the balance.
@@ -243,7 +266,7 @@ impl Wallet {
         self.shared.purse.lock().balance()
     }
 
-    /// The unsettled payments and the latest settled ones, in the order of the line.
+    /// Every payment, in the order of the line.
     pub fn payments(&self) -> Vec<Held> {
         self.shared.purse.lock().payments()
     }
@@ -258,11 +281,28 @@ impl Wallet {
         self.shared.purse.lock().account()
     }
 
-    async fn glimpse(&self) {
-        if !self.archive_patience.is_zero() && self.shared.purse.lock().is_whole() {
-            let payments = self.shared.inquirer.glimpse(&self.account(), self.archive_patience).await;
-            self.shared.purse.lock().handle_glimpse(&payments);
+    /// Takes on any bills that this key has paid and the purse does not know.
+    async fn check(&self) {
+        let wanted = Instant::now();
+        let mut check = self.checking.lock().await;
+        match *check {
+            Check::Answered => {}
+            Check::Unanswered(at) if at > wanted => {}
+            _ if self.archive_patience.is_zero() => {}
+            _ => {
+                let from = self.shared.purse.lock().known_up_to();
+                let answer = self.catch_up(from, self.archive_patience).await;
+                *check = answer.map_or(Check::Unanswered(Instant::now()), |()| Check::Answered);
+            }
         }
+    }
+
+    /// Fails unless at least one archive lists every payment that ends above `from`.
+    async fn catch_up(&self, from: Offset, patience: Duration) -> Result<(), Error> {
+        let (history, failure) = self.shared.inquirer.history(&self.account(), from, patience).await;
+        let answered = history.answered;
+        self.shared.purse.lock().handle_history(from, history);
+        if answered > 0 { Ok(()) } else { Err(failure.unwrap_or(Error::NoArchive)) }
     }
 
     /// Refreshes until `attempt` has what it lacked, or patience runs out.

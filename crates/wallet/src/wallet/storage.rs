@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
+use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
 
 use super::anchor;
@@ -86,4 +86,16 @@ pub(super) fn fate(
 ) -> Result<Fate, StoreError> {
     let proof = ProofFile::decode(network, &log.read(number)?.payload).ok();
     proof.and_then(|proof| Fate::verify(network, id, proof)).ok_or(StoreError::Corrupt { number })
+}
+
+/// The receipt that was saved with entry `number`, if there was one and it is not a cancel's.
+pub(super) fn receipt(
+    log: &LogReader,
+    network: &Network,
+    number: u64,
+) -> Result<Option<Receipt>, StoreError> {
+    Ok(match ProofFile::decode(network, &log.read(number)?.payload) {
+        Ok(ProofFile::Receipt(receipt)) if !receipt.payment().terms.is_self_payment() => Some(receipt),
+        _ => None,
+    })
 }

@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{PaymentId, Timestamp};
-use tallyline_service::api::archive::{History, PaymentStatus, State};
+use tallyline_protocol::{Offset, PaymentId, Timestamp};
+use tallyline_service::api::archive::{History, HistoryQuery, Lookup, PaymentStatus, State};
 use tallyline_store::drill::SmallDisk;
 
 use super::*;
@@ -15,9 +15,10 @@ struct World {
     network: Arc<Network>,
     paid: Arc<Mutex<Vec<Payment>>>,
     archive_is_up: Arc<Mutex<bool>>,
+    archive_delay: Arc<Mutex<Duration>>,
 }
 
-fn status(sample: &Sample, payment: &Payment) -> PaymentStatus {
+pub fn status(sample: &Sample, payment: &Payment) -> PaymentStatus {
     let terms = payment.terms;
     PaymentStatus {
         id: payment.id(&sample.network),
@@ -42,14 +43,42 @@ impl World {
         let (sample, paid, archive_is_up) =
             (Sample::new(1, 6), Arc::<Mutex<Vec<_>>>::default(), Arc::new(Mutex::new(true)));
         let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());
-        let history = async move || {
-            let payments = listed.lock().iter().rev().map(|payment| status(&own, payment)).collect();
-            let history = History { payments, next: None, caught_up_to: Timestamp::ZERO, horizon: None };
+        let archive_delay = Arc::<Mutex<Duration>>::default();
+        let delay = archive_delay.clone();
+        let history = async move |Query(query): Query<HistoryQuery>| {
+            let delay = *delay.lock();
+            tokio::time::sleep(delay).await;
+            let mut listed: Vec<Payment> = listed.lock().clone();
+            listed.sort_by_key(|payment| std::cmp::Reverse(payment.terms.range().end));
+            let from = query.cursor.map_or(0, |cursor| cursor.parse().unwrap());
+            let to = listed.len().min(from + query.limit.unwrap_or(50) as usize);
+            let payments = listed[from..to].iter().map(|payment| status(&own, payment)).collect();
+            let next = (to < listed.len()).then(|| to.to_string());
+            let history = History { payments, next, caught_up_to: Timestamp::ZERO, horizon: None };
             (*is_up.lock()).then_some(axum::Json(history)).ok_or(Problem::unavailable("catching_up", "later"))
         };
+        let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());
+        let lookup = async move |axum::Json(lookup): axum::Json<Lookup>| {
+            let payment = wire::decode(&lookup.payment.0).unwrap();
+            let proof = Some(Base64(ProofFile::Receipt(receipt(&own, payment, QUORUM)).encode(&own.network)));
+            let found = (*is_up.lock() && listed.lock().contains(&payment)).then(|| status(&own, &payment));
+            let found = found.map(|status| axum::Json(PaymentStatus { proof, ..status }));
+            found.ok_or(Problem::unavailable("catching_up", "later"))
+        };
+        let routes = Router::new()
+            .route("/v1/accounts/{account}/payments", axum::routing::get(history))
+            .route("/v1/payments/lookup", axum::routing::post(lookup));
         let mut file = with_bank(&sample, 0).await;
-        file.archives.push(archive_at(serve_routes(Router::new().fallback(history)).await));
-        Self { sample, network: Arc::new(Network::new(file).unwrap()), paid, archive_is_up }
+        file.archives.push(archive_at(serve_routes(routes).await));
+        Self { sample, network: Arc::new(Network::new(file).unwrap()), paid, archive_is_up, archive_delay }
+    }
+
+    /// A payment of 5 that was confirmed after the backup was made.
+    fn paid_since(&self, bill: &str, offset: u64, floor: u64) -> PaymentId {
+        let reference = Reference::new(bill.as_bytes()).unwrap();
+        let terms = Terms { reference, floor: Offset(floor), ..self.sample.terms(0, 1, offset, 5) };
+        self.paid.lock().push(terms.sign(&self.network, &self.sample.wallet(0)));
+        terms.id(&self.network)
     }
 
     fn create(&self, folder: &Path) {
@@ -66,8 +95,7 @@ impl World {
             receipts(&sample, payment, QUORUM)
         });
         let (routes, funds_patience) = (vec![route.await], Duration::from_millis(100));
-        let options =
-            WalletOptions { routes, funds_patience, archive_patience: PATIENCE, ..WalletOptions::default() };
+        let options = WalletOptions { routes, funds_patience, ..WalletOptions::default() };
         Wallet::open(folder, self.network.clone(), options).await
     }
 
@@ -113,6 +141,53 @@ async fn a_wallet_that_has_gone_back_in_time_does_not_pay_a_bill_again() {
     let wallet = world.open(folder.path()).await.unwrap();
     assert_eq!(world.pay(&wallet, "rent").await.unwrap(), terms.id(&world.network));
     assert_eq!((world.paid.lock().len(), wallet.balance().unclaimed), (1, Amount(5)));
+}
+
+#[tokio::test]
+async fn a_restored_wallet_remembers_a_bill_however_many_payments_and_floors_came_after_it() {
+    let (world, scratch) = (World::new().await, tempfile::tempdir().unwrap());
+    let rent = world.paid_since("rent", 0, 0);
+    (1..1200).for_each(|at| _ = world.paid_since("", 5 * at, 5 * at));
+    let [snapshot, copied, only_the_key] = ["a", "b", "c"].map(|name| scratch.path().join(name));
+    world.create(&snapshot);
+    copy(&snapshot, &copied);
+    copy(&snapshot, &only_the_key);
+    std::fs::remove_dir_all(only_the_key.join("purse")).unwrap();
+    for folder in [&snapshot, &copied, &only_the_key, &snapshot] {
+        let wallet = world.open(folder).await.unwrap();
+        assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
+        assert!(wallet.balance().in_flight <= Amount(5), "what is below the floor is not sent again");
+    }
+    assert_eq!(world.paid.lock().len(), 1200);
+}
+
+#[tokio::test]
+async fn a_wallet_that_has_gone_back_in_time_waits_for_a_slow_archive() {
+    let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+    world.create(folder.path());
+    let rent = world.paid_since("rent", 5, 0);
+    *world.archive_delay.lock() = Duration::from_millis(600);
+    assert_eq!(world.open_and_pay(folder.path(), "rent").await.unwrap(), rent);
+}
+
+#[tokio::test]
+async fn a_wallet_pays_on_with_no_archive_and_finds_the_bills_under_those_payments_later() {
+    for reopens in [false, true] {
+        let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+        world.create(folder.path());
+        let rent = world.paid_since("rent", 5, 0);
+        *world.archive_is_up.lock() = false;
+        let mut wallet = world.open(folder.path()).await.unwrap();
+        for number in 0..20 {
+            world.pay(&wallet, &format!("bill-{number}")).await.unwrap();
+        }
+        *world.archive_is_up.lock() = true;
+        if reopens {
+            drop(wallet);
+            wallet = world.open(folder.path()).await.unwrap();
+        }
+        assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
+    }
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Couriers, wallets and tills on real sockets, against servers that lie or refuse.
 
 mod disks;
+mod forwarding;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -224,7 +225,7 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     till.close().await;
 
     let drawer = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
-    std::fs::remove_file(drawer.join("keyspaces/2/current")).unwrap();
+    std::fs::remove_file(drawer.join("takings/keyspaces/2/current")).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
     assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("2/current is missing")), "{refusal}");
 }

@@ -58,6 +58,11 @@ export class Purse {
     return this.#allowance.limit - this.#next;
   }
 
+  /** Where the next payment starts. */
+  get next(): bigint {
+    return this.#next;
+  }
+
   has(id: Hex): boolean {
     return this.#held.has(id);
   }
@@ -143,10 +148,11 @@ export class Purse {
   }
 
   #forBill(payee: Account, reference: Hex): Held | undefined {
-    return this.payments.find(
+    const alive = this.payments.filter(
       ({ state, payment: { terms } }) =>
         state !== "dead" && terms.payee === payee && hex.encode(terms.reference) === reference,
     );
+    return alive.find(({ state }) => state === "confirmed") ?? alive[0];
   }
 
   /** The lowest point that was not confirmed over an hour ago. */

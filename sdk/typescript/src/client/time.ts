@@ -1,5 +1,10 @@
 // Waiting, in ways that a signal can cut short.
 
+/** A signal stops the waiting, not the work: a payment goes on until its wallet is closed. */
+export interface Waiting {
+  signal?: AbortSignal;
+}
+
 /** Resolves after `ms`, or at once when the signal aborts. */
 export function pause(ms: number, signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {

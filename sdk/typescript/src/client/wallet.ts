@@ -8,15 +8,16 @@ import { ensure, TallylineError } from "../error.js";
 import { type Journal, Scribe } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { type Account, accountOf, Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
+import { type Account, accountOf, isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
 import { type Fate, type Paid, verifyFate } from "../protocol/proof.js";
 import { overlap, type Range } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { fetchAllowance } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
-import { call, fromBase64 } from "./http.js";
+import { type Forwarded, Forwarder } from "./forwarder.js";
+import { history, PATIENCE_MS } from "./history.js";
 import { type Bill, type Held, Purse } from "./purse.js";
-import { Scope, until } from "./time.js";
+import { Scope, until, type Waiting } from "./time.js";
 
 export interface WalletOptions extends CourierOptions {
   network: Network;
@@ -26,25 +27,21 @@ export interface WalletOptions extends CourierOptions {
   /** The wallet closes it. A key must have one journal only, or its payments will compete. */
   journal: Journal;
   /**
-   * How long the first bill after opening waits for the archives to show a payment that the journal lacks, which is
-   * the only sign that it is an old copy. It is 250 unless told, and 0 does not ask.
+   * How long the first bill after opening waits for each archive to show a payment that the journal lacks, which is
+   * the only sign that it is an old copy. If none answers, the bill is paid, and the next asks again. It is 3000
+   * unless told, and 0 does not ask.
    */
   archivePatienceMs?: number;
 }
 
-/** A signal stops the waiting, not the payment: that goes on until the wallet is closed. */
-export interface Waiting {
-  signal?: AbortSignal;
-}
-
-type Entry = { signed: string } | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string };
-
-type Page = { payments: { payment: string }[]; next: string | null };
-
-/** A payment that sits in several bundles takes a place in a page for each. */
-const GLIMPSE = "8";
-/** Empty pages cost a lying archive nothing. */
-const MAX_EMPTY_PAGES = 100;
+type Entry =
+  | { signed: string }
+  | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string }
+  | Forwarded
+  /** From this point of the line on, the journal has not been compared with every archive. `null` once it has. */
+  | { unchecked: string | null }
+  /** Whether the key is known to have made payments that the journal lacks. */
+  | { behind: boolean };
 
 export class Wallet {
   readonly account: Account;
@@ -55,7 +52,12 @@ export class Wallet {
   readonly #proofs = new Map<Hex, string>();
   readonly #pursuits = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
   readonly #archivePatienceMs: number;
-  #isBehind: Promise<boolean> | undefined;
+  readonly #forwarder: Forwarder;
+  #isBehind = false;
+  #unchecked: bigint | undefined;
+  /** How many of the archives have listed the key's payments since the wallet was opened. */
+  #heard: "none" | "some" | "all" = "none";
+  #checking: Promise<void> | undefined;
   #closed = false;
 
   private constructor(options: WalletOptions) {
@@ -64,14 +66,20 @@ export class Wallet {
     this.#purse = new Purse(options.network, options.key, this.account);
     this.#scribe = new Scribe(options.journal);
     this.#courier = new Courier(options.network, options);
-    this.#archivePatienceMs = options.archivePatienceMs ?? 250;
+    this.#archivePatienceMs = options.archivePatienceMs ?? PATIENCE_MS;
+    const save = (note: Forwarded) => this.#scribe.write(note);
+    this.#forwarder = new Forwarder(this.#courier.archives, save, options.onSetback);
   }
 
-  /** Reads the journal, and sends nothing. Call `resume` to finish what an earlier run began. */
+  /** Reads the journal, and sends no payment. Call `resume` to finish what an earlier run began. */
   static async open(options: WalletOptions): Promise<Wallet> {
     try {
       const wallet = new Wallet(options);
-      for (const entry of await wallet.#scribe.read()) wallet.#apply(entry);
+      for (const entry of await wallet.#scribe.read()) {
+        wallet.#apply(entry);
+        wallet.#offer(entry);
+      }
+      void wallet.#forwarder.forward(0);
       return wallet;
     } catch (error) {
       await options.journal.close();
@@ -106,7 +114,13 @@ export class Wallet {
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
     if (bill.reference?.length) await this.#catchUp(waiting);
-    const sign = () => this.#hold(this.#purse.pay(Date.now(), bill));
+    const sign = () => {
+      const [next, payment] = [this.#purse.next, this.#purse.pay(Date.now(), bill)];
+      if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
+        this.#note({ unchecked: String(next) });
+      }
+      return this.#hold(payment);
+    };
     try {
       return await sign();
     } catch (error) {
@@ -154,11 +168,8 @@ export class Wallet {
    * Learns from every archive what this key has signed, for a wallet whose journal was lost. All of it is pending
    * until `resume`. An archive cannot invent a payment. One that all of them hide shows itself as a rival later.
    */
-  async restore({ signal }: Waiting = {}): Promise<void> {
-    const { archives } = this.#courier;
-    ensure(archives.length > 0, "no_archive", "there is no archive to restore from");
-    const attempts = archives.map((archive) => this.#restoreFrom(archive, signal));
-    if ((await Promise.allSettled(attempts)).every(({ status }) => status === "rejected")) await attempts[0];
+  restore({ signal }: Waiting = {}): Promise<void> {
+    return this.#learn(0n, PATIENCE_MS, signal);
   }
 
   /** Stops sending. What is pending stays in the journal. */
@@ -167,6 +178,7 @@ export class Wallet {
     const pursuits = [...this.#pursuits.values()];
     for (const { scope } of pursuits) scope.end();
     await Promise.allSettled(pursuits.map(({ fate }) => fate));
+    await this.#forwarder.close();
     await this.#scribe.close();
   }
 
@@ -177,10 +189,13 @@ export class Wallet {
     // A rival that the wallet does not know was signed elsewhere. The next payment must start above it.
     const rivals = fate.verdict === "dead" ? fate.rivals : [];
     if (rivals.some(({ terms }) => !this.#purse.has(paymentId(this.#network, terms)))) {
-      this.#isBehind = Promise.resolve(true);
+      this.#note({ behind: true });
     }
     await Promise.all(rivals.map((rival) => this.#hold(rival)));
-    await this.#record({ id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) });
+    const entry = { id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) };
+    await this.#record(entry);
+    this.#offer(entry);
+    void this.#forwarder.forward();
     return fate;
   }
 
@@ -193,46 +208,52 @@ export class Wallet {
   }
 
   /** An old copy of the journal would pay a bill again. Once that is suspected, no bill is signed until it is restored. */
-  async #catchUp(waiting: Waiting): Promise<void> {
-    this.#isBehind ??= this.#glimpse();
-    if (!(await this.#isBehind)) return;
-    await this.restore(waiting);
-    this.#isBehind = Promise.resolve(false);
-  }
-
-  /** Whether an archive is quick to show a payment of this account that the purse does not know. */
-  async #glimpse(): Promise<boolean> {
-    if (this.#archivePatienceMs === 0) return false;
-    const scope = new Scope().endAfter(this.#archivePatienceMs);
-    const isNews = (payment: Payment) =>
-      payment.terms.payer === this.account && !this.#purse.has(verifyPayment(this.#network, payment));
-    const asked = this.#courier.archives.map(async (archive) =>
-      (await this.#page(archive, { limit: GLIMPSE }, scope.signal)).payments.some(isNews),
-    );
-    const answers = await Promise.allSettled(asked).finally(scope.end);
-    return answers.some((answer) => answer.status === "fulfilled" && answer.value);
-  }
-
-  async #page(archive: string, choice: Record<string, string>, signal?: AbortSignal) {
-    const query = new URLSearchParams({ direction: "outgoing", ...choice });
-    const page: Page = await call(archive, `/v1/accounts/${this.account}/payments?${query}`, { signal });
-    const payments = page.payments.map((listed) => decode(Payment, fromBase64(listed.payment)));
-    return { payments, next: page.next };
-  }
-
-  async #restoreFrom(archive: string, signal?: AbortSignal): Promise<void> {
-    const seen = new Set<Hex>();
-    for (let cursor: string | null = "", empty = 0; cursor !== null; ) {
-      const page = await this.#page(archive, { cursor }, signal);
-      const before = seen.size;
-      for (const payment of page.payments) {
-        seen.add(verifyPayment(this.#network, payment));
-        await this.#hold(payment);
-      }
-      empty = seen.size > before ? 0 : empty + 1;
-      ensure(empty < MAX_EMPTY_PAGES, "malformed", `the history at ${archive} does not end`);
-      cursor = page.next;
+  async #catchUp({ signal }: Waiting): Promise<void> {
+    if (this.#heard === "none" && !this.#isBehind && this.#archivePatienceMs > 0) {
+      // The wallet goes on paying when no archive answers.
+      this.#checking ??= this.#learn(this.#unchecked ?? this.#purse.next, this.#archivePatienceMs)
+        .catch(() => {})
+        .finally(() => {
+          this.#checking = undefined;
+        });
+      await until(this.#checking, signal);
     }
+    if (this.#isBehind) await this.restore({ signal });
+  }
+
+  /**
+   * Takes on the key's payments that end above `from`. It waits for every archive, since one that is quick may be
+   * behind, or lie, and throws if none answers.
+   */
+  async #learn(from: bigint, patienceMs: number, signal?: AbortSignal): Promise<void> {
+    const { archives } = this.#courier;
+    ensure(archives.length > 0, "no_archive", "there is no archive to restore from");
+    const [asked, found] = [
+      { network: this.#network, account: this.account, patienceMs, signal },
+      new Map<Hex, Payment>(),
+    ];
+    const attempts = archives.map(async (archive) => {
+      for await (const [id, payment] of history(archive, { ...asked, direction: "outgoing" })) {
+        found.set(id, payment);
+        if (rangeOf(payment.terms).end <= from) break;
+      }
+    });
+    const answered = (await Promise.allSettled(attempts)).filter(
+      ({ status }) => status === "fulfilled",
+    ).length;
+    const isEnough = answered > 0 && from <= (this.#isBehind ? 0n : (this.#unchecked ?? this.#purse.next));
+    const news = [...found].filter(([id]) => !this.#purse.has(id));
+    // In this order, a crash after any entry leaves a wallet that asks again.
+    if (news.length > 0 && !this.#isBehind) this.#note({ behind: true });
+    const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment)));
+    if (isEnough) {
+      this.#heard = answered === archives.length ? "all" : "some";
+      const unchecked = this.#heard === "all" ? undefined : from;
+      if (unchecked !== this.#unchecked) this.#note({ unchecked: unchecked?.toString() ?? null });
+      if (this.#isBehind) this.#note({ behind: false });
+    }
+    await saved;
+    if (answered === 0) await attempts[0];
   }
 
   /** The purse takes the payment before anything is awaited, so no other call can claim its range. */
@@ -251,13 +272,29 @@ export class Wallet {
     return this.#scribe.write(entry);
   }
 
+  /** Records an entry that nothing waits for. If it cannot be saved, nor can the next that something does wait for. */
+  #note(entry: Entry): void {
+    this.#record(entry).catch(() => {});
+  }
+
   #apply(entry: Entry): void {
     if ("signed" in entry) {
       this.#purse.hold(decode(Payment, base64.decode(entry.signed)));
-    } else {
+    } else if ("state" in entry) {
       this.#purse.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, entry.proof);
+    } else if ("unchecked" in entry) {
+      this.#unchecked = entry.unchecked === null ? undefined : BigInt(entry.unchecked);
+    } else if ("behind" in entry) {
+      this.#isBehind = entry.behind;
     }
+  }
+
+  /** Tells the forwarder of an entry that is durable. */
+  #offer(entry: Entry): void {
+    const isReceipt = "state" in entry && entry.state === "confirmed";
+    if ("forwarded" in entry) this.#forwarder.apply(entry);
+    else if (isReceipt && !isCancel(this.#purse.get(entry.id).payment.terms)) this.#forwarder.apply(entry);
   }
 
   #ensureOpen(): void {

@@ -1,0 +1,67 @@
+//! A receipt that rests on a vote which is in no log still ends as a credit.
+
+use std::fs;
+
+use tallyline_devnet::Role;
+use tallyline_protocol::{Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Terms};
+
+use crate::client::payer;
+use crate::liar::Liar;
+use crate::program::{Background, eventually};
+use crate::rig::Rig;
+
+/// Pays Bob 100 for each file, and writes the receipt there. Four honest validators vote, and the liar hides its own
+/// vote. The payer at once raises its floor at the other validator, so that sending the payment again cannot help.
+fn pay_bob_unseen(rig: &mut Rig, files: &[&str]) -> Liar {
+    let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
+    // No archive may spread a payment while the votes are being arranged.
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(4..5, Terms { floor: Offset(500), ..rig.terms(500, 1) }.sign(&network, &payer()));
+    let arrange = |offset| {
+        let payment = Terms { payee: bob, ..rig.terms(offset, 100) }.sign(&network, &payer());
+        let votes: Vec<_> =
+            (0..4).map(|validator| rig.offer(validator, &[payment]).unwrap().vote.unwrap()).collect();
+        (payment, votes)
+    };
+    let payments: Vec<_> = (0..).step_by(100).take(files.len()).map(arrange).collect();
+    rig.restart(Role::Archive, 0..2);
+    let liar = Liar::start(rig, &[], &[]);
+    for (file, (payment, mut votes)) in files.iter().zip(payments) {
+        let bundle = Bundle::new(&network, vec![payment]);
+        votes.push(liar.hidden_vote(&bundle));
+        let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
+        fs::write(rig.devnet.dir().join(file), ProofFile::Receipt(receipt).encode(&network)).unwrap();
+    }
+    liar
+}
+
+fn bobs_gain(rig: &Rig) -> Option<u64> {
+    let ran = rig.run("wallet balance --dir . --name bob --json");
+    (ran.code == Some(0)).then(|| ran.json()["spendable"].as_u64().unwrap() - 1_000_000)
+}
+
+#[test]
+fn a_merchant_who_accepts_a_receipt_is_credited_though_a_liar_hides_its_vote() {
+    let mut rig = Rig::whole();
+    let _liar = pay_bob_unseen(&mut rig, &["first", "second", "third"]);
+    assert_eq!(eventually("the bank answers", || bobs_gain(&rig)), 0);
+    rig.run("wallet accept --dir . --name alice first").expect(1);
+    rig.run("wallet accept --dir . --name bob first --timeout-s 100").expect(0);
+    eventually("the first is credited", || (bobs_gain(&rig)? == 100).then_some(()));
+
+    // The second is accepted while no archive is up, by a till that then crashes.
+    rig.kill(Role::Archive, 0..2);
+    let mut till = Background::start(rig.devnet.dir(), "wallet watch --dir . --name bob --json");
+    let mut takings = till.events();
+    takings.next();
+    let second = rig.run("wallet accept --dir . --name bob second --json").json();
+    assert_eq!(takings.next().unwrap()["id"], second["id"]);
+    drop(takings);
+    drop(till);
+    let warning = rig.run("wallet accept --dir . --name bob third --timeout-s 1").expect(0).stderr;
+    assert!(warning.contains("No archive"), "{warning}");
+
+    rig.restart(Role::Archive, 0..2);
+    let _till = Background::start(rig.devnet.dir(), "wallet watch --dir . --name bob --json");
+    eventually("all are credited", || (bobs_gain(&rig)? == 300).then_some(()));
+}

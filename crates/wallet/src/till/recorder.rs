@@ -1,0 +1,64 @@
+//! The task that saves what a till hears, from the archives and from its inbox.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Weak;
+
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
+
+use super::Inbox;
+use super::drawer::Drawer;
+use super::stream::Arrival;
+use crate::{Error, POLL, Paid};
+
+pub(super) const MAX_UNSAVED: usize = 256;
+
+pub(super) struct Recorder {
+    /// Weak, so that dropping the till frees its folder.
+    pub drawer: Weak<Drawer>,
+    pub inbox: Inbox,
+    pub arrivals: mpsc::Receiver<Arrival>,
+    /// Callers who have put a receipt in the inbox, and wait for it to be saved.
+    pub looks: mpsc::Receiver<oneshot::Sender<()>>,
+    pub counted: watch::Sender<u64>,
+}
+
+impl Recorder {
+    /// It stops for good at the first failure: the streams have gone past what that lost, so no later cursor may be saved.
+    pub async fn run(mut self, failed: oneshot::Sender<Error>) {
+        let mut waiting = None;
+        let Err(error) = self.record(&mut waiting).await;
+        let _the_till_has_closed = failed.send(error);
+    }
+
+    async fn record(&mut self, waiting: &mut Option<oneshot::Sender<()>>) -> Result<Infallible, Error> {
+        let (mut cursors, mut arrivals) = (BTreeMap::new(), Vec::new());
+        loop {
+            let mut payments = Vec::new();
+            for Arrival { archive, cursor, paid } in arrivals.drain(..) {
+                cursors.insert(archive, cursor);
+                payments.push(paid);
+            }
+            let (drawer, inbox, cursors) = (self.drawer.clone(), self.inbox.clone(), cursors.clone());
+            let counted = self.counted.clone();
+            // A crash before the inbox is emptied only offers the same receipts again.
+            let save = move |mut handed: Vec<Paid>| {
+                handed.extend(payments);
+                if !handed.is_empty() {
+                    let drawer = drawer.upgrade().ok_or(Error::TillStopped)?;
+                    let news = drawer.save(handed, &cursors)?;
+                    counted.send_modify(|count| *count += news.len() as u64);
+                }
+                Ok(())
+            };
+            spawn_blocking(move || inbox.take(save)).await.map_err(|_| Error::TillStopped)??;
+            waiting.take().map(|caller| caller.send(()));
+            tokio::select! {
+                1.. = self.arrivals.recv_many(&mut arrivals, MAX_UNSAVED) => {}
+                Some(caller) = self.looks.recv() => *waiting = Some(caller),
+                () = tokio::time::sleep(POLL) => {}
+            }
+        }
+    }
+}

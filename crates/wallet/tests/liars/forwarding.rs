@@ -1,0 +1,116 @@
+//! Receipts that no archive can find in the logs.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use parking_lot::Mutex;
+use tallyline_service::api::archive::Proof;
+
+use super::*;
+
+/// An archive that knows only the receipts that it has taken, by their offsets, and takes none at the offsets `refused`.
+#[derive(Default)]
+struct Blind {
+    taken: BTreeSet<u64>,
+    refused: BTreeSet<u64>,
+    offers: usize,
+}
+
+async fn blind_archive(sample: &Sample, refused: &[u64]) -> (ServiceInfo, Arc<Mutex<Blind>>) {
+    let blind =
+        Arc::new(Mutex::new(Blind { refused: refused.iter().copied().collect(), ..Blind::default() }));
+    let (sample, state) = (sample.clone(), blind.clone());
+    let import = async move |Json(offered): Json<Proof>| {
+        let Ok(ProofFile::Receipt(receipt)) = ProofFile::decode(&sample.network, &offered.proof.0) else {
+            panic!()
+        };
+        let (mut blind, offset) = (state.lock(), receipt.payment().terms.offset.0);
+        blind.offers += 1;
+        if blind.refused.contains(&offset) {
+            return Err(Problem::unavailable("catching_up", "later"));
+        }
+        blind.taken.insert(offset);
+        Ok(Json(disks::status(&sample, receipt.payment())))
+    };
+    (archive_at(serve_routes(Router::new().route("/v1/receipts", axum::routing::post(import))).await), blind)
+}
+
+async fn until_taken(archive: &Mutex<Blind>, offsets: impl IntoIterator<Item = u64>) {
+    let wanted: BTreeSet<_> = offsets.into_iter().collect();
+    let taken = async {
+        while archive.lock().taken != wanted {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, taken).await.unwrap();
+}
+
+fn file(sample: &Sample, payment: Payment, votes: u16) -> Vec<u8> {
+    ProofFile::Receipt(receipt(sample, payment, votes)).encode(&sample.network).to_vec()
+}
+
+fn open(sample: &Sample, folder: &Path, archives: &[ServiceInfo]) -> Till {
+    let file = NetworkFile { archives: archives.to_vec(), ..sample.network.file().clone() };
+    Till::open(folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap()
+}
+
+#[tokio::test]
+async fn a_till_accepts_only_receipts_for_itself_and_counts_each_once() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let mut till = open(&sample, folder.path(), &[archive_at("http://127.0.0.1:1".to_owned())]);
+    let [first, second] = [0, 1].map(|offset| sample.payment(0, 1, offset, 1));
+    let (anothers, cancel) = (sample.payment(0, 2, 5, 1), sample.payment(1, 1, 0, 1));
+    for (payment, votes) in [(first, QUORUM - 1), (anothers, QUORUM), (cancel, QUORUM)] {
+        assert!(matches!(till.accept(&file(&sample, payment, votes)).await, Err(Error::NotPaid(_))));
+    }
+    for payment in [first, first, second] {
+        till.accept(&file(&sample, payment, QUORUM)).await.unwrap();
+    }
+    for payment in [first, second] {
+        assert_eq!(*till.next().await.unwrap().paid.receipt.payment(), payment);
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_that_an_archive_refuses_is_offered_again_and_holds_up_no_other() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (info, archive) = blind_archive(&sample, &Vec::from_iter(0..40)).await;
+    let mut till = open(&sample, folder.path(), std::slice::from_ref(&info));
+    for offset in 0..42 {
+        till.accept(&file(&sample, sample.payment(0, 1, offset, 1), QUORUM)).await.unwrap();
+    }
+    until_taken(&archive, 40..42).await;
+    till.close().await;
+
+    archive.lock().refused.clear();
+    let till = open(&sample, folder.path(), std::slice::from_ref(&info));
+    timeout(PATIENCE, till.forwarded()).await.unwrap();
+    assert_eq!(archive.lock().taken.len(), 42);
+    till.close().await;
+
+    let offers = archive.lock().offers;
+    timeout(PATIENCE, open(&sample, folder.path(), &[info]).forwarded()).await.unwrap();
+    assert_eq!(archive.lock().offers, offers, "it remembers what the archive has");
+}
+
+#[tokio::test]
+async fn a_till_gives_the_other_archives_what_only_one_has_shown() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let (blind, taken) = blind_archive(&sample, &[]).await;
+    let shows = archive(&sample, &[(sample.payment(0, 1, 7, 1), QUORUM)]).await;
+    let _till = open(&sample, folder.path(), &[shows, blind]);
+    until_taken(&taken, [7]).await;
+}
+
+#[tokio::test]
+async fn a_payer_gives_the_archives_its_receipts_once_they_are_back() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let wallet = wallet(&sample, folder.path(), 0, voting_gateway(sample.clone(), QUORUM).await).await;
+    wallet.pay(sample.account(1), Amount(5), Reference::EMPTY).await.unwrap();
+    drop(wallet);
+    let (blind, taken) = blind_archive(&sample, &[]).await;
+    let file = NetworkFile { archives: vec![blind], ..sample.network.file().clone() };
+    let _wallet =
+        Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), Default::default()).await.unwrap();
+    until_taken(&taken, [0]).await;
+}
