@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
-use tallyline_protocol::{Amount, Payment, PaymentId, Reference};
+use tallyline_protocol::{Amount, Offset, Payment, PaymentId, Reference, Terms};
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, call};
 use tallyline_wallet::{Identity, Wallet, WalletOptions};
@@ -269,6 +269,23 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
     assert_eq!(rig.pay("--amount 20 --reference second").json()["id"], paid["id"]);
     rig.assert_spendable("alice", START - 30);
     rig.assert_audit(2);
+}
+
+#[test]
+fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
+    let rig = Rig::whole();
+    let (folder, aside) = (rig.devnet.wallet("alice"), rig.devnet.dir().join("old"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&folder, &aside]).status().unwrap().success());
+    let paid = rig.pay("--amount 10 --reference rent").json();
+    // What the wallet would sign an hour later.
+    let rent = rig.with_alice(false, async |wallet| wallet.payments()[0].payment.terms);
+    let later = Terms { offset: Offset(10), floor: Offset(10), reference: Reference::EMPTY, ..rent };
+    rig.submit(0, &later.sign(rig.devnet.network(), &Identity::load(&folder).unwrap().key)).unwrap();
+    rig.assert_spendable("bob", START + 20);
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(&aside, &folder)).unwrap();
+
+    assert_eq!(rig.pay("--amount 10 --reference rent").json()["id"], paid["id"]);
+    rig.assert_spendable("alice", START - 20);
 }
 
 #[test]
