@@ -52,6 +52,10 @@ options() {
         ;;
     kill-gateway) echo "$(fault 'kind: "kill_entry_point", entry_points: [0]') --shape hot-gateway" ;;
     stuttering) stuttering ;;
+    collapse)
+        jq -n '[{at_s: 4, for_s: 8, kind: "kill", validators: [range(6)]}]' >"$reports/faults.json"
+        echo "--validators 11 --gateways 16 --rate 80000 --seconds 35 --mischief-percent 20 --sample 20 --faults $reports/faults.json"
+        ;;
     no-quorum) fault 'kind: "kill", validators: [0, 1, 2, 3]' ;;
     blackout) fault 'kind: "power_loss", validators: [range(11)], witnesses: [range(11)]' ;;
     --*) echo "$1" ;;

@@ -85,7 +85,8 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [The simulator](simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](fuzzing.md): the targets, their runs and their findings.
-- [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed.
+- [Three ways to test the whole](ways-of-testing.md): which scripts, liars and imitations of power loss stay, and why.
+- [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. Superseded.
 - [Load](lab-load.md): a generator that cannot flatter.
 - [Faults](lab-faults.md): liars, cuts and power loss, with no hooks in the product.
 - [Checking a run at the peak](lab-checking-at-the-peak.md): a sample of the accounts, and a census of the rest.

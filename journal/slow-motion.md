@@ -1,6 +1,6 @@
 # The whole network on one machine, in slow motion
 
-Superseded by the [simulator](simulator.md) and by [runs on separate machines](lab-load.md). The scripts were last in commit `53a01c0`.
+Superseded by the [simulator](simulator.md) and by [runs on separate machines](ways-of-testing.md). The scripts were last in commit `53a01c0`.
 Slow motion gave 124 ms with 29 frozen and 213 ms with 150 gateways, where separate machines gave 369 to 500 ms and 11 s.
 
 ## The problem

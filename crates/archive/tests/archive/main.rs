@@ -6,4 +6,5 @@ mod faults;
 mod process;
 mod rig;
 mod salvage;
+mod scripted;
 mod serving;

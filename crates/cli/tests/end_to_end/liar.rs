@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use tallyline_devnet::Role;
-use tallyline_link::{Link, Listener};
-use tallyline_protocol::wire::{FromValidator, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{
-    Bundle, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex,
-    Vote,
-};
+use tallyline_link::Listener;
+use tallyline_protocol::wire::MAX_FRAME_BYTES;
+use tallyline_protocol::{Bundle, Network, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex, Vote};
 use tallyline_service::{Clock, SystemClock};
 use tokio::runtime::Runtime;
 
 use crate::rig::Rig;
+use crate::scripted::{Bodies, Log};
 
 pub const LIAR: ValidatorIndex = ValidatorIndex(5);
 
@@ -21,12 +19,6 @@ pub struct Liar {
     network: Arc<Network>,
     key: SecretKey,
     runtime: Runtime,
-}
-
-/// A log with one seal for each bundle, and then a heartbeat.
-struct Face {
-    records: Vec<Record>,
-    bundles: Vec<Bundle>,
 }
 
 impl Liar {
@@ -38,14 +30,14 @@ impl Liar {
         rig.wipe(Role::Archive, 0..2);
         let (keys, network) = (rig.devnet.keys(id).unwrap(), rig.devnet.network().clone());
         let liar = Self { network, key: keys.signing, runtime: Runtime::new().unwrap() };
-        let faces = [to_strangers, to_archives].map(|bundles| Arc::new(liar.face(bundles)));
+        let logs = [to_strangers, to_archives].map(|bundles| liar.log(bundles));
         let listener =
             liar.runtime.block_on(Listener::bind(rig.node(id).listen, &keys.link, MAX_FRAME_BYTES));
         let listener = listener.unwrap();
         liar.runtime.spawn(async move {
             loop {
                 let link = listener.accept().await;
-                tokio::spawn(faces[usize::from(link.peer().is_some())].clone().show(link));
+                tokio::spawn(logs[usize::from(link.peer().is_some())].clone().serve(link));
             }
         });
         rig.restart(Role::Archive, 0..2);
@@ -58,51 +50,16 @@ impl Liar {
         Vote::sign(&self.network, &self.key, (LIAR, Sequence(1000), SystemClock.now()), &stamp(bundle))
     }
 
-    fn face(&self, bundles: &[Bundle]) -> Face {
-        let (mut previous, mut records) = (SealHash::GENESIS, Vec::new());
-        for (sequence, stamps) in (0..).zip(bundles.iter().map(|it| vec![stamp(it)]).chain([Vec::new()])) {
-            let header = SealHeader {
-                validator: LIAR,
-                sequence: Sequence(sequence),
-                timestamp: Timestamp(sequence),
-                previous,
-                stamps: SealHeader::stamps_root(&stamps),
-                gap: None,
-            };
-            previous = header.hash(&self.network);
-            records.push(Record { seal: header.sign(&self.network, &self.key), stamps });
+    /// One seal for each bundle, and then a heartbeat, all at the dawn of time.
+    fn log(&self, bundles: &[Bundle]) -> Arc<Log> {
+        let bodies = Bodies::default();
+        let log = Log::new(&self.network, LIAR, &self.key, &bodies);
+        for bundle in bundles {
+            bodies.add(bundle);
+            log.append(Timestamp::ZERO, vec![stamp(bundle)], false);
         }
-        Face { records, bundles: bundles.to_vec() }
-    }
-}
-
-impl Face {
-    async fn show(self: Arc<Self>, link: Link) -> tallyline_link::Result<()> {
-        let (mut requests, mut answers) = link.split();
-        loop {
-            for answer in self.answer(requests.next().await?) {
-                answers.send(&answer).await?;
-            }
-        }
-    }
-
-    fn answer(&self, request: ToValidator) -> Vec<FromValidator> {
-        let body = |root| self.bundles.iter().find(|it| it.root() == root).map(|it| it.body().clone());
-        match request {
-            ToValidator::Greeting(_) => {
-                vec![FromValidator::Welcome { first: Sequence(0), next: Sequence(self.records.len() as u64) }]
-            }
-            ToValidator::Follow(Start::At(from)) => self
-                .records
-                .iter()
-                .skip(from.0 as usize)
-                .map(|it| FromValidator::Record(it.clone().into()))
-                .collect(),
-            ToValidator::GetBodies(wanted) => {
-                wanted.into_iter().map(|(_, root)| FromValidator::Body(root, body(root))).collect()
-            }
-            _ => Vec::new(),
-        }
+        log.append(Timestamp::ZERO, Vec::new(), false);
+        log
     }
 }
 

@@ -26,5 +26,7 @@ mod program;
 mod readme;
 mod receipts;
 mod rig;
+#[path = "../../../archive/tests/archive/scripted.rs"]
+mod scripted;
 mod settling;
 mod usage;
