@@ -1,5 +1,7 @@
 # How an archive decides, and tells, each payment's fate
 
+Superseded by [bounded disputes](bounded-disputes.md) as to deaths, floors and the feed's proofs.
+
 A payment's votes may be spread over bundles, over days and over restarts. Banks credit from the archive's feed, so
 a confirmed payment that is never announced is lost money.
 

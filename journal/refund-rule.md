@@ -1,5 +1,7 @@
 # The refund rule, without "every payment"
 
+The rule stands. Superseded by [bounded disputes](bounded-disputes.md) as to what a bank is sent.
+
 **Problem.** The rule began as: refund a point once a fatal number of validators (n − α + β + 1) have stamps
 covering it, and every payment to someone else that covers it is dead. A bank reads from archives that may
 lie, and nobody can prove that a list of payments is complete. The second half looked uncheckable.

@@ -13,7 +13,7 @@ from .signatures import MerklePath, digest, holds, merkle_root
 from .wire import Decoder, decode, integer, require
 
 RECEIPT, DEATH, REFUND, PACKED = 0, 1, 3, 4
-MOST_STAMPS, MOST_REFUNDED = 1024, 256
+MOST_STAMPS = 1024
 
 
 class Vote(NamedTuple):
@@ -56,6 +56,7 @@ def _proof(network: Network, d: Decoder) -> Endorsement | Death | Refund:
         require(len(receipt.votes) >= network.quorum.alpha, "too_few_votes")
         return receipt
     death = Death(_valid_payment(network, d), d.list(lambda d: _endorsement(network, d)))
+    require(sum(len(rival.votes) for rival in death.rivals) <= network.quorum.n, "too_many_votes")
     require(all(rival.votes for rival in death.rivals), "no_votes")
     require(all(rival.payment.is_rival(death.payment) for rival in death.rivals), "not_a_rival")
     require(len({v for rival in death.rivals for v in rival.votes}) >= network.quorum.fatal, "too_few_votes")
@@ -70,7 +71,9 @@ def _valid_payment(network: Network, d: Decoder) -> Payment:
 
 def _refund(network: Network, endorsements: list[Endorsement]) -> Refund:
     """Point by point, as the rule is written. The checker's payments are small."""
-    require(0 < len(endorsements) <= MOST_REFUNDED and all(e.votes for e in endorsements), "no_votes")
+    n = network.quorum.n
+    require(sum(len(e.votes) for e in endorsements) <= n * (n + 1), "too_many_votes")
+    require(len(endorsements) > 0 and all(e.votes for e in endorsements), "no_votes")
     require(len({e.payment.payer for e in endorsements}) == 1, "several_payers")
     fatal, voters = network.quorum.fatal, defaultdict(set)
     for endorsement in endorsements:

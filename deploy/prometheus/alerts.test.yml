@@ -6,7 +6,14 @@ tests:
     input_series:
       - { series: 'tallyline_validator_seals_total{instance="v"}', values: "0+150x20 3000+0x20" }
       - { series: 'tallyline_gateway_connected_validators{instance="g"}', values: "150+0x10 140+0x10 130+0x20" }
+      - { series: 'tallyline_bank_feed_lag_seconds{instance="b"}', values: "1+0x20 15+15x20" }
     alert_rule_test:
+      - { eval_time: 5m, alertname: BankStalled, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: BankStalled
+        exp_alerts:
+          - exp_labels: { instance: b, severity: page }
+            exp_annotations: { summary: No archive serves b its whole feed }
       - { eval_time: 5m, alertname: ValidatorNotSealing, exp_alerts: [] }
       - { eval_time: 5m, alertname: ValidatorsMissing, exp_alerts: [] }
       - eval_time: 8m

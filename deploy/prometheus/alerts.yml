@@ -69,6 +69,18 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is not crediting incoming payments" }
+      - alert: BankStalled
+        expr: tallyline_bank_feed_lag_seconds > 30
+        labels: { severity: page }
+        annotations: { summary: "No archive serves {{ $labels.instance }} its whole feed" }
+      - alert: BankExceptionsStalled
+        expr: tallyline_bank_exceptions_lag_seconds > 600
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is behind with disputed payments" }
+      - alert: BankFeedFlawed
+        expr: increase(tallyline_bank_bad_pages_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "An archive serves {{ $labels.instance }} items that do not verify" }
       - alert: BankJournalMended
         expr: increase(tallyline_bank_mended_files_total[1h]) > 0
         labels: { severity: ticket }

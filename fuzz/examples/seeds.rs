@@ -206,6 +206,7 @@ fn main() {
         horizon: None,
         extract: Base64(encode(&extract(index % 4))),
         proofs: vec![Base64(proof.encode(network()))],
+        void: vec![Base64(encode(&VoidVotes { endorsement: endorsement(index % 4), rivals: Vec::new() }))],
     };
     write("feed_page", proofs().iter().enumerate().map(|proof| serde_json::to_string(&page(proof)).unwrap()));
 }

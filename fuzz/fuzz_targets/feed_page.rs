@@ -6,7 +6,7 @@ use tallyline_service::api::archive::FeedPage;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok(page) = serde_json::from_slice::<FeedPage>(bytes) else { return };
-    for (confirmation, payment) in page.verify(network()).unwrap_or_default().confirmed {
+    for (confirmation, payment) in page.verify_each(network()).0.confirmed {
         assert_confirmed(&confirmation);
         assert_eq!(payment.id(network()), confirmation.id());
     }

@@ -16,10 +16,13 @@ use tokio::time::timeout;
 
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
+use crate::query::Inquiry;
 use crate::vitals::Vitals;
 use crate::writer::Input;
 
 const THREADS_PER_LANE: usize = 2;
+/// About a millisecond.
+const SHORT_SEARCH_ROWS: usize = 1024;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -32,6 +35,12 @@ pub(crate) enum Lane {
     Feeds,
     /// Logs and bodies.
     Bulk,
+    /// Banks' exceptions.
+    Exceptions,
+    /// Whatever needs a long search through one account's payments.
+    Searches,
+    /// Waiting for the journal to be durable.
+    Syncs,
 }
 
 #[derive(Clone)]
@@ -41,7 +50,7 @@ pub(crate) struct Desk {
     pub writer: SyncSender<Input>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub rot: Shutdown,
-    lanes: Arc<[Semaphore; 4]>,
+    lanes: Arc<[Semaphore; 7]>,
 }
 
 impl Desk {
@@ -65,6 +74,26 @@ impl Desk {
             }
             Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
         })
+    }
+
+    /// For a question that judges payments. If that takes a long search, it is asked again in the lane for those.
+    pub async fn inquire<T>(
+        &self,
+        lane: Lane,
+        ask: impl Fn(&mut Inquiry) -> Result<T>,
+    ) -> std::result::Result<T, Problem> {
+        let briefly = |holdings: &Holdings| {
+            let mut inquiry = Inquiry::new(holdings);
+            inquiry.max_rows = SHORT_SEARCH_ROWS;
+            match ask(&mut inquiry) {
+                Err(Error::LongSearch) => Ok(None),
+                answer => answer.map(Some),
+            }
+        };
+        match self.read(lane, briefly).await? {
+            Some(answer) => Ok(answer),
+            None => self.read(Lane::Searches, |holdings| ask(&mut Inquiry::new(holdings))).await,
+        }
     }
 
     /// Guards every answer that says what the archive has *not* seen.

@@ -1,10 +1,10 @@
-//! A payment's dossier: every bundle that it sits in, and what the votes in all of them come to.
+//! A payment's dossier: every bundle in which it has a vote, and what the votes in all of them come to.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tallyline_protocol::{Payment, PaymentId, Quorum, Timestamp, ValidatorIndex};
-use tallyline_service::api::archive::State;
+use tallyline_protocol::{
+    CastVote, FirstVotes, Payment, PaymentId, Quorum, Timestamp, ValidatorIndex, ValidatorSet,
+};
 
 use crate::address::Spot;
 use crate::tally::{Ballot, Tally};
@@ -30,20 +30,35 @@ impl Cast<'_> {
     }
 }
 
-/// A valid payment and all its copies.
+impl CastVote for Cast<'_> {
+    fn validator(&self) -> ValidatorIndex {
+        self.ballot.validator
+    }
+
+    /// A log is journalled in sequence.
+    fn position(&self) -> impl Ord {
+        self.ballot.source
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        self.ballot.timestamp
+    }
+
+    /// A receipt is journalled whenever it comes, so only its time says where in the log its vote belongs.
+    fn displaces(&self, held: &Self) -> bool {
+        if self.is_imported() || held.is_imported() {
+            (self.timestamp(), self.is_imported()) < (held.timestamp(), held.is_imported())
+        } else {
+            self.position() < held.position()
+        }
+    }
+}
+
+/// A valid payment and the copies of it that have votes.
 pub(crate) struct Dossier {
     pub id: PaymentId,
     pub payment: Payment,
     pub sightings: Vec<Sighting>,
-}
-
-/// All that stands in a payment's way.
-#[derive(Default)]
-pub(crate) struct Opposition {
-    /// The payments that overlap it.
-    pub rivals: Vec<Dossier>,
-    /// The validators that have stamped a floor above its start. That rules it out, but proves no death.
-    pub floored: BTreeSet<ValidatorIndex>,
 }
 
 impl Dossier {
@@ -54,62 +69,33 @@ impl Dossier {
         })
     }
 
-    /// Each validator's first vote, which is the one that counts. A log is journalled in sequence.
-    pub fn first_votes(&self, quorum: Quorum) -> Vec<Option<Cast<'_>>> {
-        let mut first: Vec<Option<Cast>> = vec![None; quorum.validators()];
-        for cast in self.casts() {
-            let slot = &mut first[cast.ballot.validator.as_usize()];
-            if slot.is_none_or(|held| cast.ballot.source < held.ballot.source) {
-                *slot = Some(cast);
-            }
-        }
+    pub fn first_votes(&self, quorum: Quorum) -> FirstVotes<Cast<'_>> {
+        let mut first = FirstVotes::new(quorum);
+        self.casts().for_each(|cast| _ = first.add(cast));
         first
     }
 
-    pub fn timestamps(&self, quorum: Quorum) -> Vec<Option<Timestamp>> {
-        self.first_votes(quorum).iter().map(|cast| cast.map(|cast| cast.ballot.timestamp)).collect()
+    /// The first votes, by validator.
+    pub fn counted(&self, quorum: Quorum) -> Vec<Cast<'_>> {
+        self.first_votes(quorum).by_validator().iter().flatten().copied().collect()
+    }
+
+    pub fn voters(&self) -> ValidatorSet {
+        self.casts().map(|cast| cast.ballot.validator).collect()
     }
 
     pub fn is_confirmed(&self, quorum: Quorum) -> bool {
-        self.first_votes(quorum).iter().flatten().count() >= quorum.size()
+        self.voters().len() >= quorum.size()
     }
 
+    /// Whether an outcome has said that it is confirmed.
     pub fn is_announced(&self) -> bool {
-        self.sightings.iter().any(|sighting| sighting.tally.announced.contains(sighting.spot.index()))
-    }
-
-    /// Where the payment stands, given what is against it.
-    pub fn state(&self, opposition: &Opposition, quorum: Quorum) -> State {
-        let opponents = voters(&opposition.rivals, quorum);
-        let within_reach =
-            self.first_votes(quorum).iter().flatten().count() + self.undecided(opposition, quorum).len();
-        if self.is_confirmed(quorum) {
-            State::Confirmed
-        } else if opponents.iter().filter(|&&opposed| opposed).count() >= quorum.fatal() {
-            State::Dead
-        } else if within_reach < quorum.size() {
-            State::Contested
-        } else {
-            State::Pending
-        }
-    }
-
-    /// The validators that have neither voted for the payment nor ruled it out.
-    pub fn undecided(&self, opposition: &Opposition, quorum: Quorum) -> Vec<ValidatorIndex> {
-        let voted = (0..).map(ValidatorIndex).zip(voters(opposition.rivals.iter().chain([self]), quorum));
-        voted
-            .filter(|(validator, voted)| !voted && !opposition.floored.contains(validator))
-            .map(|(it, _)| it)
-            .collect()
+        self.sightings.iter().any(Sighting::is_announced)
     }
 }
 
-/// For each validator, whether it has voted for any of these.
-fn voters<'a>(dossiers: impl IntoIterator<Item = &'a Dossier>, quorum: Quorum) -> Vec<bool> {
-    let mut voted = vec![false; quorum.validators()];
-    dossiers
-        .into_iter()
-        .flat_map(Dossier::casts)
-        .for_each(|cast| voted[cast.ballot.validator.as_usize()] = true);
-    voted
+impl Sighting {
+    pub fn is_announced(&self) -> bool {
+        self.tally.verdicts.confirmed.contains(self.spot.index())
+    }
 }

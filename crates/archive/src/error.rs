@@ -27,6 +27,9 @@ pub enum Error {
          stop the archive, remove only the `index` folder and start it, and it salvages the journal"
     )]
     DamagedJournal(u64),
+    #[error("a search needs more time than it was given")]
+    #[doc(hidden)]
+    LongSearch,
     #[error("the data folder belongs to another network, {0}")]
     WrongNetwork(NetworkId),
 }

@@ -2,8 +2,10 @@
 //!
 //! Votes are kept for each bundle and not for each payment, which is what makes 18 million a second affordable.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Quorum, Timestamp, ValidatorIndex};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Quorum, Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::address::{Address, Bitmap};
 
@@ -26,9 +28,22 @@ pub(crate) struct Tally {
     ballots: Vec<Ballot>,
     /// The validators that have a ballot.
     voters: Bitmap,
-    /// Payments whose fate an outcome has announced, through this bundle or another.
-    pub announced: Bitmap,
+    /// Payments that no ballot covers. They decide nothing, so however many there are, they cost no work.
+    unvoted: Bitmap,
+    /// Whether any stamp has come, even one that leaves everything out.
+    is_stamped: bool,
+    pub verdicts: Verdicts,
+}
+
+/// What the journal has said about a bundle's payments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdicts {
+    /// Through this bundle or another.
+    pub confirmed: Bitmap,
+    pub dead: Bitmap,
     pub invalid: Bitmap,
+    /// For each void payment, how many of its votes here have been reported to its bank.
+    pub reported: BTreeMap<usize, usize>,
 }
 
 impl Ballot {
@@ -40,18 +55,20 @@ impl Ballot {
 impl Tally {
     /// For a bundle of `size` payments, with room for a stamp from every validator.
     pub fn new(size: usize, quorum: Quorum) -> Self {
-        let none = Bitmap::default;
         Self {
             size,
             ballots: Vec::with_capacity(quorum.validators()),
-            voters: none(),
-            announced: none(),
-            invalid: none(),
+            voters: Bitmap::default(),
+            unvoted: (0..size).collect(),
+            is_stamped: false,
+            verdicts: Verdicts::default(),
         }
     }
 
     /// Counts the votes of a stamp that are the validator's first in this bundle. A repeat changes nothing.
     pub fn add(&mut self, mut ballot: Ballot) {
+        self.is_stamped = true;
+        self.unvoted.intersect(&ballot.exclusions);
         if self.voters.contains(ballot.validator.as_usize()) {
             for earlier in self.ballots.iter().filter(|earlier| earlier.validator == ballot.validator) {
                 ballot.exclusions.unite(&(0..self.size).filter(|&index| earlier.covers(index)).collect());
@@ -61,6 +78,15 @@ impl Tally {
             self.voters.insert(ballot.validator.as_usize());
             self.ballots.push(ballot);
         }
+    }
+
+    /// Adds ballots, and returns the payments that got their first vote. If these are the bundle's first stamps, it
+    /// also returns the payments that got none.
+    pub fn add_all(&mut self, ballots: Vec<Ballot>) -> (Bitmap, Bitmap) {
+        let (before, was_stamped) = (self.unvoted.clone(), self.is_stamped);
+        ballots.into_iter().for_each(|ballot| self.add(ballot));
+        let voted = before.iter().filter(|&index| !self.unvoted.contains(index)).collect();
+        (voted, if was_stamped { Bitmap::default() } else { self.unvoted.clone() })
     }
 
     /// Whether it can be the tally of a bundle of `size` payments in this network.
@@ -82,18 +108,29 @@ impl Tally {
         self.ballots.iter().filter(move |ballot| ballot.covers(index))
     }
 
+    pub fn voters(&self, index: usize) -> ValidatorSet {
+        self.votes(index).map(|ballot| ballot.validator).collect()
+    }
+
+    /// Whether the payment has votes here that its bank has not been told of.
+    pub fn has_unreported_votes(&self, index: usize) -> bool {
+        self.votes(index).count() > self.verdicts.reported.get(&index).copied().unwrap_or(0)
+    }
+
     /// Whether an honest validator has stamped the bundle, so that all its payments are valid.
     pub fn is_vouched_for(&self, quorum: Quorum) -> bool {
         self.voters.iter().count() > quorum.byzantine()
     }
 
-    /// The payments whose fate is still to be announced.
+    /// The payments with votes here that are not accounted for: undecided ones, and dead ones that have gained a vote.
     pub fn open(&self) -> impl Iterator<Item = usize> {
         (0..self.size).filter(|&index| self.is_open(index))
     }
 
     pub fn is_open(&self, index: usize) -> bool {
-        !self.announced.contains(index) && !self.invalid.contains(index)
+        let Verdicts { confirmed, dead, invalid, .. } = &self.verdicts;
+        !(confirmed.contains(index) || invalid.contains(index) || self.unvoted.contains(index))
+            && (!dead.contains(index) || self.has_unreported_votes(index))
     }
 
     /// The open payments that have a quorum in this bundle alone.
@@ -113,12 +150,13 @@ impl Tally {
 struct Packed {
     size: usize,
     ballots: Vec<(ValidatorIndex, i64, i64, Bitmap)>,
-    announced: Bitmap,
-    invalid: Bitmap,
+    unvoted: Bitmap,
+    is_stamped: bool,
+    verdicts: Verdicts,
 }
 
 impl From<Tally> for Packed {
-    fn from(Tally { size, ballots, announced, invalid, .. }: Tally) -> Self {
+    fn from(Tally { size, ballots, unvoted, is_stamped, verdicts, .. }: Tally) -> Self {
         let step =
             |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
         let (mut source, mut time) = (0, 0);
@@ -130,13 +168,15 @@ impl From<Tally> for Packed {
                 ballot.exclusions,
             )
         };
-        Self { size, ballots: ballots.into_iter().map(pack).collect(), announced, invalid }
+        Self { size, ballots: ballots.into_iter().map(pack).collect(), unvoted, is_stamped, verdicts }
     }
 }
 
 impl TryFrom<Packed> for Tally {
     type Error = &'static str;
-    fn try_from(Packed { size, ballots, announced, invalid }: Packed) -> Result<Self, Self::Error> {
+    fn try_from(
+        Packed { size, ballots, unvoted, is_stamped, verdicts }: Packed,
+    ) -> Result<Self, Self::Error> {
         if size > MAX_BUNDLE_PAYMENTS
             || ballots.iter().any(|ballot| ballot.0.as_usize() >= MAX_BUNDLE_PAYMENTS)
         {
@@ -149,6 +189,6 @@ impl TryFrom<Packed> for Tally {
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Ok(Self { size, ballots, voters, announced, invalid })
+        Ok(Self { size, ballots, voters, unvoted, is_stamped, verdicts })
     }
 }

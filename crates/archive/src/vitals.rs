@@ -26,6 +26,7 @@ pub(crate) struct Vitals {
     pub examinations: Counter,
     pub resent: Counter,
     pub open_bundles: Gauge,
+    pub long_searches: Gauge,
     pub bundles_in_doubt: Gauge,
     pub docket_lag_ms: Gauge,
     pub query_seconds: Histogram,
@@ -48,6 +49,7 @@ impl Vitals {
             examinations: counter("examinations", "Looks at bundles that did not simply get their quorum"),
             resent: counter("resent_bundles", "Stuck bundles sent to validators again"),
             open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
+            long_searches: gauge("long_searches", "Payments that wait for a long search for their rivals"),
             bundles_in_doubt: gauge(
                 "bundles_in_doubt",
                 "Bundles with a payment that skipped votes may have confirmed",

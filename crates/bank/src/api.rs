@@ -11,7 +11,7 @@ use axum::routing::{get, put};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Amount, PaymentId, PublicKey, Retry};
 use tallyline_service::api::bank::{CreditQuery, Deposit, Standing};
-use tallyline_service::{Monitor, Problem, http};
+use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -30,7 +30,6 @@ struct Api {
     follower: Follower,
     /// Hashes are compared, so that the time taken says nothing about the token.
     token_hash: [u8; 32],
-    monitor: Monitor,
     at_disk: Arc<Semaphore>,
     failures: mpsc::Sender<Error>,
 }
@@ -53,15 +52,9 @@ impl Modify for OperatorToken {
 }
 
 /// The routes. A failure of the disk is sent to `failures`, whose owner stops the bank.
-pub fn router(
-    bank: Arc<Bank>,
-    follower: Follower,
-    token: &str,
-    monitor: Monitor,
-    failures: mpsc::Sender<Error>,
-) -> Router {
+pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::Sender<Error>) -> Router {
     let (token_hash, at_disk) = (Sha256::digest(token).into(), Arc::new(Semaphore::new(MAX_AT_DISK)));
-    let api = Arc::new(Api { bank, follower, token_hash, monitor, at_disk, failures });
+    let api = Arc::new(Api { bank, follower, token_hash, at_disk, failures });
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(standing)))
@@ -191,7 +184,7 @@ impl Api {
 
     /// Books that are behind would be safe to sign, but would tell a customer that money is missing.
     fn check_caught_up(&self) -> Result<(), Problem> {
-        self.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
+        self.follower.check_caught_up().map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
     async fn order(&self, key: PublicKey, order: Order) -> Result<Json<Standing>, Problem> {

@@ -71,17 +71,18 @@ impl Bank {
         })
     }
 
-    /// Takes a verified page of an archive's feed, durably, and returns how many payments it newly credited.
-    pub fn take_feed(&self, archive: &PublicKey, feed: &Feed, cursor: &str) -> Result<usize, Error> {
+    /// Takes what a page of an archive's feed proves, durably, and returns how many payments it newly credited.
+    /// `resume` is the feed's name and its next cursor, if that is to be saved.
+    pub fn take_feed(&self, feed: &Feed, resume: Option<(&str, &str)>) -> Result<usize, Error> {
         self.in_turn(|journal| {
             let mut ledger = self.ledger();
             let news = ledger.handle_feed(feed)?;
             let changes = ledger.into_changes();
-            if !news.is_empty() || self.cursor(archive)?.as_deref() != Some(cursor) {
+            let saved = resume.map(|(name, _)| self.cursor(name)).transpose()?.flatten();
+            if !news.is_empty() || saved.as_deref() != resume.map(|(_, cursor)| cursor) {
                 // A crash here leaves the cursor where it was, and news that the next start takes from the journal.
                 journal.append_news(&news)?;
-                self.database
-                    .write(&changes, Position { entries: journal.count(), feed: Some((archive, cursor)) })?;
+                self.database.write(&changes, Position { entries: journal.count(), feed: resume })?;
             }
             let held = changes.credits.iter().filter(|(_, (_, posting))| *posting == Posting::Held);
             let held = held.inspect(|((_, id), (payee, _))| {
@@ -92,8 +93,8 @@ impl Bank {
     }
 
     /// Where an archive's feed resumes.
-    pub fn cursor(&self, archive: &PublicKey) -> Result<Option<String>, Error> {
-        self.database.cursor(archive)
+    pub fn cursor(&self, feed: &str) -> Result<Option<String>, Error> {
+        self.database.cursor(feed)
     }
 
     /// Whether a payment has raised this account's limit.

@@ -45,21 +45,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let bank = Arc::new(spawn_blocking(move || Bank::open(&config)).await.map_err(std::io::Error::other)??);
 
     let monitor = Monitor::new();
-    let archives = &bank.network.file().archives;
-    if archives.is_empty() {
+    if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
-        monitor.set_ready();
-    } else {
-        monitor.set_not_ready("it has not reached the end of the archives' feeds yet");
     }
     let follower = Follower::new(bank.clone(), client::new()?, monitor.clone());
-    let mut tasks: JoinSet<_> =
-        archives.iter().map(|archive| follower.clone().run(archive.clone())).collect();
+    let mut tasks = JoinSet::new();
+    follower.start(&mut tasks);
     tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
 
     let (failures, mut failed) = mpsc::channel(1);
-    let routes = api::router(bank.clone(), follower.clone(), &token, monitor.clone(), failures)
-        .merge(monitor.router());
+    let routes = api::router(bank.clone(), follower.clone(), &token, failures).merge(monitor.router());
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),
         Some(error) = failed.recv() => Err(error),

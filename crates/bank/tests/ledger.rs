@@ -5,6 +5,7 @@ use tallyline_bank::ledger::{Books, Changes, Incoming, Ledger, News, Order, Refu
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, Receipt, Timestamp,
+    VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -39,13 +40,19 @@ impl Race {
         let receipt = Receipt(self.endorsement(&self.payments[index]));
         if let Ok(confirmation) = receipt.verify(network) {
             feed.confirmed.push((confirmation, payment));
-            feed.cancels.extend(payment.terms.is_self_payment().then_some(receipt));
         }
         let is_rival = |(other, voters): &&(Payment, Vec<u16>)| {
             *other != payment && other.terms.overlaps(&payment.terms) && !voters.is_empty()
         };
         let rivals = self.payments.iter().filter(is_rival).map(|rival| self.endorsement(rival)).collect();
-        feed.dead.extend(Some(DeathProof { payment, rivals }).filter(|proof| proof.verify(network).is_ok()));
+        let rivals = if payment.terms.is_self_payment() {
+            Vec::new()
+        } else {
+            DeathProof::new(payment, rivals).rivals
+        };
+        let mut endorsement = receipt.0;
+        endorsement.parts.retain(|part| !part.votes.is_empty());
+        feed.void.extend(VoidVotes { endorsement, rivals }.verify(network));
         feed
     }
 
@@ -195,9 +202,9 @@ proptest! {
             let mut covering: Vec<_> = race.payments.iter().zip(&feeds).collect();
             covering.retain(|((payment, _), _)| (payment.terms.offset..payment.terms.range().end).contains(&point));
             let stampers = (0..6).filter(|voter| covering.iter().any(|((_, voters), _)| voters.contains(voter)));
-            let void = covering.iter().all(|((payment, _), feed)| payment.terms.is_self_payment() || !feed.dead.is_empty());
-            paid += covering.iter().filter(|(_, feed)| feed.confirmed.len() > feed.cancels.len()).count() as u128;
-            cancelled += covering.iter().filter(|(_, feed)| !feed.cancels.is_empty()).count() as u128;
+            let void = covering.iter().all(|((payment, _), feed)| payment.terms.is_self_payment() || !feed.void.is_empty());
+            paid += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| !it.terms.is_self_payment())).count() as u128;
+            cancelled += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| it.terms.is_self_payment())).count() as u128;
             refundable += u128::from(stampers.count() >= 3 && void);
         }
         prop_assert_eq!(received, paid);

@@ -60,6 +60,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             horizon,
             extract: Base64(wire::encode(&Extract::default())),
             proofs,
+            void: Vec::new(),
         }))
     };
     let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
@@ -196,6 +197,17 @@ async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
     assert_eq!(rig.until(0, |standing| standing.received > 0).await.limit, 1020);
     assert_eq!(code(rig.standing(3).await), "unknown_account");
     assert_eq!(rig.open(3, TOKEN).await.unwrap().limit, 7);
+}
+
+#[tokio::test]
+async fn a_bad_item_holds_up_no_credit_and_is_asked_for_again() {
+    let rig = Rig::start().await;
+    rig.publish(0, (1, 0, 0, 500), 4);
+    rig.publish(0, (2, 0, 0, 20), 5);
+    rig.until(0, |standing| standing.received == 20).await;
+    rig.archives[0].lock().proofs.clear();
+    rig.publish(0, (1, 0, 0, 500), 5);
+    rig.until(0, |standing| standing.received == 520).await;
 }
 
 #[tokio::test]

@@ -26,8 +26,18 @@ impl Extract {
     /// Checks every record and every payment's quorum. The payments' own signatures need no check, because
     /// a quorum includes honest validators, who vote only for valid payments.
     pub fn verify(self, network: &Network) -> Result<Vec<(Confirmation, Payment)>, ProofError> {
-        let records: Vec<_> =
-            Record::verify_each(network, self.records).into_iter().collect::<Result<_, _>>()?;
+        self.verify_each(network).into_iter().collect()
+    }
+
+    /// A verdict on each payment by the records that hold, after an error for each record that does not.
+    pub fn verify_each(self, network: &Network) -> Vec<Result<(Confirmation, Payment), ProofError>> {
+        let (mut records, mut verdicts) = (Vec::new(), Vec::new());
+        for record in Record::verify_each(network, self.records) {
+            match record {
+                Ok(record) => records.push(record),
+                Err(error) => verdicts.push(Err(error)),
+            }
+        }
         let mut stamps: HashMap<BundleRoot, Vec<(&SealHeader, &Exclusions)>> = HashMap::default();
         for record in &records {
             for stamp in &record.stamps {
@@ -47,7 +57,8 @@ impl Extract {
             let confirmation = Confirmation::from_checked_votes(network.quorum(), id, &timestamps)?;
             Ok((confirmation, valid_copy(network, terms, &places)?))
         };
-        self.payments.into_iter().map(confirm).collect()
+        verdicts.extend(self.payments.into_iter().map(confirm));
+        verdicts
     }
 }
 

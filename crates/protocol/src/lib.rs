@@ -58,7 +58,7 @@ pub use packed::{PackedReceipt, PackedVote};
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
-pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, refundable};
+pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, Void, VoidVotes, refundable};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, Claim, PublicKey, SecretKey, Signature};
 pub use stamp::{Exclusions, Stamp};

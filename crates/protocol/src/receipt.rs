@@ -80,8 +80,8 @@ pub enum ProofError {
     NotARival,
     #[error("an honest validator could have signed all of this")]
     NoContradiction,
-    #[error("the proof lists more payments than any proof needs")]
-    TooManyPayments,
+    #[error("the proof has more votes than any proof needs")]
+    TooManyVotes,
     #[error("these votes show no point to be refundable")]
     NothingToRefund,
 }
@@ -103,6 +103,11 @@ impl Endorsement {
     /// Every vote.
     pub fn votes(&self) -> impl Iterator<Item = &Vote> {
         self.parts.iter().flat_map(|part| &part.votes)
+    }
+
+    pub(crate) fn retain(&mut self, mut keep: impl FnMut(&Vote) -> bool) {
+        self.parts.iter_mut().for_each(|part| part.votes.retain(&mut keep));
+        self.parts.retain(|part| !part.votes.is_empty());
     }
 
     /// Checks the payment and every vote, and returns its id and each validator's timestamp.

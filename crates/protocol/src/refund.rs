@@ -14,14 +14,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
 use crate::bounds::Quorum;
+use crate::death::DeathProof;
 use crate::hash::PaymentId;
 use crate::network::Network;
 use crate::payment::Terms;
 use crate::range::{Range, RangeSet};
 use crate::receipt::{Endorsement, ProofError};
 use crate::units::ValidatorIndex;
+use crate::validator_set::ValidatorSet;
 
-/// No refund proof lists more payments than this. Judging them takes time cubic in their number at worst.
+/// The most payments that are worth giving to [`refundable`] at once, since its time is quadratic in their number.
 pub const MAX_REFUND_PAYMENTS: usize = 256;
 
 /// A valid payment and validators that stamped it: all that the rule needs, small enough to keep.
@@ -39,7 +41,30 @@ pub struct Stamped {
     pub voters: BTreeSet<ValidatorIndex>,
 }
 
-/// Votes for payments of one account that between them show some of its points to be refundable.
+/// The votes for one payment, with what shows it to be void: at most 2n votes in all. A bank adds these up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoidVotes {
+    /// The payment and its votes.
+    pub endorsement: Endorsement,
+    /// The rivals of its proof of death. A cancel needs none.
+    pub rivals: Vec<Endorsement>,
+}
+
+/// Validators that have stamped a payment which moves no money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Void {
+    /// The payment.
+    pub id: PaymentId,
+    /// Whose line it is on.
+    pub payer: Account,
+    /// The points that it covers.
+    pub range: Range,
+    /// Who stamped it.
+    pub voters: ValidatorSet,
+}
+
+/// Votes for payments of one account that between them show some of its points to be refundable. One point needs at most
+/// n votes that cover it, and n against each of those payments, so no proof has more than n(n + 1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RefundProof {
     /// The void payments, and the rivals that killed them.
@@ -91,19 +116,69 @@ impl Stamped {
 
     /// Whether a fatal number of validators stamped rivals of this payment that are among `others`.
     pub fn is_dead<'a>(&self, quorum: Quorum, others: impl IntoIterator<Item = &'a Self>) -> bool {
-        let is_rival = |other: &&Self| {
-            other.id != self.id && other.payer == self.payer && other.range.overlaps(&self.range)
-        };
-        is_fatal(quorum, others.into_iter().filter(is_rival))
+        is_fatal(quorum, others.into_iter().filter(|other| other.is_rival(self)))
+    }
+
+    fn is_rival(&self, other: &Self) -> bool {
+        other.id != self.id && other.payer == self.payer && other.range.overlaps(&self.range)
+    }
+}
+
+impl VoidVotes {
+    /// Checks every vote, and that the payment is a cancel or dead.
+    pub fn verify(self, network: &Network) -> Result<Void, ProofError> {
+        let Self { endorsement, rivals } = self;
+        let ((id, _), terms) = (endorsement.verify(network)?, &endorsement.payment.terms);
+        if !(terms.is_self_payment() && rivals.is_empty()) {
+            DeathProof { payment: endorsement.payment, rivals }.verify(network)?;
+        }
+        let voters = endorsement.votes().map(|vote| vote.validator).collect();
+        Ok(Void { id, payer: terms.payer, range: terms.range(), voters })
     }
 }
 
 impl RefundProof {
+    /// The proof made of these checked endorsements of one payer. If they are too many for one, it keeps what the lowest
+    /// refundable point needs.
+    pub fn new(network: &Network, payments: Vec<Endorsement>) -> Self {
+        let (quorum, all) = (network.quorum(), Self { payments });
+        if all.fits(quorum) {
+            return all;
+        }
+        let summary = |it: &Endorsement| {
+            Stamped::new(it.payment.id(network), &it.payment.terms, it.votes().map(|vote| vote.validator))
+        };
+        let stamped: Vec<_> = all.payments.iter().map(summary).collect();
+        let Some(&lowest) = refundable(quorum, &stamped[0].payer, &stamped).ranges().first() else {
+            return all;
+        };
+        let covers = |it: &Stamped| it.range.start <= lowest.start && lowest.start < it.range.end;
+        let (mut payments, mut counted) = (Vec::new(), ValidatorSet::default());
+        let each = || stamped.iter().zip(&all.payments);
+        for (void, endorsement) in
+            each().filter(|(it, _)| covers(it) && (it.to_self || it.is_dead(quorum, &stamped)))
+        {
+            let mut endorsement = endorsement.clone();
+            endorsement.retain(|vote| counted.insert(vote.validator));
+            if !endorsement.parts.is_empty() {
+                let rivals = each().filter(|(other, _)| other.is_rival(void)).map(|(_, it)| it.clone());
+                payments.extend(DeathProof::new(endorsement.payment, rivals.collect()).rivals);
+                payments.push(endorsement);
+            }
+        }
+        Self { payments }
+    }
+
+    fn fits(&self, quorum: Quorum) -> bool {
+        self.payments.iter().flat_map(Endorsement::votes).count()
+            <= quorum.validators() * (quorum.validators() + 1)
+    }
+
     /// Checks every vote, and works out which points they show to be refundable.
     pub fn verify(&self, network: &Network) -> Result<Refund, ProofError> {
         let account = self.payments.first().ok_or(ProofError::NoVotes)?.payment.terms.payer;
-        if self.payments.len() > MAX_REFUND_PAYMENTS {
-            return Err(ProofError::TooManyPayments);
+        if !self.fits(network.quorum()) {
+            return Err(ProofError::TooManyVotes);
         }
         let verify = |endorsement: &Endorsement| {
             if endorsement.parts.is_empty() {

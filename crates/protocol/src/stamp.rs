@@ -52,6 +52,13 @@ impl Exclusions {
         self.0.iter_mut().zip(&other.0).for_each(|(byte, more)| *byte |= more);
     }
 
+    /// Leaves out only what `other` does too.
+    pub fn intersect(&mut self, other: &Self) {
+        self.0.truncate(other.0.len());
+        self.0.iter_mut().zip(&other.0).for_each(|(byte, also)| *byte &= also);
+        while self.0.pop_if(|last| *last == 0).is_some() {}
+    }
+
     /// The positions left out, ascending. A liar's may lie beyond the end of the bundle.
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
         (0..8 * self.0.len()).filter(|&index| self.contains(index))

@@ -1,7 +1,7 @@
 //! The refund rule, at 11 validators: a quorum is 9, and 5 stamps for rivals are fatal.
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Endorsement, MAX_REFUND_PAYMENTS, ProofError, RefundProof};
+use tallyline_protocol::{Bundle, Endorsement, ProofError, RefundProof, VoidVotes};
 
 const PAYER: u64 = 0;
 
@@ -63,8 +63,29 @@ fn a_malformed_proof_is_refused() {
     let cancel = |payer| endorsement(&sample, payer, (payer, 0..10, 0..5));
     assert_eq!(verify(Vec::new()), ProofError::NoVotes);
     assert_eq!(verify(vec![cancel(0), cancel(1)]), ProofError::NotARival);
-    assert_eq!(verify(vec![cancel(0); MAX_REFUND_PAYMENTS + 1]), ProofError::TooManyPayments);
+    assert_eq!(verify(vec![cancel(0); 11 * 12 / 5 + 1]), ProofError::TooManyVotes);
     let mut forged = cancel(0);
     forged.parts[0].votes[2].timestamp.0 += 1;
     assert!(matches!(verify(vec![forged]), ProofError::BadSignature(_)));
+}
+
+#[test]
+fn any_number_of_rivals_gives_a_proof_of_bounded_size() {
+    let sample = Sample::new(1, 11);
+    let weak = (0..300).map(|point| (2, point..point + 1, 5..10));
+    let claims = weak.chain([(1, 0..300, 0..5)]).map(|claim| endorsement(&sample, PAYER, claim));
+    let proof = RefundProof::new(&sample.network, claims.collect());
+    assert_eq!(proof.verify(&sample.network).unwrap().points().amount().0, 300);
+}
+
+#[test]
+fn votes_are_void_only_for_a_cancel_or_with_a_proof_of_death() {
+    let sample = Sample::new(1, 11);
+    let voters = |payee, rivals: &[Claim]| {
+        let rivals = rivals.iter().map(|claim| endorsement(&sample, PAYER, claim.clone())).collect();
+        let endorsement = endorsement(&sample, PAYER, (payee, 0..10, 0..3));
+        VoidVotes { endorsement, rivals }.verify(&sample.network).ok().map(|void| void.voters.len())
+    };
+    assert_eq!([voters(PAYER, &[]), voters(1, &[(2, 9..10, 3..8)])], [Some(3); 2]);
+    assert_eq!([voters(1, &[]), voters(1, &[(2, 9..10, 3..7)]), voters(1, &[(2, 10..11, 3..8)])], [None; 3]);
 }

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Evidence, Network, NetworkId, Payment, Receipt, Record};
+use tallyline_protocol::{
+    Body, BundleRoot, Evidence, Network, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
+};
 
 use crate::address::{Address, Bitmap, Spot};
 
@@ -23,14 +25,30 @@ pub(crate) enum Entry<'a> {
     Receipt(Cow<'a, Receipt>),
     Outcome(Cow<'a, Outcome>),
     Evidence(Box<Evidence>),
+    Void(VoidReport),
+    /// Votes from a receipt that lie beyond the heads of their logs, kept to be compared with those later.
+    Awaited(Vec<(BundleRoot, Vote)>),
 }
 
-/// The fate of some of a bundle's payments. Outcomes are what feeds and streams announce, in journal order.
+/// A dead payment, or a cancel without a quorum, has votes that its bank should add up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct VoidReport {
+    pub copy: Spot,
+    /// How many votes it has in that copy.
+    pub votes: usize,
+    /// If it is dead, at most n rivals that prove it. Whoever asks later gets these, with no search.
+    pub rivals: Vec<PaymentId>,
+    /// Whether this is the first news of its death.
+    pub is_first: bool,
+}
+
+/// Which of a bundle's payments are confirmed, or invalid. Outcomes are what feeds and streams announce, in journal order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Outcome {
     pub bundle: Address,
     pub confirmed: Bitmap,
-    pub dead: Bitmap,
+    /// Those of the confirmed whose votes are in so many bundles that they go to their banks as exceptions.
+    pub scattered: Bitmap,
     pub invalid: Bitmap,
     /// Copies, in any bundle, of payments that this outcome or an earlier one announces.
     pub copies: Vec<Spot>,
@@ -48,7 +66,10 @@ impl Outcome {
                 .iter()
                 .all(|account| network.bank(account.bank).is_some())
         };
-        self.confirmed.iter().chain(self.dead.iter()).all(|index| payments.get(index).is_some_and(is_known))
+        self.confirmed
+            .iter()
+            .chain(self.scattered.iter())
+            .all(|index| payments.get(index).is_some_and(is_known))
     }
 
     pub fn is_empty(&self) -> bool {

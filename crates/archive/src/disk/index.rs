@@ -10,13 +10,13 @@ use fjall::Database;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, SealHeader, Sequence,
-    Stamp, ValidatorIndex,
+    Stamp, Terms, Timestamp, ValidatorIndex, Vote,
 };
 use tallyline_store::sync_folders;
 
 use super::table::{Layered, Table};
-use super::{Direction, Outcome};
-use crate::address::{Address, Spot};
+use super::{Direction, Outcome, VoidReport};
+use crate::address::{Address, Bitmap, Spot};
 use crate::background;
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
@@ -28,8 +28,16 @@ pub(crate) struct Index {
     tallies: Table<1, Tally>,
     /// Validator, sequence number → the record.
     logs: Table<2, Address>,
-    /// Id, spot in a bundle.
-    ids: Table<2, ()>,
+    /// Id, spot in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
+    voted: Table<2, ()>,
+    /// Id, spot in a bundle whose first stamps left it out. A payer can make any number of these.
+    unvoted: Table<2, ()>,
+    /// Id, the first report of its death.
+    deaths: Table<2, ()>,
+    /// Validator and sequence number, or validator and time; a hash of the vote → where it waits for its log.
+    awaited: [Table<3, Address>; 2],
+    /// Bank, spot in an outcome or a report.
+    pub exceptions: Table<2, ()>,
     /// Payer, end of the range, spot in a bundle → the range's length, and the payment's floor.
     pub outgoing: Table<3, (Amount, Offset)>,
     /// Payee, spot in the outcome that confirms the payment.
@@ -40,8 +48,26 @@ pub(crate) struct Index {
     pub parked: Table<1, ()>,
 }
 
+/// A bundle that has got stamps, with what [`Tally::add_all`] said.
+pub(crate) struct Stamped {
+    pub bundle: Address,
+    pub voted: Bitmap,
+    pub unvoted: Bitmap,
+}
+
 pub(crate) fn account_tag(account: &Account) -> u64 {
     words(&Domain::Account.hash(account).0)[0]
+}
+
+/// Only rows of one validator and sequence number are told apart by this.
+fn awaited_keys(cast @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
+    let tag = words(&Domain::Vote.hash(cast).0)[0];
+    [vote.sequence.0, vote.timestamp.0].map(|due| [vote.validator.0.into(), due, tag])
+}
+
+fn spots<'a>(table: &'a Table<2, ()>, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'a> {
+    let tag = words(&id.0)[0];
+    table.walk([tag, 0]..=[tag, u64::MAX]).map(|row| row.map(|([_, spot], ())| Spot(spot)))
 }
 
 fn words(hash: &[u8; 32]) -> [u64; 4] {
@@ -61,7 +87,14 @@ impl Index {
             roots: Table::open(&database, "roots", true)?,
             tallies: Table::open(&database, "tallies", false)?,
             logs: Table::open(&database, "logs", false)?,
-            ids: Table::open(&database, "ids", false)?,
+            voted: Table::open(&database, "voted", false)?,
+            unvoted: Table::open(&database, "unvoted", false)?,
+            deaths: Table::open(&database, "deaths", false)?,
+            awaited: [
+                Table::open(&database, "awaited", false)?,
+                Table::open(&database, "awaited_time", false)?,
+            ],
+            exceptions: Table::open(&database, "exceptions", false)?,
             outgoing: Table::open(&database, "outgoing", false)?,
             incoming: Table::open(&database, "incoming", false)?,
             outcomes: Table::open(&database, "outcomes", false)?,
@@ -79,11 +112,37 @@ impl Index {
         self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
     }
 
-    /// Every spot that may hold the payment `id`.
-    pub fn spots(&self, id: &PaymentId) -> Result<Vec<Spot>> {
-        let tag = words(&id.0)[0];
-        let rows = self.ids.scan([tag, 0]..=[tag, u64::MAX], Direction::Ascending, usize::MAX)?;
-        Ok(rows.into_iter().map(|([_, spot], ())| Spot(spot)).collect())
+    /// Every spot at which the payment `id` may have a vote.
+    pub fn voted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'_> {
+        spots(&self.voted, id)
+    }
+
+    /// The other spots that may hold it.
+    pub fn unvoted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'_> {
+        spots(&self.unvoted, id)
+    }
+
+    /// The reports that may be of its death.
+    pub fn deaths(&self, id: &PaymentId) -> impl Iterator<Item = Result<Address>> + use<'_> {
+        spots(&self.deaths, id).map(|spot| spot.map(Spot::address))
+    }
+
+    pub fn is_awaited(&self, vote: &(BundleRoot, Vote)) -> Result<bool> {
+        Ok(self.awaited[0].get(awaited_keys(vote)[0])?.is_some())
+    }
+
+    /// The entries with a vote of `validator` that its log passes, by number or by time, in going from `from` to `to`.
+    pub fn awaited(
+        &self,
+        validator: ValidatorIndex,
+        from: (Sequence, Timestamp),
+        to: (Sequence, Timestamp),
+    ) -> Result<BTreeSet<Address>> {
+        let (validator, spans) = (validator.0.into(), [(from.0.0, to.0.0), (from.1.0, to.1.0)]);
+        let passed = self.awaited.iter().zip(spans).filter(|(_, (from, to))| from < to);
+        let rows = passed
+            .flat_map(|(table, (from, to))| table.walk([validator, from, 0]..=[validator, to - 1, u64::MAX]));
+        rows.map(|row| Ok(row?.1)).collect()
     }
 
     /// Up to `limit` consecutive records of a validator.
@@ -106,10 +165,9 @@ impl Index {
     }
 
     /// The tally goes in first, so that whoever finds a payment finds its tally.
-    pub fn add_payments(&self, bundle: Address, payments: &[Payment], ids: &[PaymentId], tally: Tally) {
+    pub fn add_payments(&self, bundle: Address, payments: &[Payment], tally: Tally) {
         self.tallies.insert([([bundle.0], tally)]);
         let spots = || (0..).map(|index| bundle.spot(index).0);
-        self.ids.scatter(ids.iter().zip(spots()).map(|(id, spot)| ([words(&id.0)[0], spot], ())));
         let row = |(Payment { terms, .. }, spot): (&Payment, _)| {
             ([account_tag(&terms.payer), terms.range().end.0, spot], (terms.amount, terms.floor))
         };
@@ -117,8 +175,41 @@ impl Index {
         self.outgoing.scatter(payments.iter().zip(spots()).map(row).collect::<Vec<_>>());
     }
 
+    /// Lets the payments be found by id.
+    pub fn add_ids(&self, stamped: &Stamped, id: impl Fn(usize) -> PaymentId) {
+        for (table, positions) in [(&self.voted, &stamped.voted), (&self.unvoted, &stamped.unvoted)] {
+            let row = |index| ([words(&id(index).0)[0], stamped.bundle.spot(index).0], ());
+            table.scatter(positions.iter().map(row).collect::<Vec<_>>());
+        }
+    }
+
+    pub fn add_awaited(&self, address: Address, votes: &[(BundleRoot, Vote)]) {
+        for keys in votes.iter().map(awaited_keys) {
+            self.awaited.iter().zip(keys).for_each(|(table, key)| table.insert([(key, address)]));
+        }
+    }
+
+    pub fn add_void(
+        &self,
+        address: Address,
+        report: &VoidReport,
+        id: &PaymentId,
+        terms: &Terms,
+    ) -> Result<()> {
+        let index = report.copy.index();
+        self.deaths.scatter(report.is_first.then(|| ([words(&id.0)[0], address.spot(0).0], ())));
+        self.exceptions.insert([([terms.payer.bank.0.into(), address.spot(0).0], ())]);
+        self.tallies.update([report.copy.address().0], |Tally { verdicts, .. }| {
+            let reported = verdicts.reported.entry(index).or_default();
+            *reported = report.votes.max(*reported);
+            if !report.rivals.is_empty() {
+                verdicts.dead.insert(index);
+            }
+        })
+    }
+
     /// A bundle gets many stamps at a time, so they are gathered by bundle first. Returns those bundles.
-    pub fn add_records(&self, records: &[(Address, &Record)]) -> Result<Vec<Address>> {
+    pub fn add_records(&self, records: &[(Address, &Record)]) -> Result<Vec<Stamped>> {
         let mut gathered = HashMap::<&BundleRoot, Vec<Ballot>>::default();
         for &(source, Record { seal, stamps }) in records {
             let SealHeader { validator, timestamp, .. } = seal.header;
@@ -132,9 +223,8 @@ impl Index {
         }
         let add = |(root, ballots): (_, Vec<_>)| {
             let bundle = self.bundle(root)?.ok_or(Error::DamagedIndex)?;
-            self.tallies
-                .update([bundle.0], |tally| ballots.into_iter().for_each(|ballot| tally.add(ballot)))?;
-            Ok(bundle)
+            let (voted, unvoted) = self.tallies.update([bundle.0], |tally| tally.add_all(ballots))?;
+            Ok(Stamped { bundle, voted, unvoted })
         };
         let bundles = gathered.into_iter().map(add).collect::<Result<_>>()?;
         let key = |seal: &SealHeader| [u64::from(seal.validator.0), seal.sequence.0];
@@ -145,20 +235,21 @@ impl Index {
     /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.
     pub fn add_outcome(&self, address: Address, outcome: &Outcome, payments: &[Payment]) -> Result<Vec<u64>> {
         self.tallies.update([outcome.bundle.0], |tally| {
-            tally.announced.unite(&outcome.confirmed);
-            tally.announced.unite(&outcome.dead);
-            tally.invalid.unite(&outcome.invalid);
+            tally.verdicts.confirmed.unite(&outcome.confirmed);
+            tally.verdicts.invalid.unite(&outcome.invalid);
         })?;
         for copy in &outcome.copies {
-            self.tallies.update([copy.address().0], |tally| tally.announced.insert(copy.index()))?;
+            self.tallies.update([copy.address().0], |tally| tally.verdicts.confirmed.insert(copy.index()))?;
         }
         let payees = || outcome.confirmed.iter().map(|index| payments[index].terms.payee);
         let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();
         let rows =
             outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.spot(index).0], ()));
         self.incoming.scatter(rows);
-        let payers = outcome.dead.iter().map(|index| payments[index].terms.payer);
-        let banks: BTreeSet<_> = payees().chain(payers).map(|account| account.bank).collect();
+        let exception =
+            |index: usize| ([payments[index].terms.payee.bank.0.into(), address.spot(index).0], ());
+        self.exceptions.insert(outcome.scattered.iter().map(exception));
+        let banks: BTreeSet<_> = payees().map(|account| account.bank).collect();
         self.outcomes.insert((!banks.is_empty()).then(|| ([address.0], banks.into_iter().collect())));
         Ok(tags)
     }
@@ -181,16 +272,22 @@ impl Index {
             .try_fold(true, |all, (table, key)| Ok(all && table.has_key(key)?))
     }
 
-    fn tables(&self) -> [&dyn Layered; 8] {
+    /// Tallies are last. A replay lists a payment by id only if its tally lacks the vote, so they must never be ahead.
+    fn tables(&self) -> [&dyn Layered; 13] {
         [
-            &self.tallies,
             &self.roots,
             &self.logs,
-            &self.ids,
+            &self.voted,
+            &self.unvoted,
+            &self.deaths,
+            &self.awaited[0],
+            &self.awaited[1],
             &self.outgoing,
             &self.incoming,
             &self.outcomes,
+            &self.exceptions,
             &self.parked,
+            &self.tallies,
         ]
     }
 }

@@ -133,9 +133,22 @@ impl Journal {
         Ok(start + file.len()?)
     }
 
+    /// The address after the last entry that can be read.
+    pub fn written(&self) -> Address {
+        Address(self.written.load(Ordering::Acquire))
+    }
+
     /// Makes all that has been written durable.
     pub fn sync(&self) -> Result<()> {
+        self.sync_up_to(Address(u64::MAX))
+    }
+
+    /// Makes durable all that lies before `end`. Callers that wait together share one sync.
+    pub fn sync_up_to(&self, end: Address) -> Result<()> {
         let mut synced = self.synced.lock();
+        if end.0 <= synced.length.value {
+            return Ok(());
+        }
         if std::mem::replace(&mut synced.failed, true) {
             return Err(std::io::Error::other("an earlier sync of the journal failed").into());
         }

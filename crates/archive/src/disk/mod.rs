@@ -16,8 +16,8 @@ mod table;
 mod tests;
 
 pub(crate) use checkpoint::Checkpoint;
-pub(crate) use entry::{Entry, Outcome};
-pub(crate) use index::{Index, account_tag};
+pub(crate) use entry::{Entry, Outcome, VoidReport};
+pub(crate) use index::{Index, Stamped, account_tag};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};

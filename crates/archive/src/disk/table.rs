@@ -21,6 +21,9 @@ use super::layer::Layer;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Result};
 
+const FIRST_PAGE_ROWS: usize = 16;
+const MAX_PAGE_ROWS: usize = 4096;
+
 /// What a table can hold.
 pub(crate) trait Value: Clone + Serialize + DeserializeOwned {}
 impl<T: Clone + Serialize + DeserializeOwned> Value for T {}
@@ -108,15 +111,30 @@ impl<const N: usize, V: Value> Table<N, V> {
     }
 
     /// Changes a row that exists. Only the one writer may call it.
-    pub fn update(&self, key: [u64; N], change: impl FnOnce(&mut V)) -> Result<()> {
+    pub fn update<T>(&self, key: [u64; N], change: impl FnOnce(&mut V) -> T) -> Result<T> {
         if let Some(value) = self.layers.write().open.get_mut(&key) {
-            change(value);
-            return Ok(());
+            return Ok(change(value));
         }
         let mut value = self.get(key)?.ok_or(Error::DamagedIndex)?;
-        change(&mut value);
+        let result = change(&mut value);
         self.insert([(key, value)]);
-        Ok(())
+        Ok(result)
+    }
+
+    /// Every row of a range, ascending, read as it is needed.
+    pub fn walk(&self, range: RangeInclusive<[u64; N]>) -> impl Iterator<Item = Result<([u64; N], V)>> {
+        let (mut from, mut limit, mut page) = (Some(*range.start()), FIRST_PAGE_ROWS, Vec::new().into_iter());
+        std::iter::from_fn(move || {
+            if page.len() == 0 {
+                let mut rows = match self.scan(from.take()?..=*range.end(), Direction::Ascending, limit + 1) {
+                    Ok(rows) => rows,
+                    Err(error) => return Some(Err(error)),
+                };
+                from = rows.drain(limit.min(rows.len())..).next().map(|(key, _)| key);
+                (page, limit) = (rows.into_iter(), MAX_PAGE_ROWS.min(4 * limit));
+            }
+            page.next().map(Ok)
+        })
     }
 
     /// The first `limit` rows of a range.

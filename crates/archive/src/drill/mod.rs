@@ -22,7 +22,7 @@ use tallyline_store::MemoryDisk;
 
 pub use self::damage::Damage;
 use self::damage::Files;
-use self::script::{Script, VALIDATORS, examine, feed, script};
+use self::script::{Script, VALIDATORS, examine, feed, script, void_votes};
 use crate::config::Tuning;
 use crate::error::Result;
 use crate::holdings::Holdings;
@@ -44,7 +44,7 @@ impl Drill {
     pub fn new(folder: &Path) -> Self {
         let (sample, disk) = (Sample::new(1, VALIDATORS.into()), MemoryDisk::new());
         let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0), PAYERS), Files::default());
-        assert!(!script.confirmed.is_empty() && !script.dead.is_empty(), "the script tests too little");
+        assert!(!script.confirmed.is_empty() && !script.void.is_empty(), "the script tests too little");
         let mut drill = Self { sample, script, files };
         drill.files.lay_out(folder);
         let life = |records| {
@@ -95,23 +95,24 @@ impl Drill {
             assert!(!is_truthful, "a payment was forgotten");
             return Ok(());
         };
-        let (state, opposition) = inquiry.judge(&dossier)?;
-        let state = inquiry.status(&dossier, state).state;
+        let judged = inquiry.judge(&dossier)?;
+        let state = inquiry.status(&dossier, judged.fate).state;
         let fate = (state == State::Confirmed, state == State::Dead);
         assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
         inquiry.votes(&dossier)?;
         inquiry.packed_receipt(&dossier)?;
-        if let Some(proof) = inquiry.proof(&dossier, state, &opposition.rivals)?.filter(|_| is_truthful) {
+        if let Some(proof) = inquiry.proof(&dossier, &judged)?.filter(|_| is_truthful) {
             ProofFile::decode(&holdings.network, &proof.0).unwrap().verify(&holdings.network).unwrap();
         }
         Ok(())
     }
 
     fn ask_lists(&self, holdings: &Holdings, is_truthful: bool) -> Result<()> {
-        let (mut inquiry, Script { confirmed, dead, steps }) = (Inquiry::new(holdings), &self.script);
+        let (mut inquiry, Script { confirmed, void, steps, .. }) = (Inquiry::new(holdings), &self.script);
         let (payee, mut records) = (self.sample.account(999), 0);
         let history = inquiry.incoming(&payee, Default::default(), 500)?;
         let (page, _) = inquiry.feed(BankIndex(0), Default::default())?;
+        let (exceptions, _) = inquiry.exceptions(BankIndex(0), Default::default())?;
         inquiry.stream(&payee, Default::default())?;
         inquiry.outgoing(&self.sample.account(0), Default::default(), 500)?;
         holdings.accusations()?;
@@ -121,9 +122,10 @@ impl Drill {
         if is_truthful {
             assert_eq!(&history.payments.iter().map(|it| it.id).collect::<BTreeSet<_>>(), confirmed);
             let feed = page.verify(&holdings.network).unwrap();
+            assert_eq!((feed.confirmed.len(), records), (confirmed.len(), steps.len()));
             assert_eq!(
-                (feed.confirmed.len(), feed.dead.len(), records),
-                (confirmed.len(), dead.len(), steps.len())
+                &void_votes(&exceptions.verify(&holdings.network).unwrap().void).collect::<BTreeSet<_>>(),
+                void
             );
         }
         Ok(())

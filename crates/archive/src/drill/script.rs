@@ -8,7 +8,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Payment, PaymentId, Record, Sequence, Stamp, Timestamp};
+use tallyline_protocol::{
+    Bundle, Payment, PaymentId, Record, Sequence, Stamp, Timestamp, ValidatorIndex, Void,
+};
 use tallyline_reader::Followed;
 
 use crate::error::Result;
@@ -21,6 +23,8 @@ pub struct Script {
     pub steps: Vec<(Arc<Bundle>, Record)>,
     pub confirmed: BTreeSet<PaymentId>,
     pub dead: BTreeSet<PaymentId>,
+    /// Every vote for a dead payment, which is what its bank must learn.
+    pub void: BTreeSet<(PaymentId, ValidatorIndex)>,
 }
 
 pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
@@ -53,7 +57,14 @@ pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
         };
         seen.iter().filter(|&&(payer, id)| votes(payer, id) >= needed).map(|&(_, id)| id).collect()
     };
-    Script { steps, confirmed: with(quorum.size(), true), dead: with(quorum.fatal(), false) }
+    let dead: BTreeSet<_> = with(quorum.fatal(), false);
+    let votes = chosen.iter().map(|(&(_, validator), &id)| (id, ValidatorIndex(validator)));
+    Script {
+        steps,
+        confirmed: with(quorum.size(), true),
+        void: votes.filter(|(id, _)| dead.contains(id)).collect(),
+        dead,
+    }
 }
 
 /// Gives the writer up to `most` of the records that it lacks, with a second between each.
@@ -77,6 +88,14 @@ pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     for _ in 0..most {
         let Some(due) = writer.poll_due(now, false)? else { break };
         writer.examine(due)?;
+        while let Some(found) = writer.searches.run_next(&writer.holdings)? {
+            writer.handle_found(found)?;
+        }
     }
     Ok(())
+}
+
+/// In the form of [`Script::void`].
+pub fn void_votes(void: &[Void]) -> impl Iterator<Item = (PaymentId, ValidatorIndex)> {
+    void.iter().flat_map(|void| void.voters.iter().map(|voter| (void.id, voter)))
 }

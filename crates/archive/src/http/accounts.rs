@@ -32,9 +32,9 @@ pub(super) async fn history(
     let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
     let limit = query.limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize;
     desk.require_ready()?;
-    let page = desk.read(Lane::Proofs, move |holdings| match query.direction.unwrap_or_default() {
-        Direction::Outgoing => Inquiry::new(holdings).outgoing(&account, from, limit),
-        Direction::Incoming => Inquiry::new(holdings).incoming(&account, from, limit),
+    let page = desk.inquire(Lane::Proofs, |inquiry| match query.direction.unwrap_or_default() {
+        Direction::Outgoing => inquiry.outgoing(&account, from, limit),
+        Direction::Incoming => inquiry.incoming(&account, from, limit),
     });
     page.await.map(Json)
 }

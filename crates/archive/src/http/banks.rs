@@ -10,20 +10,45 @@ use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
 use super::{Answer, parse, parse_cursor};
+use crate::cursor::Cursor;
 use crate::desk::{Desk, Lane};
+use crate::error::Result;
 use crate::query::Inquiry;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
 const MAX_WAIT_MS: u32 = 25_000;
 const POLL: Duration = Duration::from_millis(50);
 
-/// Confirmed payments to a bank's accounts and dead payments from them, each at least once.
+/// Confirmed payments to a bank's accounts, each at least once, but for those among its exceptions.
 #[utoipa::path(get, path = "/v1/banks/{bank}/feed", params(("bank" = u16, Path, maximum = 65535), FeedQuery),
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn feed(
     State(desk): State<Desk>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
+) -> Answer<Response> {
+    long_poll(&desk, Lane::Feeds, bank, query, |inquiry, bank, cursor| inquiry.feed(bank, cursor)).await
+}
+
+/// Votes for dead payments and unconfirmed cancels from a bank's accounts, and confirmed payments to them whose votes
+/// are spread over many bundles, each at least once.
+#[utoipa::path(get, path = "/v1/banks/{bank}/exceptions", params(("bank" = u16, Path, maximum = 65535), FeedQuery),
+    responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn exceptions(
+    State(desk): State<Desk>,
+    Path(bank): Path<u16>,
+    Query(query): Query<FeedQuery>,
+) -> Answer<Response> {
+    long_poll(&desk, Lane::Exceptions, bank, query, |inquiry, bank, cursor| inquiry.exceptions(bank, cursor))
+        .await
+}
+
+async fn long_poll(
+    desk: &Desk,
+    lane: Lane,
+    bank: u16,
+    query: FeedQuery,
+    read: fn(&mut Inquiry, BankIndex, Cursor) -> Result<(FeedPage, bool)>,
 ) -> Answer<Response> {
     let (bank, mut cursor) = (BankIndex(bank), parse_cursor(query.cursor.as_deref())?);
     if desk.holdings.network.bank(bank).is_none() {
@@ -33,13 +58,13 @@ pub(super) async fn feed(
     let began = Instant::now();
     loop {
         let readiness = desk.require_ready();
-        let read = desk.read(Lane::Feeds, move |holdings| Inquiry::new(holdings).feed(bank, cursor));
-        let (page, has_news) = read.await?;
+        let (page, has_news) =
+            desk.read(lane, |holdings| read(&mut Inquiry::new(holdings), bank, cursor)).await?;
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };
             // Megabytes of JSON take milliseconds, for which no other request may wait.
-            return desk.read(Lane::Feeds, |_| Ok(Json(page).into_response())).await;
+            return desk.read(lane, |_| Ok(Json(page).into_response())).await;
         }
         if began.elapsed() >= wait {
             return readiness.map(|()| Json(page).into_response());

@@ -42,6 +42,7 @@ type Answer<T> = Result<T, Problem>;
         accounts::history,
         accounts::incoming,
         banks::feed,
+        banks::exceptions,
         banks::positions,
         logs::bundle,
         logs::log,
@@ -65,6 +66,7 @@ pub(crate) fn routes(desk: Desk) -> Router {
         .route("/v1/accounts/{account}/payments", get(accounts::history))
         .route("/v1/accounts/{account}/incoming", get(accounts::incoming))
         .route("/v1/banks/{bank}/feed", get(banks::feed))
+        .route("/v1/banks/{bank}/exceptions", get(banks::exceptions))
         .route("/v1/positions", get(banks::positions))
         .route("/v1/bundles/{root}", get(logs::bundle))
         .route("/v1/validators/{index}/log", get(logs::log))

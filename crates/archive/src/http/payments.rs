@@ -7,17 +7,18 @@ use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_protocol::{Payment, ProofFile, Receipt, Retry, wire};
+use tallyline_protocol::{Fate, Payment, ProofFile, Receipt, Retry, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, Votes};
+use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, ReceiptQuery, Votes};
 use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
 use super::{Answer, parse};
+use crate::address::Address;
 use crate::desk::{Desk, Lane};
-use crate::dossier::{Dossier, Opposition};
+use crate::dossier::Dossier;
 use crate::error::Result;
-use crate::query::Inquiry;
+use crate::query::{Inquiry, Judgement};
 use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
@@ -32,7 +33,8 @@ pub(super) async fn status(
 ) -> Answer<Json<PaymentStatus>> {
     let began = Instant::now();
     let found =
-        find(&desk, Lane::Status, &id, |inquiry, dossier, state, _| Ok(inquiry.status(dossier, state))).await;
+        find(&desk, Lane::Status, &id, |inquiry, dossier, judged| Ok(inquiry.status(dossier, judged.fate)))
+            .await;
     desk.vitals.query_seconds.observe(began.elapsed().as_secs_f64());
     found.map(Json)
 }
@@ -42,8 +44,8 @@ pub(super) async fn status(
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) -> Answer<Json<Votes>> {
-    let found = find(&desk, Lane::Proofs, &id, |inquiry, dossier, state, _| {
-        Ok(Votes { status: inquiry.status(dossier, state), votes: inquiry.votes(dossier)? })
+    let found = find(&desk, Lane::Proofs, &id, |inquiry, dossier, judged| {
+        Ok(Votes { status: inquiry.status(dossier, judged.fate), votes: inquiry.votes(dossier)? })
     });
     found.await.map(Json)
 }
@@ -63,7 +65,7 @@ pub(super) async fn receipt(
         Some(true) => inquiry.packed_receipt(dossier),
         _ => inquiry.receipt(dossier),
     };
-    proof(&desk, &id, &headers, (State::Confirmed, "not_confirmed"), build).await
+    proof(&desk, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
 }
 
 /// A dead payment's proof of death.
@@ -76,7 +78,7 @@ pub(super) async fn death(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&desk, &id, &headers, (State::Dead, "not_dead"), |inquiry, dossier, rivals| {
+    proof(&desk, &id, &headers, (Fate::Dead, "not_dead"), |inquiry, dossier, rivals| {
         inquiry.death(dossier, rivals)
     })
     .await
@@ -95,7 +97,8 @@ pub(super) async fn lookup(
     look_up(&desk, payment).await.map(Json)
 }
 
-/// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive.
+/// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive. Success
+/// means that the votes are durable.
 #[utoipa::path(post, path = "/v1/receipts", operation_id = "import_receipt", request_body = Proof,
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn import(
@@ -115,41 +118,56 @@ pub(super) async fn import(
         })
     });
     let receipt = verified.await?.map_err(|why| unprocessable("invalid_receipt", why))?;
-    let (payment, (reply, imported)) = (*receipt.payment(), oneshot::channel());
-    desk.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Desk::busy())?;
-    if imported.await != Ok(true) {
-        return Err(Problem::unavailable("catching_up", "the logs have not brought this payment yet"));
+    let payment = *receipt.payment();
+    // Nearly always the logs have shown every vote, and the writer need not be troubled.
+    if desk.read(Lane::Proofs, |holdings| Inquiry::new(holdings).adds_anything(&receipt)).await? {
+        let (reply, imported) = oneshot::channel();
+        desk.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Desk::busy())?;
+        if imported.await != Ok(true) {
+            return Err(Problem::unavailable("catching_up", "the logs have not brought this payment yet"));
+        }
     }
+    let written = desk.holdings.journal.written();
+    desk.read(Lane::Syncs, |holdings| holdings.journal.sync_up_to(written)).await?;
     look_up(&desk, payment).await.map(Json)
 }
 
 async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
     let readiness = desk.require_ready();
-    let status = desk.read(Lane::Proofs, move |holdings| {
-        if let Err(invalid) = payment.verify(&holdings.network) {
+    let status = desk.inquire(Lane::Proofs, |inquiry| {
+        if let Err(invalid) = payment.verify(&inquiry.holdings.network) {
             return Ok(Err(unprocessable("invalid_payment", invalid).with("reason", invalid)));
         }
-        let mut inquiry = Inquiry::new(holdings);
         let dossier = inquiry.dossier_of(payment)?;
-        let (state, Opposition { rivals, .. }) = inquiry.judge(&dossier)?;
+        let judged = judge_durably(inquiry, &dossier)?;
         Ok(Ok(PaymentStatus {
-            proof: inquiry.proof(&dossier, state, &rivals)?,
-            ..inquiry.status(&dossier, state)
+            proof: inquiry.proof(&dossier, &judged)?,
+            ..inquiry.status(&dossier, judged.fate)
         }))
     });
     let status = status.await??;
     if status.state.is_final() { Ok(status) } else { readiness.map(|()| status) }
 }
 
+/// Whoever hears that a payment is confirmed may stop offering its receipt, whose votes nothing else could bring back.
+fn judge_durably(inquiry: &mut Inquiry, dossier: &Dossier) -> Result<Judgement> {
+    if let Some(receipt) =
+        dossier.casts().filter(|cast| cast.is_imported()).map(|cast| cast.ballot.source).max()
+    {
+        inquiry.holdings.journal.sync_up_to(Address(receipt.0 + 1))?;
+    }
+    inquiry.judge(dossier)
+}
+
 async fn proof(
     desk: &Desk,
     id: &str,
     headers: &HeaderMap,
-    (wanted, otherwise): (State, &'static str),
-    build: impl FnOnce(&mut Inquiry, &Dossier, &[Dossier]) -> Result<Base64>,
+    (wanted, otherwise): (Fate, &'static str),
+    build: impl Fn(&mut Inquiry, &Dossier, &[Dossier]) -> Result<Base64>,
 ) -> Answer<Response> {
-    let found = find(desk, Lane::Proofs, id, move |inquiry, dossier, state, rivals| {
-        Ok((state, (state == wanted).then(|| build(inquiry, dossier, rivals)).transpose()?))
+    let found = find(desk, Lane::Proofs, id, |inquiry, dossier, Judgement { fate, rivals, .. }| {
+        Ok((*fate, (*fate == wanted).then(|| build(inquiry, dossier, rivals)).transpose()?))
     });
     match found.await? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
@@ -169,16 +187,15 @@ async fn find<T>(
     desk: &Desk,
     lane: Lane,
     id: &str,
-    answer: impl FnOnce(&mut Inquiry, &Dossier, State, &[Dossier]) -> Result<T>,
+    answer: impl Fn(&mut Inquiry, &Dossier, &Judgement) -> Result<T>,
 ) -> Answer<T> {
     let (id, readiness) = (parse("id", id)?, desk.require_ready());
-    let found = desk.read(lane, move |holdings| {
-        let mut inquiry = Inquiry::new(holdings);
+    let found = desk.inquire(lane, |inquiry| {
         let Some(dossier) = inquiry.dossier(id)? else {
             return Ok(Err((inquiry.caught_up_to, inquiry.horizon)));
         };
-        let (state, Opposition { rivals, .. }) = inquiry.judge(&dossier)?;
-        Ok(Ok((state, answer(&mut inquiry, &dossier, state, &rivals)?)))
+        let judged = judge_durably(inquiry, &dossier)?;
+        Ok(Ok((judged.fate, answer(inquiry, &dossier, &judged)?)))
     });
     match found.await? {
         Ok((state, answer)) if state.is_final() => Ok(answer),

@@ -1,15 +1,17 @@
-//! A bank's feed: the outcomes that concern it, in journal order, with their proofs.
+//! A bank's two feeds, in journal order, with their proofs. Nothing is searched for here: each item takes O(n) reads.
+
+use std::collections::BTreeSet;
 
 use foldhash::HashSet;
-use tallyline_protocol::{BankIndex, Extract, Place, Terms, wire};
+use tallyline_protocol::{BankIndex, Extract, Payment, Place, Terms, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
-use super::{Inquiry, Parcel};
+use super::{Inquiry, Judgement, Parcel};
 use crate::address::{Address, Spot};
 use crate::cursor::Cursor;
-use crate::disk::Direction;
-use crate::error::Result;
+use crate::disk::{Direction, Entry};
+use crate::error::{Error, Result};
 use crate::holdings::Holdings;
 use crate::tally::{Ballot, Tally};
 
@@ -24,6 +26,7 @@ struct Page {
     records: HashSet<Address>,
     payments: Vec<(Terms, Vec<Place>)>,
     proofs: Vec<Base64>,
+    void: Vec<Base64>,
     proof_bytes: usize,
 }
 
@@ -51,7 +54,45 @@ impl Inquiry<'_> {
         let (from, end) = self.holdings.unread(cursor);
         let mut page = Page::default();
         let next = self.fill(&mut page, bank, from, end)?;
-        let has_news = !page.payments.is_empty() || !page.proofs.is_empty();
+        self.finish(page, next, end)
+    }
+
+    /// The same for the bank's exceptions.
+    pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
+        let ((from, end), bank, mut page) = (self.holdings.unread(cursor), bank.0.into(), Page::default());
+        for row in self.holdings.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
+            let spot = Spot(row?.0[1]);
+            if page.is_full() {
+                return self.finish(page, spot, end);
+            }
+            self.add_exception(&mut page, spot)?;
+        }
+        self.finish(page, end, end)
+    }
+
+    fn add_exception(&mut self, page: &mut Page, spot: Spot) -> Result<()> {
+        match self.holdings.journal.read(spot.address())? {
+            Entry::Outcome(outcome) => {
+                let payment = self.payment(outcome.bundle.spot(spot.index()))?;
+                let dossier = self.dossier_of(payment)?;
+                page.add_proof(self.receipt(&dossier)?);
+            }
+            Entry::Void(report) => {
+                // That copy may be a liar's, with the right terms and a wrong signature.
+                let id = self.payment(report.copy)?.id(&self.holdings.network);
+                let dossier = self.dossier(id)?.ok_or(Error::DamagedIndex)?;
+                let rivals = Judgement::against(self, &dossier, &report.rivals)?.rivals;
+                let votes = self.void_votes(&dossier, &rivals)?;
+                page.proof_bytes += votes.0.len();
+                page.void.push(votes);
+            }
+            _ => return Err(Error::DamagedIndex),
+        }
+        Ok(())
+    }
+
+    fn finish(&self, page: Page, next: Spot, end: Spot) -> Result<(FeedPage, bool)> {
+        let has_news = !page.payments.is_empty() || page.proof_bytes > 0;
         let mut records = Vec::from_iter(page.records);
         records.sort_unstable();
         let records =
@@ -63,6 +104,7 @@ impl Inquiry<'_> {
             horizon: self.horizon,
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,
+            void: page.void,
         };
         Ok((page, has_news))
     }
@@ -100,21 +142,38 @@ impl Inquiry<'_> {
                 return Ok(Some(address.spot(index)));
             }
             let terms = payment.terms;
-            if outcome.dead.contains(index) && terms.payer.bank == bank {
-                let dossier = self.dossier_of(*payment)?;
-                let rivals = self.rivals(&dossier)?;
-                page.add_proof(self.death(&dossier, &rivals)?);
-            } else if outcome.confirmed.contains(index) && terms.payee.bank == bank {
-                let is_plain = !matches!(*parcel, Parcel::Imported(_)) && !terms.is_self_payment();
-                if is_plain && backing.add_quorum(index, self.quorum.size(), &mut page.records) {
-                    page.payments.push((terms, vec![self.bundle(outcome.bundle)?.place(index)]));
-                } else {
-                    let dossier = self.dossier_of(*payment)?;
-                    page.add_proof(self.receipt(&dossier)?);
-                }
+            if !outcome.confirmed.contains(index)
+                || outcome.scattered.contains(index)
+                || terms.payee.bank != bank
+            {
+                continue;
+            }
+            let is_logged = !matches!(*parcel, Parcel::Imported(_));
+            if is_logged && backing.add_quorum(index, self.quorum.size(), &mut page.records) {
+                page.payments.push((terms, vec![self.bundle(outcome.bundle)?.place(index)]));
+            } else {
+                self.add_split(page, *payment)?;
             }
         }
         Ok(None)
+    }
+
+    /// Adds a payment whose quorum is in several bundles. It needs a receipt only if the logs lack some of its votes.
+    fn add_split(&mut self, page: &mut Page, payment: Payment) -> Result<()> {
+        let dossier = self.dossier_of(payment)?;
+        let mut logged = dossier.counted(self.quorum);
+        logged.retain(|cast| !cast.is_imported());
+        // The earliest are those by which it was announced, and so lie in few bundles.
+        logged.sort_by_key(|cast| cast.ballot.source);
+        let Some(quorum) = logged.get(..self.quorum.size()) else {
+            page.add_proof(self.receipt(&dossier)?);
+            return Ok(());
+        };
+        page.records.extend(quorum.iter().map(|cast| cast.ballot.source));
+        let copies = BTreeSet::from_iter(quorum.iter().map(|cast| cast.spot));
+        let place = |spot: Spot| Ok(self.bundle(spot.address())?.place(spot.index()));
+        page.payments.push((payment.terms, copies.into_iter().map(place).collect::<Result<_>>()?));
+        Ok(())
     }
 }
 

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Payment};
-use tallyline_service::api::archive::{History, Incoming, State};
+use tallyline_protocol::{Account, Fate, Payment};
+use tallyline_service::api::archive::{History, Incoming};
 
 use super::Inquiry;
 use crate::address::Spot;
@@ -14,6 +14,9 @@ use crate::error::Result;
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
 const STREAM_PAYMENTS: usize = 32;
+
+/// A page ends early once it has read this much, which takes about a tenth of a second.
+const PAGE_WORK: usize = 1 << 16;
 
 /// The last two words of the highest key that a page of history may have.
 #[derive(Clone, Copy)]
@@ -25,19 +28,22 @@ impl Inquiry<'_> {
         let tag = account_tag(payer);
         let range = [tag, 0, 0]..=[tag, from.0, from.1];
         let rows = self.holdings.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
-        let mut payments = Vec::new();
-        for &([_, _, spot], _) in rows.iter().take(limit) {
+        let (mut payments, mut unread) = (Vec::new(), rows.iter());
+        for &([_, _, spot], _) in unread.by_ref().take(limit) {
             let terms = self.payment(Spot(spot))?.terms;
             let dossier = self.dossier(terms.id(&self.holdings.network))?;
             // A payment is listed at its first copy, which a copy that arrives between two pages cannot change.
-            if let Some(dossier) =
-                dossier.filter(|it| terms.payer == *payer && it.sightings[0].spot.0 == spot)
+            if let Some(dossier) = dossier.filter(|_| terms.payer == *payer)
+                && self.first_copy(&dossier)? == Some(Spot(spot))
             {
-                let (state, _) = self.judge(&dossier)?;
-                payments.push(self.status(&dossier, state));
+                let fate = self.judge(&dossier)?.fate;
+                payments.push(self.status(&dossier, fate));
+            }
+            if self.work >= PAGE_WORK {
+                break;
             }
         }
-        let next = rows.get(limit).map(|&([_, end, spot], _)| HistoryCursor(end, spot).to_string());
+        let next = unread.next().map(|&([_, end, spot], _)| HistoryCursor(end, spot).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 
@@ -46,14 +52,17 @@ impl Inquiry<'_> {
         let tag = account_tag(payee);
         let rows =
             self.holdings.index.incoming.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
-        let mut payments = Vec::new();
-        for &([_, spot], ()) in rows.iter().take(limit) {
+        let (mut payments, mut unread) = (Vec::new(), rows.iter());
+        for &([_, spot], ()) in unread.by_ref().take(limit) {
             if let Some(payment) = self.announced_to(payee, Spot(spot))? {
                 let dossier = self.dossier_of(payment)?;
-                payments.push(self.status(&dossier, State::Confirmed));
+                payments.push(self.status(&dossier, Fate::Confirmed));
+            }
+            if self.work >= PAGE_WORK {
+                break;
             }
         }
-        let next = rows.get(limit).map(|&([_, spot], ())| HistoryCursor(0, spot).to_string());
+        let next = unread.next().map(|&([_, spot], ())| HistoryCursor(0, spot).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 

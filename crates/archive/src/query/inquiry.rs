@@ -1,38 +1,38 @@
-//! Finding a payment of any age, with all its votes and all its rivals.
+//! Finding a payment of any age, with all its votes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_protocol::{
-    Bundle, MAX_ISSUED_AHEAD, Payment, PaymentId, Quorum, Receipt, Terms, Timestamp, ValidatorIndex, wire,
-};
+use tallyline_protocol::{Bundle, Fate, Network, Payment, PaymentId, Quorum, Receipt, Timestamp, wire};
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
 use crate::address::{Address, Spot};
-use crate::disk::{Direction, Entry, Outcome, account_tag};
-use crate::dossier::{Dossier, Opposition, Sighting};
+use crate::disk::{Entry, Outcome};
+use crate::dossier::{Dossier, Sighting};
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
 use crate::tally::Tally;
 
-const MAX_CACHED: usize = 64;
-const SCAN_ROWS: usize = 4096;
-/// A payer can make more rivals than this only by splitting its own vote, and harms only itself.
-const MAX_RIVALS: usize = 2048;
-/// A validator that is up has stamped one of a payer's latest few payments, and so their floor.
-const MAX_FLOORS: usize = 16;
+/// A payment can have its votes in as many bundles as there are validators. These are 75 MB if all are full.
+const MAX_CACHED: usize = 256;
+/// What reading a bundle from the journal counts as, against a row of the index.
+const ROWS_PER_BUNDLE: usize = 32;
 
 /// One question, and what has been read for it.
 pub(crate) struct Inquiry<'a> {
     pub holdings: &'a Holdings,
     pub quorum: Quorum,
     /// Read before any tally, so that a vote found missing cannot lie below its validator's head.
-    heads: Vec<Timestamp>,
+    pub(super) heads: Vec<Timestamp>,
     /// For each log that has a hole, the time of the first record after the last.
-    whole_since: Vec<Option<Timestamp>>,
+    pub(super) whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,
     pub horizon: Option<Timestamp>,
+    /// The longest search for rivals that may be made here.
+    pub max_rows: usize,
+    /// How much has been read so far, in rows. Whoever has many payments to go through stops early by this.
+    pub work: usize,
     parcels: Cache<Parcel>,
     tallies: Cache<Tally>,
     pub(super) bundles: Cache<Bundle>,
@@ -53,14 +53,14 @@ impl Parcel {
             Self::Imported(receipt) => std::slice::from_ref(receipt.payment()),
         }
     }
-}
 
-/// Copies of the payer's payments that bear on one of them.
-#[derive(Default)]
-struct Neighbours {
-    overlapping: Vec<Spot>,
-    /// The highest few whose floor lies above its start.
-    above_floor: VecDeque<Spot>,
+    /// The id of the payment at a position that exists.
+    pub fn id(&self, index: usize, network: &Network) -> PaymentId {
+        match self {
+            Self::Recent(bundle) => bundle.ids()[index],
+            _ => self.payments()[index].id(network),
+        }
+    }
 }
 
 pub(super) struct Cache<T>(BTreeMap<Address, Arc<T>>);
@@ -107,6 +107,8 @@ impl<'a> Inquiry<'a> {
             whole_since: summary.validators.iter().map(|standing| standing.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
             horizon: summary.horizon(quorum),
+            max_rows: usize::MAX,
+            work: 0,
             parcels: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
             bundles: Cache(BTreeMap::new()),
@@ -114,7 +116,11 @@ impl<'a> Inquiry<'a> {
     }
 
     pub fn parcel(&mut self, address: Address) -> Result<Arc<Parcel>> {
-        self.parcels.get(address, || self.holdings.parcel(address))
+        self.parcels.get(address, || {
+            let parcel = self.holdings.parcel(address)?;
+            self.work += if matches!(parcel, Parcel::Recent(_)) { 1 } else { ROWS_PER_BUNDLE };
+            Ok(parcel)
+        })
     }
 
     pub fn tally(&mut self, address: Address) -> Result<Arc<Tally>> {
@@ -131,42 +137,54 @@ impl<'a> Inquiry<'a> {
 
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.
     pub fn dossier(&mut self, id: PaymentId) -> Result<Option<Dossier>> {
-        let (sightings, copies) = self.sightings(id)?;
-        let valid = sightings.iter().zip(copies).find(|(Sighting { spot, tally }, copy)| {
-            !tally.invalid.contains(spot.index())
-                && (tally.is_vouched_for(self.quorum) || copy.verify(&self.holdings.network).is_ok())
-        });
-        let payment = valid.map(|(_, payment)| payment);
-        Ok(payment.map(|payment| Dossier { id, payment, sightings }))
+        let sightings = self.sightings(id)?;
+        let voted: Vec<_> = sightings.iter().map(|sighting| Ok(sighting.spot)).collect();
+        for spot in voted.into_iter().chain(self.holdings.index.unvoted(&id)) {
+            let (spot, network) = (spot?, &self.holdings.network);
+            let (payment, tally) = (self.payment(spot)?, self.tally(spot.address())?);
+            if payment.id(network) == id
+                && !tally.verdicts.invalid.contains(spot.index())
+                && (tally.is_vouched_for(self.quorum) || payment.verify(network).is_ok())
+            {
+                return Ok(Some(Dossier { id, payment, sightings }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The earliest spot of a payment, with or without a vote.
+    pub fn first_copy(&mut self, dossier: &Dossier) -> Result<Option<Spot>> {
+        let voted = dossier.sightings.first().map(|sighting| sighting.spot);
+        for spot in self.holdings.index.unvoted(&dossier.id) {
+            let spot = spot?;
+            if self.payment(spot)?.id(&self.holdings.network) == dossier.id {
+                return Ok(voted.into_iter().chain([spot]).min());
+            }
+        }
+        Ok(voted)
     }
 
     /// The dossier of a payment that is known to be valid, whether or not it has been seen.
     pub fn dossier_of(&mut self, payment: Payment) -> Result<Dossier> {
         let id = payment.id(&self.holdings.network);
-        Ok(Dossier { id, payment, sightings: self.sightings(id)?.0 })
+        Ok(Dossier { id, payment, sightings: self.sightings(id)? })
     }
 
-    /// Where a payment stands, and what is against it if that matters.
-    pub fn judge(&mut self, dossier: &Dossier) -> Result<(State, Opposition)> {
-        if dossier.is_confirmed(self.quorum) {
-            return Ok((State::Confirmed, Opposition::default()));
-        }
-        let Neighbours { overlapping, above_floor } = self.neighbours(&dossier.payment.terms)?;
-        let opposition = Opposition {
-            rivals: self.rivals_among(dossier, overlapping)?,
-            floored: self.floored(&dossier.payment.terms, above_floor)?,
-        };
-        Ok((dossier.state(&opposition, self.quorum), opposition))
-    }
-
-    pub fn status(&self, dossier: &Dossier, state: State) -> PaymentStatus {
-        let (terms, votes) = (&dossier.payment.terms, dossier.timestamps(self.quorum));
-        let head = |(validator, &head)| if self.saw_all(validator, terms) { head } else { Timestamp::ZERO };
-        let heads: Vec<_> = (0..).map(ValidatorIndex).zip(&self.heads).map(head).collect();
+    pub fn status(&self, dossier: &Dossier, fate: Fate) -> PaymentStatus {
+        let (terms, votes) = (&dossier.payment.terms, dossier.first_votes(self.quorum).timestamps());
+        let (whole, logs) = (self.whole_logs(terms), self.holdings.network.validators().zip(&self.heads));
+        let heads: Vec<_> = logs
+            .map(|((validator, _), &head)| if whole.contains(validator) { head } else { Timestamp::ZERO })
+            .collect();
         let sway = self.quorum.sway(&votes, &heads);
         PaymentStatus {
             id: dossier.id,
-            state,
+            state: match fate {
+                Fate::Confirmed => State::Confirmed,
+                Fate::Pending => State::Pending,
+                Fate::Contested => State::Contested,
+                Fate::Dead => State::Dead,
+            },
             payment: Base64(wire::encode(&dossier.payment)),
             payer: terms.payer,
             payee: terms.payee,
@@ -182,74 +200,15 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    /// Every other valid payment that overlaps this one and has a vote.
-    pub fn rivals(&mut self, dossier: &Dossier) -> Result<Vec<Dossier>> {
-        self.rivals_among(dossier, self.neighbours(&dossier.payment.terms)?.overlapping)
-    }
-
-    /// Whether a vote of this validator for these terms cannot lie in a hole of its log.
-    pub fn saw_all(&self, validator: ValidatorIndex, terms: &Terms) -> bool {
-        self.whole_since[validator.as_usize()].is_none_or(|since| since + MAX_ISSUED_AHEAD < terms.issued_at)
-    }
-
-    /// The validators whose logs show a vote for any of the payments at `spots`.
-    fn floored(&mut self, terms: &Terms, spots: VecDeque<Spot>) -> Result<BTreeSet<ValidatorIndex>> {
-        let mut floored = BTreeSet::new();
-        for spot in spots {
-            let later = self.payment(spot)?.terms;
-            let dossier =
-                self.dossier(later.id(&self.holdings.network))?.filter(|_| later.payer == terms.payer);
-            // An imported vote may be ahead of its log, in which a vote for `terms` can still come first.
-            let logged = dossier.iter().flat_map(Dossier::casts).filter(|cast| !cast.is_imported());
-            floored.extend(logged.map(|cast| cast.ballot.validator).filter(|&it| self.saw_all(it, terms)));
-        }
-        Ok(floored)
-    }
-
-    fn rivals_among(&mut self, dossier: &Dossier, spots: Vec<Spot>) -> Result<Vec<Dossier>> {
-        let (mut seen, mut rivals) = (BTreeSet::from([dossier.id]), Vec::new());
-        for spot in spots {
-            let terms = self.payment(spot)?.terms;
-            let id = terms.id(&self.holdings.network);
-            if terms.overlaps(&dossier.payment.terms) && seen.insert(id) {
-                rivals.extend(self.dossier(id)?.filter(|rival| rival.casts().next().is_some()));
-            }
-            if rivals.len() == MAX_RIVALS {
-                break;
-            }
-        }
-        Ok(rivals)
-    }
-
-    /// A range that starts low may end anywhere, so this reads the keys of all the payer's payments that end
-    /// above the start of this one. That is a handful, unless the payment is old and its payer busy.
-    fn neighbours(&self, terms: &Terms) -> Result<Neighbours> {
-        let (payer, range, mut found) = (account_tag(&terms.payer), terms.range(), Neighbours::default());
-        let mut from = [payer, range.start.0.saturating_add(1), 0];
-        loop {
-            let rest = from..=[payer, u64::MAX, u64::MAX];
-            let rows = self.holdings.index.outgoing.scan(rest, Direction::Ascending, SCAN_ROWS)?;
-            for &([_, end, spot], (amount, floor)) in &rows {
-                found.overlapping.extend((end.saturating_sub(amount.0) < range.end.0).then_some(Spot(spot)));
-                found.above_floor.extend((floor > range.start).then_some(Spot(spot)));
-            }
-            found.above_floor.drain(..found.above_floor.len().saturating_sub(MAX_FLOORS));
-            match rows.get(SCAN_ROWS - 1) {
-                Some(&([_, end, spot], _)) => from = [payer, end, spot.saturating_add(1)],
-                None => return Ok(found),
-            }
-        }
-    }
-
-    fn sightings(&mut self, id: PaymentId) -> Result<(Vec<Sighting>, Vec<Payment>)> {
-        let (mut sightings, mut copies) = (Vec::new(), Vec::new());
-        for spot in self.holdings.index.spots(&id)? {
-            let copy = self.payment(spot)?;
-            if copy.id(&self.holdings.network) == id {
+    fn sightings(&mut self, id: PaymentId) -> Result<Vec<Sighting>> {
+        let mut sightings = Vec::new();
+        for spot in self.holdings.index.voted(&id) {
+            let spot = spot?;
+            self.work += 1;
+            if self.payment(spot)?.id(&self.holdings.network) == id {
                 sightings.push(Sighting { spot, tally: self.tally(spot.address())? });
-                copies.push(copy);
             }
         }
-        Ok((sightings, copies))
+        Ok(sightings)
     }
 }

@@ -3,8 +3,10 @@
 mod feed;
 mod history;
 mod inquiry;
+mod judgement;
 mod log;
 mod proof;
 
 pub(crate) use inquiry::Inquiry;
-use inquiry::Parcel;
+pub(crate) use inquiry::Parcel;
+pub(crate) use judgement::Judgement;

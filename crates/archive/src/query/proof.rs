@@ -1,15 +1,17 @@
 //! Building receipts, proofs of death and evidence from the records in the journal.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use tallyline_protocol::{
-    Bundle, DeathProof, Endorsement, PackedReceipt, Part, PaymentVote, Place, ProofFile, Receipt, Record,
-    Vote, wire,
+    Bundle, BundleRoot, DeathProof, Endorsement, Fate, PackedReceipt, Part, Payment, PaymentVote, Place,
+    ProofFile, Receipt, Record, ValidatorSet, VoidVotes, Vote, wire,
 };
-use tallyline_service::api::archive::{State, VoteEntry};
+use tallyline_service::api::archive::VoteEntry;
 use tallyline_service::api::text::Base64;
 
-use super::{Inquiry, Parcel};
+use super::{Inquiry, Judgement, Parcel};
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::dossier::{Cast, Dossier};
@@ -29,23 +31,24 @@ impl Inquiry<'_> {
     }
 
     /// The proof file of a payment whose state is final.
-    pub fn proof(&mut self, dossier: &Dossier, state: State, rivals: &[Dossier]) -> Result<Option<Base64>> {
-        match state {
-            State::Confirmed => self.receipt(dossier).map(Some),
-            State::Dead => self.death(dossier, rivals).map(Some),
-            State::Pending | State::Contested => Ok(None),
+    pub fn proof(&mut self, dossier: &Dossier, judgement: &Judgement) -> Result<Option<Base64>> {
+        match judgement.fate {
+            Fate::Confirmed => self.receipt(dossier).map(Some),
+            Fate::Dead => self.death(dossier, &judgement.rivals).map(Some),
+            Fate::Pending | Fate::Contested => Ok(None),
         }
     }
 
     /// The receipt of a confirmed payment, with the shortest votes that make a quorum.
     pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
-        let receipt = Receipt(self.endorsement(dossier, self.quorum.size())?);
+        let receipt =
+            Receipt(self.endorsement(dossier.payment, dossier.counted(self.quorum), self.quorum.size())?);
         Ok(Base64(ProofFile::Receipt(receipt).encode(&self.holdings.network)))
     }
 
     /// The same in about half the bytes, unless it needs a vote that came in a receipt and has no record here.
     pub fn packed_receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
-        let casts = dossier.first_votes(self.quorum).into_iter().flatten().filter(|cast| !cast.is_imported());
+        let casts = dossier.counted(self.quorum).into_iter().filter(|cast| !cast.is_imported());
         let mut votes: Vec<_> = casts.map(|cast| self.stamp(cast)).collect::<Result<_>>()?;
         if votes.len() < self.quorum.size() {
             return self.receipt(dossier);
@@ -55,20 +58,69 @@ impl Inquiry<'_> {
         Ok(Base64(ProofFile::Packed(packed).encode(&self.holdings.network)))
     }
 
-    /// The proof for a dead payment. It has every vote for a rival, because a refund may need them all.
     pub fn death(&mut self, dossier: &Dossier, rivals: &[Dossier]) -> Result<Base64> {
-        let rivals = rivals.iter().map(|rival| self.endorsement(rival, usize::MAX)).collect::<Result<_>>()?;
-        let proof = DeathProof { payment: dossier.payment, rivals };
+        let proof = DeathProof { payment: dossier.payment, rivals: self.one_vote_each(rivals)? };
         Ok(Base64(ProofFile::Death(proof).encode(&self.holdings.network)))
     }
 
+    /// Every vote for a cancel, or for a payment that these rivals have killed.
+    pub fn void_votes(&mut self, dossier: &Dossier, rivals: &[Dossier]) -> Result<Base64> {
+        let endorsement = self.endorsement(dossier.payment, dossier.counted(self.quorum), usize::MAX)?;
+        Ok(Base64(wire::encode(&VoidVotes { endorsement, rivals: self.one_vote_each(rivals)? })))
+    }
+
+    /// What [`DeathProof::new`] would keep, without reading the rest.
+    fn one_vote_each(&mut self, rivals: &[Dossier]) -> Result<Vec<Endorsement>> {
+        let (mut rivals, mut counted, mut endorsements) =
+            (Vec::from_iter(rivals), ValidatorSet::default(), Vec::new());
+        rivals.sort_by_cached_key(|rival| Reverse(rival.voters().len()));
+        for rival in rivals {
+            let mut casts = rival.counted(self.quorum);
+            casts.retain(|cast| counted.insert(cast.ballot.validator));
+            if !casts.is_empty() {
+                endorsements.push(self.endorsement(rival.payment, casts, usize::MAX)?);
+            }
+        }
+        Ok(endorsements)
+    }
+
     pub fn votes(&mut self, dossier: &Dossier) -> Result<Vec<VoteEntry>> {
-        let first_votes = dossier.first_votes(self.quorum);
+        let first_votes = dossier.counted(self.quorum);
         let entry = |cast: Cast| {
             let bundle = self.part(cast)?.place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
             Ok(VoteEntry { validator: cast.ballot.validator, timestamp: cast.ballot.timestamp, bundle })
         };
-        first_votes.into_iter().flatten().map(entry).collect()
+        first_votes.into_iter().map(entry).collect()
+    }
+
+    /// Whether a verified receipt would confirm its payment, or has a vote that should be compared with its log.
+    pub fn adds_anything(&mut self, receipt: &Receipt) -> Result<bool> {
+        let dossier = self.dossier_of(*receipt.payment())?;
+        Ok(!dossier.is_confirmed(self.quorum) || !self.unlogged(&dossier, receipt)?.is_empty())
+    }
+
+    /// The votes of a verified receipt that no log has shown, and that are not yet kept to be compared with one.
+    pub fn unlogged(&self, dossier: &Dossier, receipt: &Receipt) -> Result<Vec<(BundleRoot, Vote)>> {
+        let (index, mut unlogged) = (&self.holdings.index, Vec::new());
+        let logged = dossier.casts().filter(|cast| !cast.is_imported());
+        let logged: HashSet<_> = logged
+            .map(|Cast { spot, ballot }| (spot.address(), ballot.validator, ballot.timestamp))
+            .collect();
+        for Part { place, votes } in &receipt.0.parts {
+            let root = place.bundle(&dossier.id).expect("the receipt was verified");
+            let bundle = index.bundle(&root)?;
+            for vote in votes {
+                let is_logged =
+                    bundle.is_some_and(|it| logged.contains(&(it, vote.validator, vote.timestamp)));
+                if !is_logged
+                    && let cast = (root, vote.clone())
+                    && !index.is_awaited(&cast)?
+                {
+                    unlogged.push(cast);
+                }
+            }
+        }
+        Ok(unlogged)
     }
 
     /// One vote, as evidence quotes it.
@@ -78,9 +130,8 @@ impl Inquiry<'_> {
         Ok(PaymentVote { payment, path: place.path, vote: votes.remove(0) })
     }
 
-    fn endorsement(&mut self, dossier: &Dossier, most_votes: usize) -> Result<Endorsement> {
-        let casts = dossier.first_votes(self.quorum).into_iter().flatten();
-        let mut singles: Vec<_> = casts.map(|cast| self.part(cast)).collect::<Result<_>>()?;
+    fn endorsement(&mut self, payment: Payment, casts: Vec<Cast>, most_votes: usize) -> Result<Endorsement> {
+        let mut singles: Vec<_> = casts.into_iter().map(|cast| self.part(cast)).collect::<Result<_>>()?;
         // A validator that had fallen behind seals many stamps at once, and so has a long path.
         singles.sort_by_cached_key(|single| wire::encode(&single.votes).len());
         let mut parts: Vec<Part> = Vec::new();
@@ -90,7 +141,7 @@ impl Inquiry<'_> {
                 None => parts.push(single),
             }
         }
-        Ok(Endorsement { payment: dossier.payment, parts })
+        Ok(Endorsement { payment, parts })
     }
 
     /// One vote and the place that it was cast on.

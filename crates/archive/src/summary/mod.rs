@@ -35,6 +35,10 @@ pub(crate) struct Standing {
     pub gaps: VecDeque<Gap>,
     /// The first evidence of each kind.
     pub evidence: Vec<(String, Address)>,
+    /// The highest sequence number of any vote that came in a receipt ahead of the log.
+    pub awaited: Option<Sequence>,
+    /// How far such votes have been compared with the log. A replay leaves this behind, which only repeats the work.
+    pub compared: (Sequence, Timestamp),
 }
 
 /// What one bank's accounts have paid to other banks', and received from them.
@@ -139,7 +143,6 @@ impl Summary {
 
     /// `payments` are those of the outcome's bundle.
     pub fn add_outcome(&mut self, outcome: &Outcome, payments: &[Payment]) {
-        self.dead += outcome.dead.iter().count() as u64;
         for terms in outcome.confirmed.iter().map(|index| &payments[index].terms) {
             self.confirmed += 1;
             if terms.payer.bank != terms.payee.bank {

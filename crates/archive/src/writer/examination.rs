@@ -4,23 +4,39 @@
 //! by payer, so its rivals are. All that a validator can do wrong with a vote ends here too, since an invalid
 //! payment, a second copy or the weaker of two rivals never gets a quorum. The lookups are spared only where
 //! [`Splits`] already knows the answer, and has seen no double vote.
+//!
+//! This runs on the writer's thread, so no payer may make it long. It hands on long searches, and stops after a while.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Evidence, Payment, PaymentId, PaymentVote, ValidatorIndex};
-use tallyline_service::api::archive::State;
+use tallyline_protocol::{
+    Bundle, Evidence, Fate, Opposition, Part, Payment, PaymentId, PaymentVote, ValidatorIndex, ValidatorSet,
+};
 
+use super::searches::Searches;
 use super::{Resend, Resending, Writer};
 use crate::address::{Address, Bitmap, Spot};
-use crate::disk::Outcome;
-use crate::dossier::{Cast, Dossier, Opposition};
-use crate::error::Result;
-use crate::query::Inquiry;
+use crate::disk::{Outcome, VoidReport, account_tag};
+use crate::dossier::{Cast, Dossier, Sighting};
+use crate::error::{Error, Result};
+use crate::query::{Inquiry, Judgement, Parcel};
 use crate::splits::Splits;
 
+/// A search for one payment's rivals that needs more rows than this is left to [`Searches`].
+const SHORT_SEARCH_ROWS: usize = 64;
+/// An examination stops once it has read this much, which is more than a full bundle of ordinary payments takes.
+const MAX_WORK: usize = 4096;
+/// A payment with votes in more bundles than retries would put them in reaches its bank as an exception.
+const MAX_PLAIN_COPIES: usize = 8;
+
 pub(super) struct Examination<'a> {
+    searches: &'a Searches,
+    /// The rivals of the one payment that is examined, if a long search has found them.
+    found: Option<&'a [PaymentId]>,
+    void: Vec<VoidReport>,
+    unfinished: Bitmap,
     inquiry: Inquiry<'a>,
     splits: &'a Splits,
     resending: &'a Resending,
@@ -38,6 +54,9 @@ pub(super) struct Examination<'a> {
 
 pub(super) struct Findings {
     pub outcome: Outcome,
+    pub void: Vec<VoidReport>,
+    /// The payments that there was no time for.
+    pub unfinished: Bitmap,
     pub evidence: Vec<Evidence>,
     pub resend: Option<Resend>,
     /// How many of the stuck payments could have a receipt, with votes that liars hide.
@@ -53,8 +72,14 @@ impl<'a> Examination<'a> {
         waited: Duration,
         passed_by: BTreeSet<ValidatorIndex>,
     ) -> Self {
+        let mut inquiry = Inquiry::new(&writer.holdings);
+        inquiry.max_rows = SHORT_SEARCH_ROWS;
         Self {
-            inquiry: Inquiry::new(&writer.holdings),
+            inquiry,
+            searches: &writer.searches,
+            found: None,
+            void: Vec::new(),
+            unfinished: Bitmap::default(),
             splits: &writer.indexer.splits,
             resending: &writer.resending,
             waited,
@@ -68,12 +93,16 @@ impl<'a> Examination<'a> {
         }
     }
 
+    pub fn with_rivals(self, rivals: &'a [PaymentId]) -> Self {
+        Self { found: Some(rivals), ..self }
+    }
+
     /// Looks at the open payments, or `only` at some of them.
     pub fn run(mut self, only: Option<&Bitmap>) -> Result<Findings> {
         self.decide_open(only)?;
         let resend = self.resend()?;
-        let Self { outcome, evidence, may_be_final, in_doubt, .. } = self;
-        Ok(Findings { outcome, evidence, resend, may_be_final, in_doubt })
+        let Self { outcome, void, unfinished, evidence, may_be_final, in_doubt, .. } = self;
+        Ok(Findings { outcome, void, unfinished, evidence, resend, may_be_final, in_doubt })
     }
 
     fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
@@ -90,6 +119,10 @@ impl<'a> Examination<'a> {
                 for ballot in tally.votes(index) {
                     self.accuse_invalid(Cast { spot: bundle.spot(index), ballot })?;
                 }
+                continue;
+            }
+            if self.inquiry.work >= MAX_WORK {
+                self.unfinished.insert(index);
                 continue;
             }
             if self.decide_split(bundle.spot(index))? {
@@ -109,7 +142,7 @@ impl<'a> Examination<'a> {
         let Some(split) = self.splits.blameless(spot) else { return Ok(false) };
         let index = &self.inquiry.holdings.index;
         for copy in &split.copies {
-            if index.tally(copy.address(), |tally| tally.announced.contains(copy.index()))? {
+            if index.tally(copy.address(), |tally| tally.verdicts.confirmed.contains(copy.index()))? {
                 self.outcome.copies.push(spot);
                 return Ok(true);
             }
@@ -131,40 +164,94 @@ impl<'a> Examination<'a> {
     fn decide(&mut self, index: usize, dossier: &Dossier) -> Result<()> {
         self.accuse_pairs(dossier, dossier, "double_vote", Evidence::DoubleVote)?;
         if !dossier.is_announced() {
-            let (state, opposition) = self.inquiry.judge(dossier)?;
-            for rival in &opposition.rivals {
+            let judged = self.judge(index, dossier)?;
+            for rival in &judged.rivals {
                 self.accuse_pairs(dossier, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
             }
-            match state {
-                State::Confirmed => self.outcome.confirmed.insert(index),
-                State::Dead => self.outcome.dead.insert(index),
-                State::Pending | State::Contested => {
-                    self.note_stuck(dossier, &opposition);
-                    return Ok(());
+            if judged.fate != Fate::Confirmed {
+                self.report_if_void(dossier, &judged);
+                if judged.fate != Fate::Dead {
+                    self.note_stuck(dossier, &judged.opposition);
                 }
+                return Ok(());
+            }
+            self.outcome.confirmed.insert(index);
+            if dossier.sightings.len() > MAX_PLAIN_COPIES {
+                self.outcome.scattered.insert(index);
             }
         }
-        let unmarked =
-            dossier.sightings.iter().filter(|copy| !copy.tally.announced.contains(copy.spot.index()));
-        self.outcome.copies.extend(unmarked.map(|copy| copy.spot));
+        self.mark_copies(dossier)
+    }
+
+    /// Marks every copy that could otherwise reach a quorum alone, and announce the payment again.
+    fn mark_copies(&mut self, dossier: &Dossier) -> Result<()> {
+        let (index, mut marked) = (&self.inquiry.holdings.index, ValidatorSet::default());
+        for copy @ Sighting { spot, tally } in &dossier.sightings {
+            let voters = tally.voters(spot.index());
+            // A liar can vote in any number of copies. One that is left out here is marked when it is examined itself.
+            if !copy.is_announced()
+                && (!(voters - marked).is_empty() || spot.address() == self.outcome.bundle)
+            {
+                self.outcome.copies.push(*spot);
+            }
+            let Parcel::Imported(receipt) = &*self.inquiry.parcel(spot.address())? else {
+                marked |= voters;
+                continue;
+            };
+            // The logs may have shown no vote yet in the bundles that a receipt names.
+            for Part { place, .. } in receipt.0.parts.iter().filter(|_| !dossier.is_announced()) {
+                let root = place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
+                self.outcome.copies.extend(index.bundle(&root)?.map(|bundle| bundle.spot(place.index())));
+            }
+        }
         Ok(())
     }
 
+    /// While its long search waits, a payment is treated as if nothing were in its way.
+    fn judge(&mut self, index: usize, dossier: &Dossier) -> Result<Judgement> {
+        match self.inquiry.judge(dossier) {
+            Err(Error::LongSearch) => {
+                if self.found.is_none() {
+                    self.searches
+                        .push(account_tag(&dossier.payment.terms.payer), self.outcome.bundle.spot(index));
+                }
+                Judgement::against(&mut self.inquiry, dossier, self.found.unwrap_or_default())
+            }
+            judged => judged,
+        }
+    }
+
+    /// Tells the bank of votes in this bundle that it can count towards giving the money back.
+    fn report_if_void(&mut self, dossier: &Dossier, judged: &Judgement) {
+        let is_dead = judged.fate == Fate::Dead;
+        let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
+        let mut is_first = is_dead && !judged.is_recorded;
+        for Sighting { spot, tally } in
+            dossier.sightings.iter().filter(|it| it.spot.address() == self.outcome.bundle)
+        {
+            let is_news = is_dead && !tally.verdicts.dead.contains(spot.index());
+            let is_void = is_dead || dossier.payment.terms.is_self_payment();
+            if is_news || (is_void && tally.has_unreported_votes(spot.index())) {
+                let (votes, is_first) = (tally.votes(spot.index()).count(), std::mem::take(&mut is_first));
+                self.void.push(VoidReport { copy: *spot, votes, rivals: rivals.clone(), is_first });
+            }
+        }
+    }
+
     fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
-        let votes = dossier.first_votes(self.inquiry.quorum).iter().flatten().count();
+        let votes = dossier.voters().len();
         let may_be_final = self.resending.haste.may_be_final(votes);
         self.may_be_final += usize::from(may_be_final);
         let is_missed = |validator| {
             self.resending.is_missed_by(validator, self.waited)
                 || (may_be_final && self.passed_by.contains(&validator))
         };
-        let undecided = dossier.undecided(opposition, self.inquiry.quorum);
-        let skipped = undecided.iter().filter(|&&it| !self.inquiry.saw_all(it, &dossier.payment.terms));
-        if votes + skipped.count() >= self.inquiry.quorum.size() {
+        let undecided = opposition.undecided(self.inquiry.quorum, dossier.voters());
+        let skipped = undecided - self.inquiry.whole_logs(&dossier.payment.terms);
+        if votes + skipped.len() >= self.inquiry.quorum.size() {
             self.in_doubt = Some(dossier.id);
         }
-        let mut silent =
-            (undecided.into_iter()).filter(|&validator| votes > 0 && is_missed(validator)).peekable();
+        let mut silent = undecided.iter().filter(|&validator| is_missed(validator)).peekable();
         if silent.peek().is_some() {
             self.stuck.push(dossier.payment);
             self.silent.extend(silent);
@@ -202,7 +289,7 @@ impl<'a> Examination<'a> {
         let first_votes = first.first_votes(self.inquiry.quorum);
         for later in second.casts() {
             let validator = later.ballot.validator;
-            let Some(earlier) = first_votes[validator.as_usize()] else { continue };
+            let Some(earlier) = first_votes.by_validator()[validator.as_usize()] else { continue };
             // An imported receipt shows the same votes that the logs do.
             let repeated = first.id == second.id && (earlier.is_imported() || later.is_imported());
             if earlier.spot != later.spot && !repeated && self.wants(validator, kind) {

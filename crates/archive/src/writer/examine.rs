@@ -1,18 +1,18 @@
 //! Which bundle is examined next, and what is done with the [`Findings`].
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallyline_protocol::{BundleRoot, Receipt, ValidatorIndex};
+use tallyline_protocol::ValidatorIndex;
 use tokio::sync::mpsc;
 
 use super::examination::{Examination, Findings};
+use super::searches::Found;
 use super::{Resend, Resending, Writer};
 use crate::address::{Address, Bitmap};
 use crate::disk::{Direction, Entry};
 use crate::error::Result;
-use crate::query::Inquiry;
 
 /// What to examine next.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub(crate) struct Due {
 }
 
 impl Due {
-    fn whole(bundle: Address, waited: Duration) -> Self {
+    pub fn whole(bundle: Address, waited: Duration) -> Self {
         Self { bundle, only: None, waited }
     }
 }
@@ -44,7 +44,12 @@ impl Writer {
                 return Ok(Some(Due::whole(bundle, Duration::MAX)));
             }
         }
-        Ok(self.poll_docket(now)?.map(|bundle| Due::whole(bundle, self.indexer.docket.waited(bundle, now))))
+        let next = match self.poll_docket(now)? {
+            // It goes on where it stopped, so that its last payments get their turn.
+            Some(bundle) => Some((bundle, self.unfinished.remove(&bundle))),
+            None => self.unfinished.pop_first().map(|(bundle, rest)| (bundle, Some(rest))),
+        };
+        Ok(next.map(|(bundle, only)| Due { bundle, only, waited: self.indexer.docket.waited(bundle, now) }))
     }
 
     /// Examines the next bundle that is due, and says whether there was one. What is stuck goes to `outbox` if that has
@@ -95,28 +100,45 @@ impl Writer {
 
     /// Announces whatever fates can now be told among a bundle's open payments.
     pub fn examine(&mut self, Due { bundle, only, waited }: Due) -> Result<Option<Resend>> {
-        let holdings = self.holdings.clone();
         let passed_by = if Resending::is_early(waited) { self.passed_by(bundle)? } else { BTreeSet::new() };
-        let Findings { outcome, evidence, mut resend, may_be_final, in_doubt } =
-            Examination::new(self, bundle, waited, passed_by).run(only.as_ref())?;
-        self.indexer.doubts.handle_examined(bundle, in_doubt, only.is_none());
+        let mut findings = Examination::new(self, bundle, waited, passed_by).run(only.as_ref())?;
+        let (mut resend, may_be_final) = (findings.resend.take(), findings.may_be_final);
+        let is_whole = only.is_none() && findings.unfinished.is_empty();
+        self.indexer.doubts.handle_examined(bundle, findings.in_doubt, is_whole);
         if Resending::is_early(waited) && may_be_final > 0 {
             let payments = resend.as_ref().map_or(may_be_final, |resend| resend.bundle.ids().len());
             let is_admitted = self.resending.haste.admit(payments);
             resend.take_if(|_| !is_admitted);
         }
+        self.record(findings).map(|()| resend)
+    }
+
+    /// Examines a payment again, with the rivals that a long search has found.
+    pub fn handle_found(&mut self, Found { copy, rivals }: Found) -> Result<()> {
+        if rivals.is_empty() {
+            return Ok(());
+        }
+        let examination = Examination::new(self, copy.address(), Duration::ZERO, BTreeSet::new());
+        let findings = examination.with_rivals(&rivals).run(Some(&[copy.index()].into_iter().collect()))?;
+        self.record(findings)
+    }
+
+    fn record(&mut self, Findings { outcome, void, evidence, unfinished, .. }: Findings) -> Result<()> {
+        let (holdings, bundle) = (self.holdings.clone(), outcome.bundle);
+        if !unfinished.is_empty() {
+            self.unfinished.entry(bundle).or_default().unite(&unfinished);
+        }
         // Evidence goes first, because once the outcome is in, nothing would look for it again.
         evidence.iter().try_for_each(|evidence| self.accuse(evidence))?;
-        if !outcome.is_empty() {
-            self.commit(&[Entry::Outcome(Cow::Owned(outcome))])?;
-        }
+        let outcome = (!outcome.is_empty()).then_some(Entry::Outcome(Cow::Owned(outcome)));
+        self.commit(&Vec::from_iter(outcome.into_iter().chain(void.into_iter().map(Entry::Void))))?;
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
             if holdings.index.tally(bundle, |tally| tally.open().next().is_none())? {
                 self.indexer.docket.close(bundle);
                 self.indexer.doubts.clear(bundle);
             }
         }
-        Ok(resend)
+        Ok(())
     }
 
     /// The validators whose last stamp is on a bundle that came after this one.
@@ -130,34 +152,5 @@ impl Writer {
             }
         }
         Ok(passed_by)
-    }
-
-    /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
-    ///
-    /// It waits for any bundle on which the receipt has more than β votes that were not skipped. Only such
-    /// a bundle could later reach a quorum alone and announce the payment again, and an honest validator's log is about
-    /// to bring it.
-    pub fn import(&mut self, receipt: &Receipt) -> Result<bool> {
-        let holdings = self.holdings.clone();
-        let (quorum, dossier) =
-            (holdings.network.quorum(), Inquiry::new(&holdings).dossier_of(*receipt.payment())?);
-        if dossier.is_confirmed(quorum) {
-            return Ok(true);
-        }
-        // Whoever holds a receipt can divide one bundle's votes among any number of parts.
-        let mut to_come: BTreeMap<BundleRoot, usize> = BTreeMap::new();
-        for part in &receipt.0.parts {
-            let root = part.place.bundle(&dossier.id).expect("the receipt was verified");
-            let votes = part.votes.iter().filter(|vote| !holdings.summary.read().has_skipped(vote));
-            *to_come.entry(root).or_default() += votes.count();
-        }
-        for (root, votes) in to_come {
-            if votes > quorum.byzantine() && holdings.index.bundle(&root)?.is_none() {
-                return Ok(false);
-            }
-        }
-        let address = self.appender.end();
-        self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-        self.examine(Due::whole(address, Duration::ZERO)).map(|_| true)
     }
 }

@@ -9,15 +9,17 @@ mod doubts;
 mod examination;
 mod examine;
 mod holes;
+mod receipts;
 mod recover;
 mod resend;
 mod salvage;
+mod searches;
 #[cfg(test)]
 mod tests;
 mod thread;
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -32,9 +34,10 @@ pub(crate) use thread::Input;
 use self::doubts::Doubts;
 use self::holes::Holes;
 use self::resend::Resending;
+use self::searches::Searches;
 use crate::address::{Address, Bitmap};
 use crate::background;
-use crate::disk::{Appender, Checkpoint, Entry, Outcome};
+use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
 use crate::holdings::Holdings;
@@ -50,6 +53,9 @@ pub(crate) struct Writer {
     indexer: Indexer,
     resending: Resending,
     holes: Holes,
+    pub searches: Arc<Searches>,
+    /// The payments that an examination had no time for.
+    unfinished: BTreeMap<Address, Bitmap>,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
@@ -95,6 +101,7 @@ impl Writer {
                 self.accuse(evidence)?;
             }
         }
+        self.compare_awaited()?;
         self.announce_quorums(now)
     }
 
@@ -173,6 +180,28 @@ impl Indexer {
                 self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
             }
             Entry::Evidence(evidence) => self.holdings.summary.write().add_evidence(address, evidence),
+            Entry::Void(report) => {
+                let parcel = self.holdings.parcel(report.copy.address())?;
+                let payment =
+                    parcel.payments().get(report.copy.index()).ok_or(Error::DamagedJournal(address.0))?;
+                self.holdings.index.add_void(
+                    address,
+                    report,
+                    &payment.id(&self.holdings.network),
+                    &payment.terms,
+                )?;
+                self.holdings.summary.write().dead += u64::from(report.is_first);
+                self.touched.insert(report.copy.address());
+            }
+            Entry::Awaited(votes) => {
+                self.holdings.index.add_awaited(address, votes);
+                let logs = &mut self.holdings.summary.write().validators;
+                for (_, vote) in votes {
+                    let log =
+                        logs.get_mut(vote.validator.as_usize()).ok_or(Error::DamagedJournal(address.0))?;
+                    log.awaited = log.awaited.max(Some(vote.sequence));
+                }
+            }
         }
         self.holdings.summary.write().end = end;
         self.holdings.ring(&paid);
@@ -182,14 +211,21 @@ impl Indexer {
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) {
         let (index, tally) =
             (&self.holdings.index, Tally::new(bundle.ids().len(), self.holdings.network.quorum()));
-        index.add_payments(address, bundle.payments(), bundle.ids(), tally);
+        index.add_payments(address, bundle.payments(), tally);
         index.add_root(&bundle.root(), address);
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.holdings.recent.write().push(address, bundle);
     }
 
     fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
-        self.touched.extend(self.holdings.index.add_records(records)?);
+        for stamped in self.holdings.index.add_records(records)? {
+            self.touched.insert(stamped.bundle);
+            if let Some(last) = stamped.voted.iter().chain(stamped.unvoted.iter()).max() {
+                let parcel = self.holdings.parcel(stamped.bundle)?;
+                parcel.payments().get(last).ok_or(Error::DamagedIndex)?;
+                self.holdings.index.add_ids(&stamped, |index| parcel.id(index, &self.holdings.network));
+            }
+        }
         let mut summary = self.holdings.summary.write();
         for (_, Record { seal, .. }) in records {
             assert!(summary.lacks(seal), "the follower never goes back in a log");
@@ -206,7 +242,10 @@ impl Indexer {
             tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
         }
         let id = receipt.payment().id(&self.holdings.network);
-        self.holdings.index.add_payments(source, &[*receipt.payment()], &[id], tally);
+        self.holdings.index.add_payments(source, &[*receipt.payment()], tally);
+        let stamped =
+            Stamped { bundle: source, voted: [0].into_iter().collect(), unvoted: Bitmap::default() };
+        self.holdings.index.add_ids(&stamped, |_| id);
         self.docket.handle_stamp(source, Duration::ZERO);
     }
 

@@ -61,7 +61,8 @@ impl Writer {
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: holdings.network.id(), run: rand::random() };
         let resending = Resending::new(holdings.network.quorum());
-        let mut writer = Self { holdings, appender, indexer, resending, holes: Default::default() };
+        let (holes, searches, unfinished) = Default::default();
+        let mut writer = Self { holdings, appender, indexer, resending, holes, searches, unfinished };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

@@ -110,6 +110,11 @@ impl Writer {
             }
             Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt).map(drop),
             Entry::Evidence(evidence) => self.accuse(evidence),
+            Entry::Awaited(votes)
+                if votes.iter().all(|(bundle, vote)| vote.verify(network, bundle).is_ok()) =>
+            {
+                self.compare_or_keep(votes.clone())
+            }
             _ => Ok(()),
         }
     }

@@ -1,6 +1,6 @@
 //! The writer's thread, and how it shares its time between new records and the docket.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::Receipt;
@@ -8,13 +8,18 @@ use tallyline_reader::Followed;
 use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
 
+use super::searches::Found;
 use super::{Resend, Writer};
+use crate::background;
 use crate::error::Result;
 use crate::vitals::Vitals;
 
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// How long examining goes on before new records are looked at again.
 const SLICE: Duration = Duration::from_millis(5);
+
+/// Results of long searches that wait for the writer.
+const QUEUED_RESULTS: usize = 256;
 
 /// Work for the writer.
 pub(crate) enum Input {
@@ -32,6 +37,34 @@ impl Writer {
         vitals: &Vitals,
         shutdown: &Shutdown,
     ) -> Result<()> {
+        let (holdings, searches, stop) = (self.holdings.clone(), self.searches.clone(), shutdown.child());
+        let (results, found) = sync_channel(QUEUED_RESULTS);
+        let search = || {
+            background::give_way();
+            while !stop.is_triggered() {
+                match searches.run_next(&holdings).transpose() {
+                    Some(result) => _ = results.send(result),
+                    None => std::thread::sleep(IDLE_TICK),
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
+            let worked = self.work(inputs, found, resends, vitals, shutdown);
+            stop.trigger();
+            worked
+        })?;
+        self.close()
+    }
+
+    fn work(
+        &mut self,
+        inputs: &Receiver<Input>,
+        found: Receiver<Result<Found>>,
+        resends: &mpsc::Sender<Resend>,
+        vitals: &Vitals,
+        shutdown: &Shutdown,
+    ) -> Result<()> {
         let (started, mut rest_until) = (Instant::now(), Instant::now());
         while !shutdown.is_triggered() {
             match inputs.recv_timeout(IDLE_TICK) {
@@ -43,18 +76,22 @@ impl Writer {
             // Examining gets at most half the time, so that no flood of stuck payments holds up the others.
             let began = Instant::now();
             if began >= rest_until || self.indexer.docket.is_full() {
-                while (began.elapsed() < SLICE || self.indexer.docket.is_full())
-                    && self.examine_next(started.elapsed(), resends)?
-                {
+                while began.elapsed() < SLICE || self.indexer.docket.is_full() {
+                    let had_result =
+                        found.try_recv().ok().map(|found| self.handle_found(found?)).transpose()?;
+                    if !self.examine_next(started.elapsed(), resends)? && had_result.is_none() {
+                        break;
+                    }
                     vitals.examinations.inc();
                 }
                 rest_until = Instant::now() + began.elapsed();
             }
             vitals.open_bundles.set(self.indexer.docket.len() as i64);
+            vitals.long_searches.set(self.searches.len() as i64);
             vitals.bundles_in_doubt.set(self.indexer.doubts.len() as i64);
             vitals.docket_lag_ms.set(self.indexer.docket.lag(started.elapsed()).as_millis() as i64);
             self.checkpoint_if_due()?;
         }
-        self.close()
+        Ok(())
     }
 }

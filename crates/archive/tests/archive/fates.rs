@@ -1,11 +1,14 @@
 //! Each way in which a payment's fate is decided.
 
 use tallyline_protocol::wire::encode;
-use tallyline_protocol::{Endorsement, Offset, Payment, ProofFile, Receipt, Signature, Terms, Verdict};
+use tallyline_protocol::{
+    Endorsement, Offset, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
+};
 use tallyline_service::api::archive::{
     Accusation, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
 use tallyline_service::api::text::Base64;
+use tallyline_store::{Disk, Mark, RealDisk};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -93,8 +96,9 @@ async fn a_payment_dies_when_its_rivals_gain_votes_even_after_a_restart() {
     assert_eq!((rig.state(&payment).await, rig.state(&cancel).await), (State::Dead, State::Confirmed));
     assert_eq!(rig.state(&rig.payment(0, 1, 5010, 1)).await, State::Pending, "it only touches a dead one");
     let mut bank = Bank::default();
-    rig.follow_feed(&mut bank, |bank| bank.dead.len() == 51).await;
-    assert!(bank.dead.contains(&rig.id(&payment)));
+    rig.follow_feed(&mut bank, |bank| bank.void.iter().filter(|&&id| id != rig.id(&cancel)).count() == 51)
+        .await;
+    assert!(bank.void.contains(&rig.id(&payment)));
     assert_eq!(bank.cancels, [rig.id(&cancel)]);
 
     let unseen = rig.payment(0, 4, 100, 1);
@@ -189,4 +193,86 @@ async fn a_payment_below_too_many_floors_is_contested_and_never_dead() {
     assert_eq!(rig.state(&below).await, State::Pending, "two of the three voted for it first");
     rig.stamp(&[later], 3..6, &[]);
     assert_eq!((rig.state(&below).await, rig.state(&at_the_floor).await), (State::Contested, State::Pending));
+}
+
+/// A receipt with the logged votes of 0 to 3, and one that validator 5 signed for this place in its log.
+fn receipt_with_a_lie(rig: &Rig, payment: Payment, sequence: u64, timestamp: Timestamp) -> Proof {
+    let (bundle, sample) = (rig.stamp(&[payment], 0..4, &[]), &rig.committee.sample);
+    let logged = (0..4).map(|it| rig.committee.logs[it].state.lock().last.as_ref().unwrap().vote(0));
+    let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+    let votes = logged.chain([sample.vote(5, sequence, timestamp, &stamp)]).collect();
+    let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
+    Proof { proof: Base64(ProofFile::Receipt(receipt).encode(rig.network())) }
+}
+
+#[tokio::test]
+async fn a_vote_that_its_log_does_not_bear_out_ends_as_evidence_though_the_log_comes_later() {
+    let far = Timestamp(u64::MAX / 2);
+    for (sequence, timestamp, kind) in [
+        (0, None, "unlogged_vote"),
+        (0, Some(far), "fork"),
+        (2, Some(far), "fork"),
+        (1 << 40, None, "time_reversed"),
+    ] {
+        let rig = Rig::silent().await;
+        let (archive, liar) = (rig.spawn(0), &rig.committee.logs[5].state);
+        eventually("the archive answers", async || rig.request("/v1/status").send().await.ok()).await;
+        rig.committee.seal(5, Vec::new());
+        let timestamp = timestamp.unwrap_or(liar.lock().last.as_ref().unwrap().seal.header.timestamp);
+        let receipt = receipt_with_a_lie(&rig, rig.payment(0, 1, 0, 70), sequence, timestamp);
+        rig.start_heartbeats(0..5);
+        rig.catch_up(0).await;
+        rig.post::<PaymentStatus>("/v1/receipts", &receipt).await.unwrap();
+        drop(archive);
+        rig.start_heartbeats(5..6);
+        let _archive = rig.start(0).await;
+        assert_eq!(accusations(&rig, 1).await, [(5, kind.to_owned())]);
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_is_on_disk_before_it_is_acknowledged() {
+    let rig = Rig::new().await;
+    let mut archive = rig.start(0).await;
+    for offset in 0..5 {
+        let payment = rig.payment(0, 1, offset, 1);
+        let bundle = rig.stamp(&[payment], 0..4, &[]);
+        let receipt = Receipt(rig.committee.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]));
+        let proof = Base64(ProofFile::Receipt(receipt).encode(rig.network()));
+        rig.catch_up(0).await;
+        rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
+        drop(archive);
+        // The power goes too: all that no sync had covered is lost.
+        let disk = RealDisk::open(rig.data(0).join("journal")).unwrap();
+        let synced = Mark::recover(&disk, &disk.list().unwrap(), "synced").unwrap().value;
+        disk.open("0000000000000000.journal").unwrap().truncate(synced).unwrap();
+        drop(disk);
+        archive = rig.start(0).await;
+        assert_eq!(rig.state(&payment).await, State::Confirmed);
+    }
+}
+
+#[tokio::test]
+async fn a_floor_counts_however_many_later_payments_carry_one() {
+    let rig = Rig::new().await;
+    let (sample, _archive) = (&rig.committee.sample, rig.start(0).await);
+    let later = |offset| {
+        Terms { floor: Offset(10), ..sample.terms(0, 1, offset, 1) }.sign(rig.network(), &sample.wallet(0))
+    };
+    rig.stamp(&[rig.payment(0, 1, 0, 10)], 0..2, &[]);
+    rig.stamp(&[later(10)], 2..4, &[]);
+    rig.stamp(&(11..40).map(later).collect::<Vec<_>>(), [0], &[]);
+    assert_eq!(rig.state(&rig.payment(0, 1, 0, 10)).await, State::Contested);
+}
+
+#[tokio::test]
+async fn a_payment_dies_and_reaches_its_bank_though_thousands_of_weak_rivals_hide_the_strong_one() {
+    let rig = Rig::new().await;
+    let (payment, _archive) = (rig.payment(0, 1, 0, 6000), rig.start(0).await);
+    let weak: Vec<_> = (0..5000).map(|offset| rig.payment(0, 2, offset, 1)).collect();
+    weak.chunks(1000).for_each(|weak| _ = rig.stamp(weak, [4], &[]));
+    rig.stamp(&[payment], [5], &[]);
+    rig.stamp(&[rig.payment(0, 2, 5999, 1)], 0..2, &[]);
+    assert_eq!(rig.state(&payment).await, State::Dead);
+    rig.follow_feed(&mut Bank::default(), |bank| bank.void == [rig.id(&payment)].into()).await;
 }

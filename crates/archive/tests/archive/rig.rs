@@ -2,6 +2,7 @@
 //!
 //! With six, β is 1, a quorum is 5, and 3 votes for rivals kill.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -39,9 +40,11 @@ pub struct Rig {
 pub struct Bank {
     pub index: u16,
     pub cursor: String,
+    pub exceptions_cursor: String,
     pub confirmed: Vec<PaymentId>,
     pub cancels: Vec<PaymentId>,
-    pub dead: Vec<PaymentId>,
+    /// Dead payments, and cancels that had votes and no quorum.
+    pub void: BTreeSet<PaymentId>,
 }
 
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
@@ -178,19 +181,22 @@ impl Rig {
         status.state
     }
 
-    /// Takes one page, if the archive gives one.
+    /// Takes one page of each feed, if the archive gives them.
     pub async fn poll_feed(&self, bank: &mut Bank) -> Option<bool> {
-        let request =
-            self.request(&format!("/v1/banks/{}/feed?wait_ms=0&cursor={}", bank.index, bank.cursor));
-        let page: FeedPage = request.send().await.ok()?.error_for_status().ok()?.json().await.ok()?;
-        let feed = page.verify(self.network()).unwrap();
-        assert!(feed.confirmed.iter().all(|(_, payment)| payment.terms.payee.bank.0 == bank.index));
-        assert!(feed.dead.iter().all(|proof| proof.payment.terms.payer.bank.0 == bank.index));
-        bank.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
-        bank.cancels.extend(feed.cancels.iter().map(|receipt| self.id(receipt.payment())));
-        bank.dead.extend(feed.dead.iter().map(|proof| self.id(&proof.payment)));
-        bank.cursor = page.cursor;
-        Some(page.more)
+        let mut more = false;
+        for (name, cursor) in [("feed", &mut bank.cursor), ("exceptions", &mut bank.exceptions_cursor)] {
+            let request = self.request(&format!("/v1/banks/{}/{name}?wait_ms=0&cursor={cursor}", bank.index));
+            let page: FeedPage = request.send().await.ok()?.error_for_status().ok()?.json().await.ok()?;
+            let feed = page.verify(self.network()).unwrap();
+            assert!(feed.confirmed.iter().all(|(_, payment)| payment.terms.payee.bank.0 == bank.index));
+            assert!(feed.void.iter().all(|void| void.payer.bank.0 == bank.index && name == "exceptions"));
+            bank.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
+            let cancels = feed.confirmed.iter().filter(|(_, payment)| payment.terms.is_self_payment());
+            bank.cancels.extend(cancels.map(|(confirmation, _)| confirmation.id()));
+            bank.void.extend(feed.void.iter().map(|void| void.id));
+            (*cursor, more) = (page.cursor, more || page.more);
+        }
+        Some(more)
     }
 
     /// Reads on until `done` and the feed's end.

@@ -139,11 +139,11 @@ impl World {
 
     /// The bank acts on proofs alone.
     fn serve(&mut self, account: usize, share: f64) {
-        let (network, mut proof) = (self.transcript.network().clone(), RefundProof { payments: Vec::new() });
+        let (network, mut shown) = (self.transcript.network().clone(), Vec::new());
         for attempt in 0..self.attempts.len() {
             let Attempt { payer, payee, credited, .. } = self.attempts[attempt];
             if payer == account && self.random.random_bool(share) {
-                proof.payments.extend(self.shown(attempt, share));
+                shown.extend(self.shown(attempt, share));
             } else if payer != account
                 && payee == account
                 && !credited
@@ -154,7 +154,7 @@ impl World {
                 self.attempts[attempt].credited = true;
             }
         }
-        if let Ok(refund) = proof.verify(&network) {
+        if let Ok(refund) = RefundProof::new(&network, shown).verify(&network) {
             refund.points().ranges().iter().for_each(|&range| self.books[account].refunded.insert(range));
         }
     }

@@ -29,8 +29,8 @@ const ENTRIES_KEY: &[u8] = b"orders";
 pub struct Position<'a> {
     /// How many of the journal's entries they show.
     pub entries: u64,
-    /// An archive's link key, and the cursor from which its feed resumes.
-    pub feed: Option<(&'a PublicKey, &'a str)>,
+    /// The name of a feed, and the cursor from which it resumes.
+    pub feed: Option<(&'a str, &'a str)>,
 }
 
 pub struct Database(Tables);
@@ -46,8 +46,8 @@ impl Database {
     }
 
     /// Where an archive's feed resumes.
-    pub fn cursor(&self, archive: &PublicKey) -> Result<Option<String>, Error> {
-        self.read(POSITIONS, &archive.0)
+    pub fn cursor(&self, feed: &str) -> Result<Option<String>, Error> {
+        self.read(POSITIONS, feed.as_bytes())
     }
 
     /// Writes all of this or, in a crash, none. A sum is durable before anyone can read it.
@@ -69,8 +69,8 @@ impl Database {
             }
         }
         batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
-        if let Some((archive, cursor)) = position.feed {
-            batch.insert(POSITIONS, archive.0, wire::encode(cursor));
+        if let Some((feed, cursor)) = position.feed {
+            batch.insert(POSITIONS, feed.as_bytes(), wire::encode(cursor));
         }
         Ok(self.0.write(&batch)?)
     }

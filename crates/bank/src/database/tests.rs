@@ -8,7 +8,7 @@ use crate::Error;
 use crate::ledger::{Books, Changes, Credit, Posting, Totals};
 
 const ACCOUNT: PublicKey = PublicKey([1; 32]);
-const ARCHIVE: PublicKey = PublicKey([2; 32]);
+const FEED: &str = "feed";
 const CREDITS: u8 = 4;
 
 fn credit(number: u8) -> Credit {
@@ -19,7 +19,7 @@ fn credit(number: u8) -> Credit {
 fn read(books: &Database) -> Result<(u128, usize, Option<String>), Error> {
     let named: Vec<_> = (1..=CREDITS).map(|it| books.posting(&credit(it))).collect::<Result<_, _>>()?;
     let named = named.into_iter().flatten().count();
-    Ok((books.totals(&ACCOUNT)?.received, named, books.cursor(&ARCHIVE)?))
+    Ok((books.totals(&ACCOUNT)?.received, named, books.cursor(FEED)?))
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn damaged_books_are_refused_or_show_every_credit_once() {
         let mut changes = Changes::default();
         changes.credits.insert(credit(number), (ACCOUNT, Posting::Credited));
         changes.totals.insert(ACCOUNT, Totals { received: number.into(), ..Totals::default() });
-        books.write(&changes, Position { entries: 0, feed: Some((&ARCHIVE, &number.to_string())) }).unwrap();
+        books.write(&changes, Position { entries: 0, feed: Some((FEED, &number.to_string())) }).unwrap();
     }
     let truth = read(&books).unwrap();
     drop(books);

@@ -18,8 +18,10 @@ pub enum Progress {
     Ended(Reach),
     /// The archive is catching up or busy, and may yet have more than the others.
     Refused,
-    /// The archive is down, or has sent what proves nothing.
+    /// The archive is down, or has sent no page.
     Failed,
+    /// Some of the page proves nothing. The rest has been taken, and the next page is at this cursor.
+    Flawed { next: String, more: bool },
 }
 
 /// The stretch of time that a feed has covered, by its archive's word.
@@ -47,13 +49,19 @@ impl Bookmark {
 
     /// A page has been verified and saved.
     pub fn handle_page(&mut self, page: &FeedPage) -> Progress {
-        let before = self.cursor.replace(page.cursor.clone());
-        self.has_ended |= !page.more;
-        match page.more {
-            true if before == self.cursor => Progress::Stalled,
-            true => Progress::More,
-            false => Progress::Ended(Reach { horizon: page.horizon, caught_up_to: page.caught_up_to }),
+        let progress = self.skip_to(page.cursor.clone(), page.more);
+        if page.more {
+            progress
+        } else {
+            Progress::Ended(Reach { horizon: page.horizon, caught_up_to: page.caught_up_to })
         }
+    }
+
+    /// Moves past a page with a flaw.
+    pub fn skip_to(&mut self, cursor: String, more: bool) -> Progress {
+        let has_moved = self.cursor.replace(cursor) != self.cursor;
+        self.has_ended |= !more;
+        if more && has_moved { Progress::More } else { Progress::Stalled }
     }
 
     /// No page came.

@@ -57,11 +57,11 @@ impl CatchUp {
 
     pub fn is_done(&self, now: Instant) -> bool {
         let all_down_for =
-            |spell| self.awaited.values().all(|down| down.is_some_and(|since| now >= since + spell));
+            |time| self.awaited.values().all(|down| down.is_some_and(|since| now >= since + time));
         match (self.first_whole_end, self.first_end) {
             (Some(ended), _) => all_down_for(Duration::ZERO) || now >= ended + PATIENCE,
             (None, Some(ended)) => all_down_for(PATIENCE) || now >= ended + PATIENCE_FOR_HISTORY,
-            (None, None) => false,
+            (None, None) => self.awaited.is_empty(),
         }
     }
 

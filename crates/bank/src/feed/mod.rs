@@ -1,10 +1,14 @@
-//! Following this bank's feed at one archive.
+//! Following this bank's feeds at the archives.
 //!
-//! The bank follows every archive, each from its own cursor, and verifies every page. So a liar can add
-//! nothing, and what it leaves out comes from another. [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
+//! The bank follows both feeds of every archive, each from its own cursor, and verifies every item. So a liar can add
+//! nothing, and what it leaves out comes from another. An item that proves nothing holds up no other: the saved cursor
+//! stays before it until the archive serves it right, and a second cursor reads on meanwhile.
+//!
+//! [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
 
 mod bookmark;
 mod catch_up;
+mod health;
 #[cfg(test)]
 mod tests;
 
@@ -12,23 +16,23 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bookmark::{Bookmark, Progress};
-use catch_up::CatchUp;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::Gauge;
 use tallyline_link::Backoff;
-use tallyline_protocol::{PublicKey, ServiceInfo, Timestamp};
+use tallyline_protocol::{ServiceInfo, Timestamp};
+use tallyline_service::Monitor;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::{CallError, call};
-use tallyline_service::{Clock, Monitor, SystemClock};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use self::bookmark::{Bookmark, Progress};
+use self::health::{Health, Kind};
 use crate::Error;
 use crate::bank::Bank;
 
-const PATIENCE: Duration = Duration::from_secs(20);
+/// Enough for the largest page on a slow line.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -36,112 +40,146 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Follower {
     bank: Arc<Bank>,
     http: reqwest::Client,
-    monitor: Monitor,
-    catch_up: Arc<Mutex<CatchUp>>,
+    health: Arc<Mutex<Health>>,
     credited: Counter,
     bad_pages: Counter,
-    caught_up_to: Gauge,
-    horizon: Gauge,
+}
+
+/// One feed of one archive.
+struct Subscription {
+    follower: Follower,
+    archive: ServiceInfo,
+    kind: Kind,
 }
 
 impl Follower {
     pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
-        let archives = bank.network.file().archives.iter().map(|archive| archive.link_key);
         Self {
-            catch_up: Arc::new(Mutex::new(CatchUp::new(archives))),
             credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
-            bad_pages: monitor.counter("bank_bad_pages", "Pages of an archive's feed that did not verify"),
-            caught_up_to: monitor
-                .gauge("bank_caught_up_to_seconds", "The time up to which a feed has been taken"),
-            horizon: monitor
-                .gauge("bank_horizon_seconds", "The time up to which credits may be missing, or 0"),
+            bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
+            health: Arc::new(Mutex::new(Health::new(&bank.network, monitor, Instant::now()))),
             bank,
             http,
-            monitor,
         }
     }
 
-    /// Follows `archive` until the bank's own disk fails.
-    pub async fn run(self, archive: ServiceInfo) -> Result<Infallible, Error> {
-        let mut bookmark = Bookmark::new(self.bank.cursor(&archive.link_key)?);
-        let mut backoff = Backoff::new();
-        loop {
-            let progress = self.turn(&archive, &mut bookmark).await?;
-            self.note(&archive.link_key, &progress);
-            match progress {
-                Progress::More => backoff.reset(),
-                Progress::Stalled | Progress::Ended(_) => {
-                    backoff.reset();
-                    sleep(PAUSE).await;
-                }
-                Progress::Refused | Progress::Failed => backoff.wait().await,
+    /// Each task goes on until the bank's own disk fails.
+    pub fn start(&self, tasks: &mut JoinSet<Result<Infallible, Error>>) {
+        for archive in &self.bank.network.file().archives {
+            for kind in [Kind::Credits, Kind::Exceptions] {
+                tasks.spawn(Subscription { follower: self.clone(), archive: archive.clone(), kind }.run());
             }
         }
-    }
-
-    /// Asks for one page, and takes it.
-    async fn turn(&self, archive: &ServiceInfo, bookmark: &mut Bookmark) -> Result<Progress, Error> {
-        let page = match self.fetch(archive, bookmark.query()).await {
-            Ok(page) => page,
-            Err(error) => {
-                tracing::debug!(archive = archive.name, %error, "cannot follow an archive");
-                return Ok(bookmark.handle_error(&error));
+        let health = self.health.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(PAUSE).await;
+                health.lock().report(Instant::now());
             }
-        };
-        let Some(page) = self.take(archive, page).await? else { return Ok(Progress::Failed) };
-        if !page.more {
-            let seconds = (page.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
-            self.caught_up_to.set(self.caught_up_to.get().max(seconds));
-        }
-        Ok(bookmark.handle_page(&page))
+        });
     }
 
     /// The time at or below which payments may be missing from the books, if no archive has shown a whole history.
     pub fn horizon(&self) -> Option<Timestamp> {
-        self.catch_up.lock().horizon()
+        self.health.lock().horizon()
     }
 
-    fn note(&self, archive: &PublicKey, progress: &Progress) {
-        let mut catch_up = self.catch_up.lock();
-        let (before, now) = (catch_up.horizon(), Instant::now());
-        match *progress {
-            Progress::Ended(reach) => catch_up.handle_end(archive, reach, now),
-            Progress::Failed => catch_up.handle_failure(archive, now),
-            Progress::More | Progress::Stalled | Progress::Refused => catch_up.handle_answer(archive),
-        }
-        let horizon = catch_up.horizon();
-        self.horizon.set(horizon.map_or(0, |horizon| horizon.0.div_ceil(1_000_000) as i64));
-        if let (None, Some(horizon)) = (before, horizon) {
-            tracing::warn!(%horizon, "no archive has shown a whole history yet, so credits may be missing");
-        }
-        if catch_up.is_done(now) {
-            self.monitor.set_ready();
-        } else if horizon.is_some() && self.monitor.readiness().is_err() {
-            self.monitor.set_not_ready("an archive has lost history, so it is waiting for another's feed");
+    /// Fails, with the reason, until the bank has caught up for the first time since it started.
+    pub fn check_caught_up(&self) -> Result<(), &'static str> {
+        self.health.lock().check_caught_up()
+    }
+}
+
+impl Subscription {
+    async fn run(self) -> Result<Infallible, Error> {
+        let mut saved = Bookmark::new(self.follower.bank.cursor(&self.name())?);
+        loop {
+            let flaw =
+                |progress| if let Progress::Flawed { next, .. } = progress { Some(next) } else { None };
+            let next = self.follow(&mut saved, flaw).await?;
+            tokio::select! {
+                caught_up = self.follow(&mut saved, |it| matches!(it, Progress::Ended(_)).then_some(())) => caught_up?,
+                Err(error) = self.read_on(Bookmark::new(Some(next))) => return Err(error),
+            }
         }
     }
 
-    async fn fetch(&self, archive: &ServiceInfo, query: FeedQuery) -> Result<FeedPage, CallError> {
-        let request = self.http.get(format!("{}/v1/banks/{}/feed", archive.http, self.bank.index));
-        let page: FeedPage = call(request.query(&query), PATIENCE).await?;
+    /// Moves the saved cursor past each whole page, until `stop` says otherwise.
+    async fn follow<T>(
+        &self,
+        saved: &mut Bookmark,
+        stop: impl Fn(Progress) -> Option<T>,
+    ) -> Result<T, Error> {
+        let mut backoff = Backoff::new();
+        loop {
+            let progress = self.turn(saved, true).await?;
+            self.follower.health.lock().handle_progress(&self.archive, self.kind, &progress, Instant::now());
+            pause(&progress, &mut backoff).await;
+            if let Some(reason) = stop(progress) {
+                return Ok(reason);
+            }
+        }
+    }
+
+    /// Takes what lies beyond a flawed page, and saves no cursor.
+    async fn read_on(&self, mut ahead: Bookmark) -> Result<Infallible, Error> {
+        let mut backoff = Backoff::new();
+        loop {
+            let progress = match self.turn(&mut ahead, false).await? {
+                Progress::Flawed { next, more } => ahead.skip_to(next, more),
+                progress => progress,
+            };
+            pause(&progress, &mut backoff).await;
+        }
+    }
+
+    /// Asks for one page, and takes it.
+    async fn turn(&self, bookmark: &mut Bookmark, saves_cursor: bool) -> Result<Progress, Error> {
+        let page = match self.fetch(bookmark.query()).await {
+            Ok(page) => page,
+            Err(error) => {
+                tracing::debug!(archive = self.archive.name, %error, "cannot follow an archive");
+                return Ok(bookmark.handle_error(&error));
+            }
+        };
+        let (Follower { bank, credited, .. }, name) = (self.follower.clone(), self.name());
+        let take = move || {
+            let (feed, errors) = page.verify_each(&bank.network);
+            let resume = (saves_cursor && errors.is_empty()).then_some((&*name, &*page.cursor));
+            credited.inc_by(bank.take_feed(&feed, resume)? as u64);
+            Ok::<_, Error>((page, errors.first().copied()))
+        };
+        match spawn_blocking(take).await.map_err(std::io::Error::other)?? {
+            (page, None) => Ok(bookmark.handle_page(&page)),
+            (FeedPage { cursor, more, .. }, Some(error)) => {
+                tracing::warn!(archive = self.archive.name, %error, "an item of an archive's feed does not verify");
+                self.follower.bad_pages.inc();
+                Ok(Progress::Flawed { next: cursor, more })
+            }
+        }
+    }
+
+    async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {
+        let url =
+            format!("{}/v1/banks/{}/{}", self.archive.http, self.follower.bank.index, self.kind.route());
+        let page: FeedPage = call(self.follower.http.get(url).query(&query), REQUEST_TIMEOUT).await?;
         let too_long = || CallError::Malformed("its cursor is too long".to_owned());
         (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)
     }
 
-    /// Verifies and saves a page, and gives it back unless it proves nothing.
-    async fn take(&self, archive: &ServiceInfo, page: FeedPage) -> Result<Option<FeedPage>, Error> {
-        let (this, archive) = (self.clone(), archive.clone());
-        let take = move || match page.verify(&this.bank.network) {
-            Ok(feed) => {
-                this.credited.inc_by(this.bank.take_feed(&archive.link_key, &feed, &page.cursor)? as u64);
-                Ok(Some(page))
-            }
-            Err(error) => {
-                tracing::warn!(archive = archive.name, %error, "an archive's feed does not verify");
-                this.bad_pages.inc();
-                Ok(None)
-            }
-        };
-        spawn_blocking(take).await.map_err(std::io::Error::other)?
+    /// Under which the cursor is saved.
+    fn name(&self) -> String {
+        format!("{}/{}", self.archive.link_key, self.kind.route())
+    }
+}
+
+async fn pause(progress: &Progress, backoff: &mut Backoff) {
+    match progress {
+        Progress::More => backoff.reset(),
+        Progress::Stalled | Progress::Ended(_) => {
+            backoff.reset();
+            sleep(PAUSE).await;
+        }
+        Progress::Refused | Progress::Failed | Progress::Flawed { .. } => backoff.wait().await,
     }
 }

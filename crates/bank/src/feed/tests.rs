@@ -19,6 +19,7 @@ fn page(cursor: &str, more: bool) -> FeedPage {
         horizon: None,
         extract,
         proofs,
+        void: Vec::new(),
     }
 }
 

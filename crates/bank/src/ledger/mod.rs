@@ -14,7 +14,7 @@ use std::collections::btree_map::Entry;
 pub use books::{Books, Changes, Credit};
 pub use dispute::Dispute;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Endorsement, Network, PublicKey, Range, Stamped};
+use tallyline_protocol::{Amount, BankIndex, Network, PublicKey, Range, Stamped, ValidatorSet, Void};
 use tallyline_service::api::archive::Feed;
 pub use totals::{Posting, Totals};
 
@@ -32,7 +32,7 @@ pub enum Order {
 pub enum News {
     /// A payment from someone else to one of the bank's accounts is confirmed.
     Paid(Incoming),
-    /// Validators have stamped a cancel, or a rival of a dead payment.
+    /// Validators have stamped a cancel, or a dead payment.
     Stamped(Stamped),
 }
 
@@ -113,15 +113,19 @@ impl<'a, B: Books> Ledger<'a, B> {
                 ((terms.issued_at, confirmation.id()), terms.payer.bank, terms.payee.key);
             earns.then_some(News::Paid(Incoming { credit, from, to, amount: terms.amount }))
         });
-        let stamps = |endorsement: &Endorsement| {
-            let (terms, voters) =
-                (&endorsement.payment.terms, endorsement.votes().map(|vote| vote.validator));
-            (terms.payer.bank == bank).then(|| News::Stamped(Stamped::new(terms.id(network), terms, voters)))
+        let cancels = feed.confirmed.iter().filter(|(_, payment)| payment.terms.is_self_payment());
+        let cancels = cancels.map(|(confirmation, payment)| Void {
+            id: confirmation.id(),
+            payer: payment.terms.payer,
+            range: payment.terms.range(),
+            voters: ValidatorSet::all(network.quorum()),
+        });
+        let stamps = |Void { id, payer, range, voters }| {
+            let stamped = Stamped { id, payer, range, to_self: true, voters: voters.iter().collect() };
+            (payer.bank == bank).then_some(News::Stamped(stamped))
         };
-        let cancels = feed.cancels.iter().map(|receipt| &receipt.0);
-        let rivals = feed.dead.iter().flat_map(|proof| &proof.rivals);
         let mut fresh = Vec::new();
-        for news in paid.chain(cancels.chain(rivals).filter_map(stamps)) {
+        for news in paid.chain(cancels.chain(feed.void.iter().copied()).filter_map(stamps)) {
             fresh.extend(self.handle_news(&news)?.then_some(news));
         }
         Ok(fresh)

@@ -178,15 +178,16 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: b
 
 /// The votes in the proofs of every settled payment that claims some of the same money.
 async fn refund_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
-    let mut proof = RefundProof { payments: Vec::new() };
+    let mut payments = Vec::new();
     for held in
         wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
     {
         match wallet.fate(held.id).await? {
-            Fate::Paid(paid) => proof.payments.push(paid.receipt.0),
-            Fate::Dead(death) => proof.payments.extend(death.rivals),
+            Fate::Paid(paid) => payments.push(paid.receipt.0),
+            Fate::Dead(death) => payments.extend(death.rivals),
         }
     }
+    let proof = RefundProof::new(network, payments);
     proof.verify(network).context("nothing can be shown to be due back")?;
     Ok(ProofFile::Refund(proof))
 }

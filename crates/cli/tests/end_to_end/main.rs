@@ -10,6 +10,7 @@ mod configuration;
 mod crashes;
 mod devnet;
 mod disks;
+mod disputes;
 mod examples;
 mod following;
 mod forming;

@@ -143,6 +143,8 @@ pub fn deaths() -> Vec<Value> {
     vec![
         case("five votes for one rival", "dead", vec![rival(0, 500, 250, 0..5)]),
         case("a rival at each end", "dead", vec![rival(0, 0, 501, 0..3), rival(0, 749, 9, 2..5)]),
+        case("n votes", "dead", vec![rival(0, 0, 501, 0..5), rival(0, 749, 9, 0..6)]),
+        case("more than n votes", "too_many_votes", vec![rival(0, 0, 501, 0..6), rival(0, 749, 9, 0..6)]),
         case("four votes", "too_few_votes", vec![rival(0, 500, 250, 0..4)]),
         case("the same four twice", "too_few_votes", vec![rival(0, 0, 501, 0..4), rival(0, 749, 9, 0..4)]),
         case("the range before", "not_a_rival", vec![rival(0, 0, 500, 0..5)]),

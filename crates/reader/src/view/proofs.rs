@@ -25,9 +25,9 @@ struct Backing {
 }
 
 impl Death {
-    /// The payment with every vote that was held for its rivals. A bank needs them all to work out a refund.
+    /// The payment with one vote of each validator that stamped a rival.
     pub fn proof(&self) -> DeathProof {
-        DeathProof { payment: self.payment, rivals: self.rivals.iter().map(Backing::endorsement).collect() }
+        DeathProof::new(self.payment, self.rivals.iter().map(Backing::endorsement).collect())
     }
 }
 

@@ -54,6 +54,8 @@ export function verifyReceipt(network: Network, receipt: Endorsement): Confirmed
 }
 
 export function verifyDeath(network: Network, { payment, rivals }: Decoded<typeof DeathProof>): Dead {
+  const listed = rivals.flatMap((rival) => rival.parts).reduce((sum, part) => sum + part.votes.length, 0);
+  ensure(listed <= network.validators.length, "too_many_votes", "the proof has more votes than any needs");
   const id = verifyPayment(network, payment);
   const against = new Set<number>();
   for (const rival of rivals) {

@@ -16,20 +16,24 @@ use crate::query::Inquiry;
 use crate::writer::{Resend, Writer};
 
 /// Six validators, of which five confirm and one may lie.
-struct Stage {
-    sample: Sample,
-    writer: Writer,
+pub struct Stage {
+    pub sample: Sample,
+    pub writer: Writer,
     logs: Vec<Option<Record>>,
     now: Duration,
     _folder: tempfile::TempDir,
 }
 
 impl Stage {
-    fn new() -> Self {
-        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    pub fn new() -> Self {
+        Self::of(6)
+    }
+
+    pub fn of(validators: usize) -> Self {
+        let (sample, folder) = (Sample::new(1, validators), tempfile::tempdir().unwrap());
         let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
         let writer = Writer::open(network, disk, folder.path(), Tuning::default()).unwrap();
-        Self { sample, writer, logs: vec![None; 6], now: Duration::ZERO, _folder: folder }
+        Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, _folder: folder }
     }
 
     fn sign(&mut self, validator: u16, time: Timestamp, stamps: Vec<Stamp>) -> Followed {
@@ -38,10 +42,19 @@ impl Stage {
         Followed::Record(Arc::new(last.insert(record).clone().verify(&self.sample.network).unwrap()))
     }
 
-    fn stamp(&mut self, validators: impl IntoIterator<Item = u16>, payments: &[Payment]) {
+    pub fn stamp(&mut self, validators: impl IntoIterator<Item = u16>, payments: &[Payment]) {
+        self.stamp_but(validators, payments, 0..0);
+    }
+
+    pub fn stamp_but(
+        &mut self,
+        validators: impl IntoIterator<Item = u16>,
+        payments: &[Payment],
+        excluded: std::ops::Range<usize>,
+    ) {
         let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
         for validator in validators {
-            let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+            let stamp = Stamp { bundle: bundle.root(), exclusions: excluded.clone().collect() };
             let record = self.sign(validator, Sample::EPOCH + self.now, vec![stamp]);
             self.writer.take(&[Followed::Bundle(bundle.clone()), record], self.now).unwrap();
         }
@@ -54,7 +67,7 @@ impl Stage {
     }
 
     /// What the archive sends after a minute, in which every validator is heard from.
-    fn wait(&mut self) -> Vec<Resend> {
+    pub fn wait(&mut self) -> Vec<Resend> {
         self.now += Duration::from_secs(60);
         let heartbeats: Vec<_> =
             (0..6).map(|it| self.sign(it, Sample::EPOCH + self.now, Vec::new())).collect();
@@ -80,7 +93,7 @@ impl Stage {
         Inquiry::new(&self.writer.holdings).horizon
     }
 
-    fn confirmed(&self) -> u64 {
+    pub fn confirmed(&self) -> u64 {
         self.writer.holdings.summary.read().confirmed
     }
 }

@@ -1,6 +1,7 @@
 //! The writer against a plain count of votes, through power losses that tear the journal and checkpoints that stop
 //! half way.
 
+mod greedy;
 mod hedging;
 mod incomplete;
 mod salvage;
@@ -22,16 +23,16 @@ use tallyline_store::MemoryDisk;
 use super::Writer;
 use crate::config::Tuning;
 use crate::cursor::Cursor;
-use crate::drill::script::{VALIDATORS, examine, feed, script};
+use crate::drill::script::{VALIDATORS, examine, feed, script, void_votes};
 use crate::error::Error;
 use crate::query::Inquiry;
 
 /// A bank that keeps its cursor whatever happens to the archive.
 #[derive(Default)]
 struct Bank {
-    cursor: Cursor,
+    cursors: [Cursor; 2],
     confirmed: Vec<PaymentId>,
-    dead: Vec<PaymentId>,
+    void: BTreeSet<(PaymentId, ValidatorIndex)>,
 }
 
 fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
@@ -50,13 +51,14 @@ fn open_with_room(
 
 impl Bank {
     fn read(&mut self, writer: &Writer) {
-        let (page, _) = Inquiry::new(&writer.holdings).feed(BankIndex(0), self.cursor).unwrap();
-        let network = &writer.holdings.network;
-        let feed = page.verify(network).unwrap();
-        self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
-        self.dead.extend(feed.dead.iter().map(|proof| proof.payment.id(network)));
-        self.cursor = page.cursor.parse().unwrap();
-        assert!(!page.more);
+        for (cursor, read) in self.cursors.iter_mut().zip([Inquiry::feed, Inquiry::exceptions]) {
+            let (page, _) = read(&mut Inquiry::new(&writer.holdings), BankIndex(0), *cursor).unwrap();
+            let feed = page.verify(&writer.holdings.network).unwrap();
+            self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
+            self.void.extend(void_votes(&feed.void));
+            *cursor = page.cursor.parse().unwrap();
+            assert!(!page.more);
+        }
     }
 }
 
@@ -68,7 +70,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
             (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(), tempfile::tempdir().unwrap());
         let (script, mut bank, checkpoint) =
             (script(&sample, rng, 40), Bank::default(), folder.path().join("checkpoint"));
-        assert!(script.confirmed.len() > 5 && script.dead.len() > 5, "seed {seed} tests too little");
+        assert!(script.confirmed.len() > 5 && script.void.len() > 5, "seed {seed} tests too little");
         for _ in 0..6 {
             let mut writer = open(&sample, &disk, folder.path()).unwrap();
             let older = std::fs::read(&checkpoint).ok().filter(|_| rng.random());
@@ -84,13 +86,22 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
         examine(&mut writer, Duration::from_secs(3600), usize::MAX).unwrap();
         bank.read(&writer);
         assert_eq!(BTreeSet::from_iter(bank.confirmed), script.confirmed, "seed {seed}");
-        assert_eq!(BTreeSet::from_iter(bank.dead), script.dead, "seed {seed}");
+        assert_eq!(bank.void, script.void, "seed {seed}");
 
         let mut newcomer = Bank::default();
         newcomer.read(&writer);
-        let counts = (script.confirmed.len(), script.dead.len());
-        assert_eq!((newcomer.confirmed.len(), newcomer.dead.len()), counts, "seed {seed}");
-        assert_eq!(writer.holdings.summary.read().confirmed, counts.0 as u64, "seed {seed}");
+        assert_eq!(
+            (newcomer.confirmed.len(), &newcomer.void),
+            (script.confirmed.len(), &script.void),
+            "seed {seed}"
+        );
+        let (summary, dead) =
+            (writer.holdings.summary.read(), BTreeSet::from_iter(script.void.iter().map(|it| it.0)));
+        assert_eq!(
+            [summary.confirmed, summary.dead],
+            [script.confirmed.len() as u64, dead.len() as u64],
+            "seed {seed}"
+        );
     }
 }
 
@@ -150,7 +161,7 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
         .for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     let mut bank = Bank::default();
     bank.read(&writer);
-    assert_eq!(bank.dead, loser.ids());
+    assert_eq!(bank.void, [(loser.ids()[0], ValidatorIndex(5))].into());
 }
 
 /// Gives the writer a validator's first record, at time zero.

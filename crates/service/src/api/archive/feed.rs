@@ -1,10 +1,14 @@
-//! A bank's feed, and how to verify a page of it.
+//! A bank's two feeds, and how to verify a page of either.
+//!
+//! The first has confirmed payments, each for about the same small cost. The second has the *exceptions*, which a payer
+//! can make many and large: votes for void payments, and receipts whose votes are spread over many bundles. Each has
+//! its own cursor, so no exception holds up an ordinary credit.
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
-    Confirmation, DeathProof, Extract, FileError, Network, Payment, ProofError, ProofFile, Receipt,
-    Timestamp, wire,
+    Confirmation, Extract, FileError, Network, Payment, ProofError, ProofFile, Timestamp, Void, VoidVotes,
+    wire,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -22,7 +26,7 @@ pub struct FeedQuery {
     pub wait_ms: Option<u32>,
 }
 
-/// Confirmed payments to a bank's accounts, and dead payments from them.
+/// Confirmed payments to a bank's accounts, and votes for void payments from them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FeedPage {
     /// Where the next page starts. Save it together with the effects of this one.
@@ -37,55 +41,63 @@ pub struct FeedPage {
     pub horizon: Option<Timestamp>,
     /// Most of the confirmed payments, as an extract in its wire encoding.
     pub extract: Base64,
-    /// Proof files: proofs of death, and receipts for cancels and for payments known only by their receipt.
+    /// The receipts of the others, as proof files.
     pub proofs: Vec<Base64>,
+    /// Votes for dead payments and unconfirmed cancels, in their wire encoding. One that gains votes comes again.
+    pub void: Vec<Base64>,
 }
 
-/// A [`FeedPage`] whose proofs all hold. A lying archive may still repeat or omit payments, or give another bank's.
+/// What a [`FeedPage`] proves. A lying archive may still repeat or omit payments, or give another bank's.
 #[derive(Clone, Debug, Default)]
 pub struct Feed {
     /// Every confirmed payment of the page, cancels included.
     pub confirmed: Vec<(Confirmation, Payment)>,
-    /// The receipts of those that are cancels, which refunds need.
-    pub cancels: Vec<Receipt>,
-    /// The dead payments, each with every vote for a rival that the archive holds.
-    pub dead: Vec<DeathProof>,
+    /// The votes for its void payments.
+    pub void: Vec<Void>,
 }
 
-/// Why a [`FeedPage`] proves nothing. Another archive may do better.
+/// Why an item of a [`FeedPage`] proves nothing. Another archive may do better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum FeedError {
-    #[error("the extract is damaged: {0}")]
-    Extract(#[from] DecodeError),
+    #[error("an item is damaged: {0}")]
+    Damaged(#[from] DecodeError),
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
     Proof(#[from] ProofError),
-    #[error("only receipts and proofs of death have a place in a bank's feed")]
+    #[error("no proof file but a receipt has a place in a bank's feed")]
     OtherProof,
 }
 
 impl FeedPage {
-    /// Checks every proof of the page.
+    /// Checks every item of the page, and fails if any does.
     pub fn verify(&self, network: &Network) -> Result<Feed, FeedError> {
-        let confirmed = wire::decode::<Extract>(&self.extract.0)?.verify(network)?;
-        let mut feed = Feed { confirmed, ..Feed::default() };
-        for proof in &self.proofs {
-            match ProofFile::decode(network, &proof.0)? {
-                ProofFile::Receipt(receipt) => {
-                    feed.confirmed.push((receipt.verify(network)?, *receipt.payment()));
-                    feed.cancels.extend(receipt.payment().terms.is_self_payment().then_some(receipt));
-                }
-                ProofFile::Death(proof) => {
-                    proof.verify(network)?;
-                    feed.dead.push(proof);
-                }
-                ProofFile::Evidence(_) | ProofFile::Refund(_) | ProofFile::Packed(_) => {
-                    return Err(FeedError::OtherProof);
-                }
-            }
-        }
-        Ok(feed)
+        let (feed, errors) = self.verify_each(network);
+        errors.first().map_or(Ok(feed), |&error| Err(error))
     }
+
+    /// All that the page proves, and what is wrong with the rest of it.
+    pub fn verify_each(&self, network: &Network) -> (Feed, Vec<FeedError>) {
+        let mut errors = Vec::new();
+        let extract = keep([wire::decode::<Extract>(&self.extract.0)], &mut errors).pop().unwrap_or_default();
+        let mut confirmed = keep(extract.verify_each(network), &mut errors);
+        let receipt = |proof: &Base64| match ProofFile::decode(network, &proof.0)? {
+            ProofFile::Receipt(receipt) => Ok((receipt.verify(network)?, *receipt.payment())),
+            _ => Err(FeedError::OtherProof),
+        };
+        confirmed.extend(keep(self.proofs.iter().map(receipt), &mut errors));
+        let void = |votes: &Base64| Ok::<_, FeedError>(wire::decode::<VoidVotes>(&votes.0)?.verify(network)?);
+        (Feed { confirmed, void: keep(self.void.iter().map(void), &mut errors) }, errors)
+    }
+}
+
+fn keep<T>(
+    verdicts: impl IntoIterator<Item = Result<T, impl Into<FeedError>>>,
+    errors: &mut Vec<FeedError>,
+) -> Vec<T> {
+    verdicts
+        .into_iter()
+        .filter_map(|verdict| verdict.map_err(|error| errors.push(error.into())).ok())
+        .collect()
 }

@@ -7,10 +7,10 @@
 //! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
 //! | `POST /v1/payments/lookup` | [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
-//! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes |
+//! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes, and answers once they are durable |
 //! | `GET /v1/accounts/{account}/payments` | [`HistoryQuery`] → [`History`] |
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
-//! | `GET /v1/banks/{bank}/feed` | [`FeedQuery`] → [`FeedPage`] |
+//! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
 //! | `GET /v1/evidence`, `/v1/positions` | [`Accusation`]s, [`Positions`] |

@@ -26,7 +26,7 @@ pub struct Status {
     pub past_perfect: Timestamp,
     /// Payments confirmed, ever.
     pub confirmed: u64,
-    /// Payments found dead, ever.
+    /// Payments that had a vote and were found dead, ever.
     pub dead: u64,
     /// Payments confirmed in the last second or so.
     pub payments_per_second: u64,

@@ -1,0 +1,134 @@
+//! Finding what stands in a payment's way, and so its fate.
+//!
+//! A range that starts low may end anywhere, so the search reads the keys of all the payer's payments that end above the
+//! start of this one. That is a handful, unless the payer is very busy or means harm. No search is cut short and then
+//! believed: one that outruns its allowance fails, and is done again where it holds up nobody else.
+
+use tallyline_protocol::{
+    Fate, MAX_ISSUED_AHEAD, Obstacle, Offset, Opposition, PaymentId, Range, Terms, ValidatorSet,
+};
+
+use super::Inquiry;
+use crate::address::Spot;
+use crate::disk::{Entry, account_tag};
+use crate::dossier::{Cast, Dossier};
+use crate::error::{Error, Result};
+
+/// A search goes this far even if the payment is already dead, so that in an ordinary dispute every rival is seen.
+const MIN_ROWS: usize = 16;
+
+/// Where a payment stands, and why.
+pub(crate) struct Judgement {
+    pub fate: Fate,
+    pub opposition: Opposition,
+    /// Each has a voter that none before it has, so there are at most n.
+    pub rivals: Vec<Dossier>,
+    /// Whether the journal says that the payment is dead.
+    pub is_recorded: bool,
+}
+
+impl Judgement {
+    /// The judgement of a payment if these are all its rivals, and no floor is in its way.
+    pub fn against(inquiry: &mut Inquiry, dossier: &Dossier, rivals: &[PaymentId]) -> Result<Self> {
+        let find = |&id| inquiry.dossier(id)?.ok_or(Error::DamagedIndex);
+        let (rivals, mut opposition) =
+            (rivals.iter().map(find).collect::<Result<Vec<_>>>()?, Opposition::default());
+        rivals.iter().for_each(|rival| opposition.add(Obstacle::Rival, rival.voters()));
+        let fate = Fate::of(inquiry.quorum, dossier.voters(), &opposition);
+        Ok(Self { fate, opposition, rivals, is_recorded: false })
+    }
+
+    pub fn rival_ids(&self) -> Vec<PaymentId> {
+        self.rivals.iter().map(|rival| rival.id).collect()
+    }
+}
+
+impl Inquiry<'_> {
+    /// Fails with [`Error::LongSearch`] if it would have to read more than [`Self::max_rows`].
+    pub fn judge(&mut self, dossier: &Dossier) -> Result<Judgement> {
+        if dossier.is_confirmed(self.quorum) {
+            return Judgement::against(self, dossier, &[]);
+        }
+        self.recorded_death(dossier)?.map_or_else(|| self.search(dossier), Ok)
+    }
+
+    pub fn recorded_death(&mut self, dossier: &Dossier) -> Result<Option<Judgement>> {
+        for address in self.holdings.index.deaths(&dossier.id) {
+            let Entry::Void(report) = self.holdings.journal.read(address?)? else {
+                return Err(Error::DamagedIndex);
+            };
+            if dossier.sightings.iter().any(|copy| copy.spot == report.copy) {
+                return Ok(Some(Judgement {
+                    is_recorded: true,
+                    ..Judgement::against(self, dossier, &report.rivals)?
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The validators whose vote for these terms cannot lie in a part of their log that was skipped.
+    pub fn whole_logs(&self, terms: &Terms) -> ValidatorSet {
+        let logs = self.holdings.network.validators().zip(&self.whole_since);
+        let whole =
+            logs.filter(|(_, since)| since.is_none_or(|since| since + MAX_ISSUED_AHEAD < terms.issued_at));
+        whole.map(|((validator, _), _)| validator).collect()
+    }
+
+    fn search(&mut self, dossier: &Dossier) -> Result<Judgement> {
+        let (index, terms) = (&self.holdings.index, &dossier.payment.terms);
+        let (payer, range, voters) = (account_tag(&terms.payer), terms.range(), dossier.voters());
+        let (mut opposition, mut rivals) = (Opposition::default(), Vec::new());
+        let may_be_floored = self.whole_logs(terms) - voters;
+        let above = [payer, range.start.0.saturating_add(1), 0]..=[payer, u64::MAX, u64::MAX];
+        for (read, row) in index.outgoing.walk(above).enumerate() {
+            if read >= MIN_ROWS && opposition.is_fatal(self.quorum) {
+                break;
+            }
+            if read >= self.max_rows {
+                return Err(Error::LongSearch);
+            }
+            self.work += 1;
+            let ([_, end, spot], (amount, floor)) = row?;
+            let (spot, other) =
+                (Spot(spot), Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) });
+            let Some(obstacle) = Obstacle::to(range, other, floor) else { continue };
+            let wanted = match obstacle {
+                Obstacle::Rival => ValidatorSet::all(self.quorum) - opposition.rivals,
+                Obstacle::Floor => may_be_floored - opposition.rivals - opposition.floors,
+            };
+            // Most rows show no new validator, and then no payment is read.
+            if wanted.is_empty()
+                || dossier.sightings.iter().any(|own| own.spot == spot)
+                || (index.tally(spot.address(), |tally| tally.voters(spot.index()))? & wanted).is_empty()
+            {
+                continue;
+            }
+            let id = self.payment(spot)?.id(&self.holdings.network);
+            let is_other = |other: &Dossier| id != dossier.id && other.payment.terms.payer == terms.payer;
+            let Some(other) = self.dossier(id)?.filter(is_other) else { continue };
+            match obstacle {
+                Obstacle::Rival if !(other.voters() & wanted).is_empty() => {
+                    opposition.add(obstacle, other.voters());
+                    rivals.push(other);
+                }
+                Obstacle::Rival => {}
+                Obstacle::Floor => opposition.add(obstacle, self.logged_voters(&other) & wanted),
+            }
+        }
+        Ok(Judgement {
+            fate: Fate::of(self.quorum, voters, &opposition),
+            opposition,
+            rivals,
+            is_recorded: false,
+        })
+    }
+
+    /// Leaves out votes that are ahead of the heads, before which a vote for another payment can still come.
+    fn logged_voters(&self, dossier: &Dossier) -> ValidatorSet {
+        let is_logged = |cast: &Cast| {
+            !cast.is_imported() && cast.ballot.timestamp <= self.heads[cast.ballot.validator.as_usize()]
+        };
+        dossier.casts().filter(is_logged).map(|cast| cast.ballot.validator).collect()
+    }
+}

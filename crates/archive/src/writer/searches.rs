@@ -1,0 +1,71 @@
+//! Searches for rivals that are too long for the writer's thread.
+//!
+//! They run on a thread that gives way to all others, and accounts take turns. So a payer with very many payments in
+//! dispute delays only the verdicts on its own. What is found stays true, since no vote is ever taken back.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use parking_lot::Mutex;
+use tallyline_protocol::PaymentId;
+
+use crate::address::Spot;
+use crate::error::Result;
+use crate::holdings::Holdings;
+use crate::query::Inquiry;
+
+/// For each account. A payment that finds no room asks again when it is next examined.
+const MAX_WAITING: usize = 1 << 16;
+
+/// A payment, and rivals of it that a long search found.
+pub(crate) struct Found {
+    pub copy: Spot,
+    pub rivals: Vec<PaymentId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Searches(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    /// By account tag.
+    waiting: BTreeMap<u64, VecDeque<Spot>>,
+    turns: VecDeque<u64>,
+    all: BTreeSet<Spot>,
+}
+
+impl Searches {
+    pub fn push(&self, account: u64, copy: Spot) {
+        let Queue { waiting, turns, all } = &mut *self.0.lock();
+        if waiting.get(&account).is_none_or(|own| own.len() < MAX_WAITING) && all.insert(copy) {
+            let own = waiting.entry(account).or_default();
+            turns.extend(own.is_empty().then_some(account));
+            own.push_back(copy);
+        }
+    }
+
+    /// Makes the next search, if any is waiting.
+    pub fn run_next(&self, holdings: &Holdings) -> Result<Option<Found>> {
+        let Some(copy) = self.pop() else { return Ok(None) };
+        let mut inquiry = Inquiry::new(holdings);
+        let payment = inquiry.payment(copy)?;
+        let dossier = inquiry.dossier_of(payment)?;
+        Ok(Some(Found { copy, rivals: inquiry.judge(&dossier)?.rival_ids() }))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.lock().all.len()
+    }
+
+    fn pop(&self) -> Option<Spot> {
+        let Queue { waiting, turns, all } = &mut *self.0.lock();
+        let account = turns.pop_front()?;
+        let own = waiting.get_mut(&account)?;
+        let copy = own.pop_front().inspect(|copy| _ = all.remove(copy));
+        if own.is_empty() {
+            waiting.remove(&account);
+        } else {
+            turns.push_back(account);
+        }
+        copy
+    }
+}

@@ -1,0 +1,82 @@
+//! One payer tries to decide how much work the archive does. Work is counted, and never timed.
+
+use tallyline_protocol::{BankIndex, Bundle, Receipt};
+
+use super::Bank;
+use super::incomplete::Stage;
+use crate::query::Inquiry;
+
+#[test]
+fn copies_without_a_vote_cost_nothing() {
+    let mut stage = Stage::new();
+    let old: Vec<_> = (0..20).map(|offset| stage.sample.payment(0, 1, offset, 1)).collect();
+    for offset in 20..220 {
+        stage.stamp_but(0..5, &[&old[..], &[stage.sample.payment(0, 1, offset, 1)]].concat(), 0..20);
+    }
+    assert_eq!(stage.writer.indexer.docket.len(), 0);
+    stage.stamp(0..5, &old);
+    let mut inquiry = Inquiry::new(&stage.writer.holdings);
+    assert!(inquiry.dossier_of(old[0]).unwrap().is_confirmed(inquiry.quorum));
+    assert!(inquiry.work <= 2, "{}", inquiry.work);
+}
+
+#[test]
+fn a_long_search_holds_up_neither_a_confirmation_nor_another_accounts_search() {
+    let mut stage = Stage::new();
+    for (payer, count) in [(0, 1000), (3, 100)] {
+        stage.stamp([4], &Vec::from_iter((0..count).map(|offset| stage.sample.payment(payer, 1, offset, 1))));
+    }
+    let [first, second] =
+        [6, 9].map(|other| [stage.sample.payment(2, 0, 0, 1), stage.sample.payment(other, 0, 0, 1)]);
+    stage.stamp(0..3, &first);
+    stage.stamp(3..5, &second);
+    stage.wait();
+    assert_eq!(stage.confirmed(), 1);
+    assert!(stage.writer.searches.len() > 900);
+    let next = || stage.writer.searches.run_next(&stage.writer.holdings).unwrap().unwrap().copy.address();
+    assert_ne!(next(), next());
+}
+
+#[test]
+fn a_death_that_took_a_long_search_is_served_without_one() {
+    let mut stage = Stage::new();
+    let payment = stage.sample.payment(0, 1, 0, 1000);
+    stage.stamp_but(
+        [5],
+        &Vec::from_iter((0..999).map(|offset| stage.sample.payment(0, 2, offset, 1))),
+        0..999,
+    );
+    stage.stamp([5], &[payment]);
+    stage.stamp(0..5, &[stage.sample.payment(0, 2, 999, 1)]);
+    stage.wait();
+    let found = stage.writer.searches.run_next(&stage.writer.holdings).unwrap().unwrap();
+    stage.writer.handle_found(found).unwrap();
+    let mut inquiry = Inquiry::new(&stage.writer.holdings);
+    let dossier = inquiry.dossier_of(payment).unwrap();
+    assert!(inquiry.judge(&dossier).unwrap().is_recorded);
+    assert_eq!(inquiry.exceptions(BankIndex(0), Default::default()).unwrap().0.void.len(), 1);
+    assert!(inquiry.work < 20, "{}", inquiry.work);
+}
+
+#[test]
+fn a_payment_with_each_vote_in_another_bundle_is_credited_apart_from_the_rest() {
+    let mut stage = Stage::of(11);
+    let payment = stage.sample.payment(1, 0, 0, 1);
+    (0..9).for_each(|it| stage.stamp([it], &[payment, stage.sample.payment(10 + u64::from(it), 1, 0, 1)]));
+    stage.wait();
+    assert!(!Inquiry::new(&stage.writer.holdings).feed(BankIndex(0), Default::default()).unwrap().1);
+    let mut bank = Bank::default();
+    bank.read(&stage.writer);
+    assert_eq!(bank.confirmed, [payment.id(&stage.sample.network)]);
+}
+
+#[test]
+fn a_receipt_for_a_bundle_that_has_no_vote_yet_is_announced_once() {
+    let mut stage = Stage::new();
+    let payments = [stage.sample.payment(1, 0, 0, 1)];
+    stage.stamp_but([5], &payments, 0..1);
+    let bundle = Bundle::new(&stage.sample.network, payments.to_vec());
+    assert!(stage.writer.import(&Receipt(stage.sample.endorsement(&bundle, 0, 0..5))).unwrap());
+    stage.stamp(0..5, &payments);
+    assert_eq!(stage.confirmed(), 1);
+}

@@ -1,0 +1,117 @@
+//! What a bank says about its feeds: in `/ready`, in its metrics, and to customers while it first catches up.
+//!
+//! A bank that has stopped crediting is not ready, but it still answers its customers: its books are true as far as they
+//! go, and an archive's outage must not stop anyone from spending.
+
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::gauge::Gauge;
+use tallyline_protocol::{Network, ServiceInfo, Timestamp};
+use tallyline_service::{Clock, Monitor, SystemClock};
+
+use super::bookmark::Progress;
+use super::catch_up::CatchUp;
+
+/// A healthy feed ends every two seconds even when idle, and an archive restarts in a few.
+const STALLED_AFTER: Duration = Duration::from_secs(15);
+
+/// Which of an archive's two feeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Credits,
+    Exceptions,
+}
+
+impl Kind {
+    pub fn route(self) -> &'static str {
+        match self {
+            Self::Credits => "feed",
+            Self::Exceptions => "exceptions",
+        }
+    }
+}
+
+pub struct Health {
+    monitor: Monitor,
+    catch_up: CatchUp,
+    has_caught_up: bool,
+    /// For each kind, when it was last taken whole and to its end at any archive. `None` if there is no archive.
+    ended: [(Option<Instant>, Gauge); 2],
+    caught_up_to: Gauge,
+    horizon: Gauge,
+}
+
+impl Health {
+    pub fn new(network: &Network, monitor: Monitor, now: Instant) -> Self {
+        let archives = &network.file().archives;
+        let ended = ["feed", "exceptions"].map(|name| {
+            let help = "How long ago this feed was last taken whole and to its end, at any archive";
+            (archives.first().map(|_| now), monitor.gauge(&format!("bank_{name}_lag_seconds"), help))
+        });
+        let mut health = Self {
+            catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key)),
+            has_caught_up: false,
+            ended,
+            caught_up_to: monitor
+                .gauge("bank_caught_up_to_seconds", "The time up to which a feed has been taken"),
+            horizon: monitor
+                .gauge("bank_horizon_seconds", "The time up to which credits may be missing, or 0"),
+            monitor,
+        };
+        health.report(now);
+        health
+    }
+
+    pub fn handle_progress(&mut self, archive: &ServiceInfo, kind: Kind, progress: &Progress, now: Instant) {
+        if let Progress::Ended(_) = progress {
+            self.ended[kind as usize].0 = Some(now);
+        }
+        if kind == Kind::Exceptions {
+            return;
+        }
+        let (archive, before) = (&archive.link_key, self.horizon());
+        match *progress {
+            Progress::Ended(reach) => {
+                let seconds = (reach.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
+                self.caught_up_to.set(self.caught_up_to.get().max(seconds));
+                self.catch_up.handle_end(archive, reach, now);
+            }
+            Progress::Failed | Progress::Flawed { .. } => self.catch_up.handle_failure(archive, now),
+            Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(archive),
+        }
+        if let (None, Some(horizon)) = (before, self.horizon()) {
+            tracing::warn!(%horizon, "no archive has shown a whole history yet, so credits may be missing");
+        }
+        self.horizon.set(self.horizon().map_or(0, |horizon| horizon.0.div_ceil(1_000_000) as i64));
+        self.report(now);
+    }
+
+    pub fn horizon(&self) -> Option<Timestamp> {
+        self.catch_up.horizon()
+    }
+
+    pub fn check_caught_up(&self) -> Result<(), &'static str> {
+        match self.horizon() {
+            _ if self.has_caught_up => Ok(()),
+            Some(_) => Err("an archive has lost history, so it is waiting for another's feed"),
+            None => Err("it has not reached the end of the archives' feeds yet"),
+        }
+    }
+
+    /// Brings `/ready` and the metrics up to date.
+    pub fn report(&mut self, now: Instant) {
+        self.has_caught_up |= self.catch_up.is_done(now);
+        let [credits, _] = self.ended.each_ref().map(|(ended, gauge)| {
+            let lag = ended.map_or(Duration::ZERO, |ended| now - ended);
+            gauge.set(lag.as_secs() as i64);
+            lag
+        });
+        match self.check_caught_up() {
+            Err(reason) => self.monitor.set_not_ready(reason),
+            Ok(()) if credits >= STALLED_AFTER => self.monitor.set_not_ready(
+                "it is not crediting every incoming payment: no archive has lately served its whole feed",
+            ),
+            Ok(()) => self.monitor.set_ready(),
+        }
+    }
+}
