@@ -11,6 +11,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Which Ed25519](ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
 - [Receipts](receipts.md): a signature on each stamp, against Merkle paths and BLS.
 - [Allowances](allowances.md): carried in every payment, against cached or sent once.
+- [One rule for a payment's fate](one-fate-rule.md): how three programs came to disagree, and what they now share.
 - [The refund rule](refund-rule.md): a form of it that a bank can check without knowing every payment.
 
 ## Wallets
@@ -75,6 +76,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [The bank's ledger](bank-ledger.md): crediting exactly once from archives that may lie.
 - [Old copies](old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills.
+- [A bounded ledger](bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
 - [An archive's horizon](archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
 - [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.

@@ -1,5 +1,7 @@
 # The bank's ledger: exactly once, by names kept for ever
 
+Superseded by [a bounded ledger](bounded-ledger.md) as to disputes and the end of the line.
+
 **Problem.** A bank hears of each payment from several archives, any of which may repeat, reorder, omit or lie, and it
 can be killed at any step. Payments do not expire, so no window of recent ids is safe.
 

@@ -1,11 +1,16 @@
 //! The ledger against races, partial overlaps, cancels, liars, repeats and crashes.
 
+use std::cell::Cell;
+use std::convert::Infallible;
+
 use proptest::prelude::*;
-use tallyline_bank::ledger::{Books, Changes, Incoming, Ledger, News, Order, Refused, Totals};
+use tallyline_bank::ledger::{
+    Books, Changes, Count, Credit, Incoming, Ledger, News, Order, Posting, Refused, Stretch, Totals,
+};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, Receipt, Timestamp,
-    VoidVotes,
+    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, PublicKey, Range,
+    Receipt, Timestamp, ValidatorIndex, VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -77,11 +82,90 @@ impl Race {
 
     /// The sums after every feed has been taken twice.
     fn outcome(&self) -> (u128, u128) {
-        let mut books = Changes::default();
+        let mut books = funded(&self.sample, 100);
         (0..2 * self.payments.len())
             .for_each(|turn| self.write(&mut books, &[&self.feed(turn % self.payments.len())]));
         self.sums(&books)
     }
+}
+
+/// Books in which the payer has so much.
+fn funded(sample: &Sample, amount: u64) -> Changes {
+    let totals = Totals { open: true, deposited: amount.into(), ..Totals::default() };
+    Changes { totals: [(sample.account(PAYER).key, totals)].into(), ..Changes::default() }
+}
+
+fn void(sample: &Sample, points: std::ops::Range<u64>, voters: impl IntoIterator<Item = u16>) -> News {
+    let range = Range { start: Offset(points.start), end: Offset(points.end) };
+    News::Void(sample.account(PAYER).key, range, voters.into_iter().map(ValidatorIndex).collect())
+}
+
+/// Writes news in one batch, and returns the payer's limit and how many stretches were read.
+fn take(sample: &Sample, books: &mut Changes, news: impl IntoIterator<Item = News>) -> (u64, usize) {
+    let counting = Counting(books, Cell::new(0));
+    let mut ledger = Ledger::new(&sample.network, BankIndex(0), &counting);
+    news.into_iter().for_each(|news| _ = ledger.handle_news(&news));
+    let (changes, reads) = (ledger.into_changes(), counting.1.get());
+    books.extend(changes);
+    (books.totals[&sample.account(PAYER).key].limit().0, reads)
+}
+
+struct Counting<'a>(&'a Changes, Cell<usize>);
+
+impl Books for Counting<'_> {
+    type Error = Infallible;
+
+    fn totals(&self, account: &PublicKey) -> Result<Totals, Infallible> {
+        self.0.totals(account)
+    }
+
+    fn deposit(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>, Infallible> {
+        self.0.deposit(account, name)
+    }
+
+    fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Infallible> {
+        self.0.posting(credit)
+    }
+
+    fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
+        self.1.set(self.1.get() + 1);
+        self.0.stretch(count, point)
+    }
+}
+
+fn paid(sample: &Sample, number: u64, amount: u64) -> News {
+    let (credit, to) = ((Timestamp(number), PaymentId([0; 32])), sample.account(PAYER).key);
+    News::Paid(Incoming { credit, from: BankIndex(1), to, amount: Amount(amount) })
+}
+
+#[test]
+fn points_beyond_the_limit_are_refunded_only_when_it_reaches_them() {
+    let sample = Sample::new(1, 6);
+    let mut books = funded(&sample, 100);
+    assert_eq!(take(&sample, &mut books, [void(&sample, 1000..2000, 0..5)]).0, 100);
+    assert_eq!(take(&sample, &mut books, [paid(&sample, 0, 900)]).0, 1000);
+    assert_eq!(take(&sample, &mut books, [paid(&sample, 1, 1)]).0, 2001);
+}
+
+#[test]
+fn no_number_of_void_payments_withholds_a_refund() {
+    let sample = Sample::new(1, 150);
+    let units = |voters: std::ops::Range<u16>| {
+        Vec::from_iter((0..1000).map(|at| void(&sample, at..at + 1, voters.clone())))
+    };
+    let news = [vec![void(&sample, 0..1000, [149])], units(0..30), units(30..59)].concat();
+    assert_eq!(take(&sample, &mut funded(&sample, 1000), news).0, 2000);
+}
+
+#[test]
+fn wide_payments_over_many_cancels_cost_no_more_than_their_number() {
+    let sample = Sample::new(1, 150);
+    let mut books = funded(&sample, 10_000);
+    let cancels = (0..2048).map(|at| void(&sample, 2 * at..2 * at + 1, 0..120));
+    assert_eq!(take(&sample, &mut books, cancels).0, 12_048);
+    // Only validators that lie stamp more than one of these.
+    let (limit, reads) = take(&sample, &mut books, (0..3000).map(|at| void(&sample, 0..5000 + at, 121..150)));
+    assert!(limit == 12_048 && reads < 4096 + 3000 * 70, "{reads}");
 }
 
 const QUORUM: &[u16] = &[0, 1, 2, 3, 4];
@@ -181,6 +265,27 @@ fn race(claims: Vec<(bool, u64, u64)>, arrivals: Vec<Vec<usize>>) -> Race {
 
 proptest! {
     #[test]
+    fn an_account_can_spend_exactly_what_it_was_given(
+        pages in prop::collection::vec(prop::collection::vec((0..30u64, 1..12u64, 0..64u8, 0..3u64), 1..5), 1..10),
+    ) {
+        let (sample, mut stamps, mut given) = (Sample::new(1, 6), [0u8; 200], 0);
+        let (mut books, mut numbers) = (funded(&sample, 0), 0..);
+        for page in pages {
+            let mut news = Vec::new();
+            for (start, length, voters, credit) in page {
+                // Few voters at a time, so that they have to be added up.
+                let voters = voters & voters.rotate_left(length as u32);
+                stamps[start as usize..][..length as usize].iter_mut().for_each(|all| *all |= voters);
+                news.push(void(&sample, start..start + length, (0..6).filter(|voter| voters >> voter & 1 == 1)));
+                news.push(paid(&sample, numbers.next().unwrap(), credit));
+                given += credit as usize;
+            }
+            let ends = (1..).zip(stamps).filter(|(_, voters)| voters.count_ones() < 3).map(|(end, _)| end);
+            prop_assert_eq!(take(&sample, &mut books, news).0, ends.take(given).last().unwrap_or(0));
+        }
+    }
+
+    #[test]
     fn no_money_is_minted_whatever_the_order_of_the_news(
         claims in prop::collection::vec((any::<bool>(), 0..POINTS / 2, 1..=POINTS / 2), 1..6),
         arrivals in prop::collection::vec(prop::collection::vec(0..60usize, 2..10), 6),
@@ -188,7 +293,7 @@ proptest! {
     ) {
         let race = race(claims, arrivals);
         let feeds: Vec<_> = (0..race.payments.len()).map(|index| race.feed(index)).collect();
-        let mut books = Changes::default();
+        let mut books = funded(&race.sample, 100);
         for page in pages {
             race.write(&mut books, &page.iter().map(|index| &feeds[index % feeds.len()]).collect::<Vec<_>>());
         }

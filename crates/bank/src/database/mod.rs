@@ -6,21 +6,21 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Amount, Offset, PublicKey, Range, wire};
+use tallyline_protocol::{Amount, Offset, PublicKey, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
-use crate::ledger::{Books, Changes, Credit, Dispute, Posting, Totals};
+use crate::ledger::{Books, Changes, Count, Credit, Posting, Stretch, Totals};
 
 const LAYOUT: Layout = Layout {
-    names: &["totals", "deposits", "credits", "disputes", "positions"],
+    names: &["totals", "deposits", "credits", "stretches", "positions"],
     cache_bytes: 128 << 20,
     log_bytes: 16 << 20,
 };
 const TOTALS: u8 = 0;
 const DEPOSITS: u8 = 1;
 const CREDITS: u8 = 2;
-const DISPUTES: u8 = 3;
+const STRETCHES: u8 = 3;
 const POSITIONS: u8 = 4;
 const ENTRIES_KEY: &[u8] = b"orders";
 
@@ -62,11 +62,11 @@ impl Database {
         for (credit, posting) in &changes.credits {
             batch.insert(CREDITS, credit_key(credit), wire::encode(posting));
         }
-        for ((account, end), dispute) in &changes.disputes {
-            match dispute {
-                Some(dispute) => batch.insert(DISPUTES, dispute_key(account, *end), wire::encode(dispute)),
-                None => batch.remove(DISPUTES, dispute_key(account, *end)),
-            }
+        for &(count, end) in &changes.stretches.joined {
+            batch.remove(STRETCHES, stretch_key(count, end));
+        }
+        for (&(count, end), stretch) in &changes.stretches.written {
+            batch.insert(STRETCHES, stretch_key(count, end), wire::encode(stretch));
         }
         batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
         if let Some((feed, cursor)) = position.feed {
@@ -95,19 +95,10 @@ impl Books for Database {
         self.read(CREDITS, &credit_key(credit))
     }
 
-    fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, Error> {
-        let (mut overlapping, last) = (Vec::new(), dispute_key(account, Offset(u64::MAX)));
-        // Disputes are disjoint, and are kept by their ends.
-        let mut from = range.start;
-        while from < range.end
-            && let Some((_, value)) =
-                self.0.first(DISPUTES, &dispute_key(account, Offset(from.0 + 1))..=&last)?
-        {
-            let dispute: Dispute = decode(&value)?;
-            from = dispute.span().end;
-            overlapping.extend(dispute.span().overlaps(&range).then_some(dispute));
-        }
-        Ok(overlapping)
+    fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Error> {
+        let Some(after) = point.0.checked_add(1) else { return Ok(None) };
+        let [first, last] = [after, u64::MAX].map(|end| stretch_key(count, Offset(end)));
+        self.0.first(STRETCHES, &first..=&last)?.map(|(_, stretch)| decode(&stretch)).transpose()
     }
 }
 
@@ -119,8 +110,9 @@ fn credit_key((issued_at, id): &Credit) -> Vec<u8> {
     [&issued_at.0.to_be_bytes()[..], &id.0].concat()
 }
 
-fn dispute_key(account: &PublicKey, end: Offset) -> Vec<u8> {
-    [&account.0[..], &end.0.to_be_bytes()].concat()
+fn stretch_key((account, validator): Count, end: Offset) -> Vec<u8> {
+    let validator = validator.map_or(u16::MAX, |validator| validator.0);
+    [&account.0[..], &validator.to_be_bytes(), &end.0.to_be_bytes()].concat()
 }
 
 fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, Error> {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use tallyline_protocol::{Amount, Offset, PaymentId, PublicKey, Range, Timestamp};
+use tallyline_protocol::{Amount, Offset, PaymentId, PublicKey, Timestamp};
 
-use super::dispute::Dispute;
+use super::line::{Count, Stretch, Stretches};
 use super::totals::{Posting, Totals};
 
 /// Names a payment to one of the bank's accounts. The id fixes the time, which leads so that new keys sort close together.
@@ -22,8 +22,8 @@ pub trait Books {
     fn deposit(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>, Self::Error>;
     /// Whom a payment was for and what was done with it, if the bank has heard of it.
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Self::Error>;
-    /// An account's disputes whose spans overlap `range`.
-    fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, Self::Error>;
+    /// The first stretch of a count that ends after `point`.
+    fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Self::Error>;
 }
 
 /// Writes to the books, to be made all together or not at all. Gathered from the beginning, they are books too.
@@ -35,8 +35,8 @@ pub struct Changes {
     pub deposits: BTreeMap<(PublicKey, String), Amount>,
     /// Payments received, with their payees.
     pub credits: BTreeMap<Credit, (PublicKey, Posting)>,
-    /// Disputes by the end of their span; `None` where one has been joined to another.
-    pub disputes: BTreeMap<(PublicKey, Offset), Option<Dispute>>,
+    /// Who has stamped void payments where.
+    pub stretches: Stretches,
 }
 
 impl Changes {
@@ -45,7 +45,7 @@ impl Changes {
         self.totals.extend(later.totals);
         self.deposits.extend(later.deposits);
         self.credits.extend(later.credits);
-        self.disputes.extend(later.disputes);
+        self.stretches.extend(later.stretches);
     }
 }
 
@@ -64,9 +64,7 @@ impl Books for Changes {
         Ok(self.credits.get(credit).copied())
     }
 
-    fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, Infallible> {
-        let above = self.disputes.range((*account, range.start)..=(*account, Offset(u64::MAX)));
-        let above = above.filter_map(|(_, dispute)| dispute.as_ref());
-        Ok(above.filter(|dispute| dispute.span().overlaps(&range)).cloned().collect())
+    fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
+        Ok(self.stretches.after(count, point))
     }
 }

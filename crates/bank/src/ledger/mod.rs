@@ -4,17 +4,22 @@
 //! deposit by the name that the operator gave it, a payment by its id, and a refund by its points. The name is
 //! written together with the sum that it raised. So anything may be offered again, in any order, by anyone,
 //! after any crash, and the sums come out the same.
+//!
+//! Only points below the limit are refunded. An allowance that these books never gave, from a leaked key or from before
+//! they were rolled back, can put void points above it, and refunding those would mint money. Each is refunded when the
+//! limit reaches it, so the points that an account can spend always come to its deposits and credits.
 
 mod books;
-mod dispute;
+mod line;
 mod totals;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 pub use books::{Books, Changes, Credit};
-pub use dispute::Dispute;
+pub use line::{Count, Stretch, Stretches};
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Network, PublicKey, Range, Stamped, ValidatorSet, Void};
+use tallyline_protocol::{Amount, BankIndex, Network, Offset, PublicKey, Range, ValidatorSet};
 use tallyline_service::api::archive::Feed;
 pub use totals::{Posting, Totals};
 
@@ -32,8 +37,8 @@ pub enum Order {
 pub enum News {
     /// A payment from someone else to one of the bank's accounts is confirmed.
     Paid(Incoming),
-    /// Validators have stamped a cancel, or a dead payment.
-    Stamped(Stamped),
+    /// Validators have stamped a cancel or a dead payment on this range of an account's line.
+    Void(PublicKey, Range, ValidatorSet),
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -93,7 +98,7 @@ impl<'a, B: Books> Ledger<'a, B> {
                             return Ok(Err(Refused::TooLarge(room)));
                         }
                         self.changes.deposits.insert((*account, name.clone()), *amount);
-                        self.totals_mut(account)?.deposited += u128::from(amount.0);
+                        self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
                     }
                 }
             }
@@ -113,19 +118,13 @@ impl<'a, B: Books> Ledger<'a, B> {
                 ((terms.issued_at, confirmation.id()), terms.payer.bank, terms.payee.key);
             earns.then_some(News::Paid(Incoming { credit, from, to, amount: terms.amount }))
         });
-        let cancels = feed.confirmed.iter().filter(|(_, payment)| payment.terms.is_self_payment());
-        let cancels = cancels.map(|(confirmation, payment)| Void {
-            id: confirmation.id(),
-            payer: payment.terms.payer,
-            range: payment.terms.range(),
-            voters: ValidatorSet::all(network.quorum()),
-        });
-        let stamps = |Void { id, payer, range, voters }| {
-            let stamped = Stamped { id, payer, range, to_self: true, voters: voters.iter().collect() };
-            (payer.bank == bank).then_some(News::Stamped(stamped))
-        };
+        let cancels =
+            feed.confirmed.iter().map(|(_, payment)| &payment.terms).filter(|it| it.is_self_payment());
+        let cancels = cancels.map(|terms| (terms.payer, terms.range(), ValidatorSet::all(network.quorum())));
+        let void = cancels.chain(feed.void.iter().map(|void| (void.payer, void.range, void.voters)));
+        let void = void.filter(|(payer, ..)| payer.bank == bank);
         let mut fresh = Vec::new();
-        for news in paid.chain(cancels.chain(feed.void.iter().copied()).filter_map(stamps)) {
+        for news in paid.chain(void.map(|(payer, range, voters)| News::Void(payer.key, range, voters))) {
             fresh.extend(self.handle_news(&news)?.then_some(news));
         }
         Ok(fresh)
@@ -135,7 +134,7 @@ impl<'a, B: Books> Ledger<'a, B> {
     pub fn handle_news(&mut self, news: &News) -> Result<bool, B::Error> {
         match news {
             News::Paid(incoming) => self.receive(incoming),
-            News::Stamped(stamped) => self.refund(stamped),
+            &News::Void(account, range, voters) => self.count_void(account, range, voters),
         }
     }
 
@@ -148,31 +147,87 @@ impl<'a, B: Books> Ledger<'a, B> {
         if self.changes.credits.contains_key(&credit) || self.books.posting(&credit)?.is_some() {
             return Ok(false);
         }
-        let posting = self.totals_mut(&to)?.receive(from, amount);
+        let posting = self.raise_limit(&to, |totals| totals.receive(from, amount))?;
         self.changes.credits.insert(credit, (to, posting));
         Ok(true)
     }
 
-    fn refund(&mut self, stamped: &Stamped) -> Result<bool, B::Error> {
-        let account = stamped.payer.key;
-        let overlapped = self.disputes(&account, stamped.range)?;
-        let mut dispute = Dispute::join(stamped.clone(), overlapped.clone());
-        if overlapped == std::slice::from_ref(&dispute) {
-            return Ok(false);
+    fn count_void(
+        &mut self,
+        account: PublicKey,
+        range: Range,
+        voters: ValidatorSet,
+    ) -> Result<bool, B::Error> {
+        let fatal = self.network.quorum().fatal();
+        // For each range, how many of these validators had not been counted there.
+        let mut new = BTreeMap::new();
+        if voters.len() >= fatal {
+            new.insert(range, fatal);
+        } else {
+            for voter in voters.iter() {
+                for range in self.raise_count((account, Some(voter)), range, (1, 1))? {
+                    *new.entry(range).or_default() += 1;
+                }
+            }
         }
-        let refund = dispute.refund(self.network.quorum(), &stamped.payer);
-        self.totals_mut(&account)?.refunded += u128::from(refund.0);
-        self.changes.disputes.extend(overlapped.iter().map(|joined| ((account, joined.span().end), None)));
-        self.changes.disputes.insert((account, dispute.span().end), Some(dispute));
+        let (has_new_voters, mut refundable) = (voters.len() < fatal && !new.is_empty(), Vec::new());
+        for (range, voters) in new {
+            refundable.extend(self.raise_count((account, None), range, (voters, fatal))?);
+        }
+        let Some(end) = refundable.iter().map(|points| points.end).max() else { return Ok(has_new_voters) };
+        self.raise_limit(&account, |totals| {
+            let within = Range::below(totals.limit());
+            let points = refundable.iter().filter_map(|points| points.intersection(&within));
+            totals.refunded += points.map(|points| u128::from(points.amount().0)).sum::<u128>();
+            totals.refundable_end = totals.refundable_end.max(end);
+        })?;
         Ok(true)
     }
 
-    fn disputes(&self, account: &PublicKey, range: Range) -> Result<Vec<Dispute>, B::Error> {
-        let mut disputes = self.books.disputes(account, range)?;
-        disputes.retain(|dispute| !self.changes.disputes.contains_key(&(*account, dispute.span().end)));
-        let Ok(unwritten) = self.changes.disputes(account, range);
-        disputes.extend(unwritten);
-        Ok(disputes)
+    /// Returns the points that have only now reached the most.
+    fn raise_count(
+        &mut self,
+        count: Count,
+        range: Range,
+        step: (usize, usize),
+    ) -> Result<Vec<Range>, B::Error> {
+        let (mut old, mut point) = (Vec::new(), Offset(range.start.0.saturating_sub(1)));
+        while let Some(stretch) = self.stretch(count, point)?.filter(|it| it.range.start <= range.end) {
+            point = stretch.range.end;
+            old.push(stretch);
+        }
+        let raised = line::raise(&old, range, step);
+        self.changes.stretches.replace(count, &old, &raised.stretches);
+        Ok(raised.filled)
+    }
+
+    /// Makes a change to an account's sums, and refunds the points that its limit then passes.
+    fn raise_limit<T>(
+        &mut self,
+        account: &PublicKey,
+        change: impl FnOnce(&mut Totals) -> T,
+    ) -> Result<T, B::Error> {
+        let totals = self.totals_mut(account)?;
+        let (mut point, outcome) = (totals.limit(), change(totals));
+        let (mut limit, end) = (totals.limit(), totals.refundable_end);
+        while point < limit.min(end)
+            && let Some(Stretch { range, voters }) = self.stretch((*account, None), point)?
+            && range.start < limit
+        {
+            if voters == self.network.quorum().fatal() {
+                let totals = self.totals_mut(account)?;
+                totals.refunded += u128::from(range.end.0 - range.start.max(point).0);
+                limit = totals.limit();
+            }
+            point = range.end;
+        }
+        Ok(outcome)
+    }
+
+    fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, B::Error> {
+        // Whatever has been joined or changed is covered by what took its place, which therefore starts no later.
+        let both = [self.changes.stretches.after(count, point), self.books.stretch(count, point)?];
+        Ok(both.into_iter().flatten().min_by_key(|stretch| stretch.range.start.max(point)))
     }
 
     fn totals(&self, account: &PublicKey) -> Result<Totals, B::Error> {

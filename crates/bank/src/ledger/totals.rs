@@ -27,8 +27,10 @@ pub struct Totals {
     pub received: u128,
     /// Confirmed payments from others for which the line had no room.
     pub held: u128,
-    /// Refunded points.
+    /// The points below its limit that can never reach anyone else.
     pub refunded: u128,
+    /// No point from here on is such a one.
+    pub refundable_end: Offset,
     /// How much of its reserve each paying bank has used. It is empty unless someone has paid absurd sums.
     pub reserves: BTreeMap<BankIndex, u64>,
 }
