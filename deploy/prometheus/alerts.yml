@@ -39,7 +39,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk or the witness of {{ $labels.instance }} is slow" }
       - alert: Shedding
-        expr: rate(tallyline_validator_shed_bundles_total[1m]) > 0 or rate(tallyline_gateway_shed_payments_total[1m]) > 0
+        expr: rate(tallyline_gateway_shed_payments_total[1m]) > 0
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.job }} on {{ $labels.instance }} is telling clients to retry later" }

@@ -55,7 +55,7 @@ fn write_requests() {
     ];
     let greeted = |request| conversation(0, &[ToValidator::Greeting(greeting.clone().into()), request]);
     let others =
-        [conversation(1, &[ToGateway::Submit(bundle.payments().to_vec())]), conversation(2, &to_archive)];
+        [conversation(1, &[ToGateway::Submit(Default::default(), bundle.payments().to_vec())]), conversation(2, &to_archive)];
     write("requests", to_validator.map(greeted).into_iter().chain(others));
 }
 

@@ -179,7 +179,7 @@ fn main() {
     let messages = [
         encode(&ToValidator::Submit(bundle.root(), bundle.body().clone())),
         encode(&FromValidator::Record(fork.clone().into())),
-        encode(&ToGateway::Submit(bundle.payments().to_vec())),
+        encode(&ToGateway::Submit(Default::default(), bundle.payments().to_vec())),
         encode(&FromGateway::Receipts(batch(&[0]))),
     ];
     let json = proofs().into_iter().map(|proof| serde_json::to_string(&proof).unwrap());

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_relay::Options;
 use tallyline_service::{HttpConfig, NodeConfig};
 
 /// Who a gateway is and where it listens.
@@ -23,9 +22,6 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Its public API.
     pub http: HttpConfig,
-    /// How it bundles and when it sheds.
-    #[serde(default)]
-    pub relay: Options,
 }
 
 impl NodeConfig for Config {

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use axum::extract::{ConnectInfo, State};
+use axum::extract::{ConnectInfo, Query, State};
 use axum::http::header::ACCEPT;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -15,7 +15,7 @@ use tallyline_protocol::wire::{self, Failure};
 use tallyline_protocol::{Network, Payment, ProofFile, Retry};
 use tallyline_relay::{Origin, Relay};
 use tallyline_service::Problem;
-use tallyline_service::api::gateway::{Confirmed, Hole, NetworkDescription, Submission};
+use tallyline_service::api::gateway::{Confirmed, Hole, NetworkDescription, Submission, SubmitQuery};
 use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
@@ -49,6 +49,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
 #[utoipa::path(
     post,
     path = "/v1/payments",
+    params(SubmitQuery),
     request_body = Submission,
     responses(
         (status = 200, description = "The payment is final. With `Accept: application/octet-stream`, the bare proof file.",
@@ -57,7 +58,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`invalid_payment`, with a `reason`; or `malformed`.",
             body = Problem, content_type = "application/problem+json"),
-        (status = 503, description = "`busy`, `no_quorum` or `early`: send the same payment again.",
+        (status = 503, description = "`busy`, with `retry_after_ms`; `no_quorum`; or `early`: send the same payment again.",
             body = Problem, content_type = "application/problem+json"),
         (status = "4XX", description = "`malformed_payment`, `malformed`, `too_large` or `rate_limited`.",
             body = Problem, content_type = "application/problem+json"),
@@ -66,13 +67,14 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
 async fn submit(
     State(api): State<Arc<Api>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Query(SubmitQuery { attempt }): Query<SubmitQuery>,
     headers: HeaderMap,
     Json(submission): Json<Submission>,
 ) -> Result<Response, Problem> {
     let payment: Payment = wire::decode(&submission.payment.0).map_err(|error| {
         Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"))
     })?;
-    let receipt = match api.relay.confirm_from(api.origin(client.ip()), payment).await {
+    let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
         Ok(receipt) => ProofFile::Receipt(receipt),
         Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?,
         Err(failure) => return Err(problem(&failure)),
@@ -106,7 +108,12 @@ impl Api {
     }
 
     async fn receipt_from_archives(&self, payment: &Payment) -> Result<ProofFile, Problem> {
-        match self.archives.proof(payment).await.map_err(|Busy| problem(&Failure::Busy))? {
+        match self
+            .archives
+            .proof(payment)
+            .await
+            .map_err(|Busy| problem(&Failure::Busy { retry_after_ms: 1000 }))?
+        {
             Some(receipt @ ProofFile::Receipt(_)) => Ok(receipt),
             Some(death) => {
                 let detail = "a rival took its range, so the payment can never be confirmed";
@@ -124,7 +131,9 @@ fn problem(failure: &Failure) -> Problem {
         Failure::Invalid(reason) => {
             problem(StatusCode::UNPROCESSABLE_ENTITY, "invalid_payment").with("reason", reason)
         }
-        Failure::Busy => problem(StatusCode::SERVICE_UNAVAILABLE, "busy"),
+        Failure::Busy { retry_after_ms } => {
+            problem(StatusCode::SERVICE_UNAVAILABLE, "busy").with("retry_after_ms", retry_after_ms)
+        }
         Failure::NoQuorum => problem(StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
         Failure::Early => problem(StatusCode::SERVICE_UNAVAILABLE, "early"),
         Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),

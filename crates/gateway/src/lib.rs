@@ -5,10 +5,10 @@
 
 mod archives;
 mod config;
-mod credit;
 mod http;
 mod links;
 mod metrics;
+mod reputation;
 
 use std::sync::Arc;
 
@@ -54,8 +54,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let monitor = Monitor::new();
     let metrics = Metrics::new(&monitor);
-    let relay =
-        Relay::start_measured(network.clone(), Some(identity), config.relay, move |it| metrics.take(it));
+    let relay = Relay::start_measured(network.clone(), Some(identity), move |it| metrics.take(it));
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
     tokio::select! {
         served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),

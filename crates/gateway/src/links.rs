@@ -1,25 +1,28 @@
 //! Wallets' links. Each is one session of the relay, so a wallet that floods, forges or never reads harms only
 //! its own payments.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tallyline_link::{Error, Link, Listener, Receiver, Sender, Toll};
-use tallyline_protocol::wire::{self, Failure, FromGateway, ToGateway};
+use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, SIGN_OF_LIFE_AFTER, ToGateway};
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
 use tallyline_relay::{Relay, Replies, Submitter};
 use tallyline_service::Monitor;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::credit::{Alarm, Credit};
+use crate::reputation::{Alarm, POINTS, Reputation, price};
 
 /// The largest submission, with its variant number.
 pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
 /// Replies pile up while one cannot be written, so this bounds the memory that a deaf wallet holds.
 const WRITE_PATIENCE: Duration = Duration::from_secs(5);
-/// What links without credit may submit together during a flood. Finding as many forgeries takes a sixth of a core.
+/// What links with no reputation may submit together during a flood. Finding as many forgeries takes a sixth of a core.
 const DOUBTED_PAYMENTS_PER_S: u32 = 2000;
 /// The same for links that have been blamed. It is enough to keep the alarm raised while they go on.
 const BLAMED_PAYMENTS_PER_S: u32 = 1000;
@@ -32,7 +35,8 @@ struct Tolls {
 
 struct Wallet {
     alarm: Arc<Mutex<Alarm>>,
-    credit: Mutex<Credit>,
+    reputation: Mutex<Reputation>,
+    submitted: Notify,
 }
 
 /// Serves links until it is dropped.
@@ -45,7 +49,7 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
     loop {
         tokio::select! {
             link = listener.accept() => {
-                let wallet = Wallet { alarm: alarm.clone(), credit: Mutex::default() };
+                let wallet = Wallet { alarm: alarm.clone(), reputation: Mutex::default(), submitted: Notify::new() };
                 links.spawn(wallet.serve(link, relay.session(), tolls.clone()));
             }
             Some(_ended) = links.join_next() => {}
@@ -69,23 +73,30 @@ impl Wallet {
 
     async fn read(&self, receiver: &mut Receiver, submitter: Submitter, tolls: Tolls) -> Result<(), Error> {
         loop {
-            // What has been read is decoded and held, so in a flood a link is read no further ahead than its credit.
+            // What has been read is decoded and held, so in a flood a link is read no further ahead than it has earned.
             let in_flood = self.alarm.lock().is_raised(Instant::now());
-            let enough = if in_flood { self.credit.lock().left() } else { usize::MAX };
-            let payments = arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await?;
-            let mut rest = &payments[..];
-            while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
-                let covered = self.credit.lock().spend(rest.len());
-                if covered == 0 {
-                    let toll = if self.credit.lock().is_blamed() { &tolls.blamed } else { &tolls.doubted };
-                    toll.pay(1).await;
-                }
-                let admitted;
-                (admitted, rest) = rest.split_at(covered.max(1));
-                submitter.submit(admitted.to_vec()).await;
+            let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
+            for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
+                self.submitted.notify_one();
+                self.submit(&submitter, &tolls, attempt, payments).await;
             }
-            submitter.submit(if rest.len() == payments.len() { payments } else { rest.to_vec() }).await;
         }
+    }
+
+    async fn submit(&self, submitter: &Submitter, tolls: &Tolls, attempt: Attempt, payments: Vec<Payment>) {
+        let mut rest = &payments[..];
+        while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
+            let covered = self.reputation.lock().spend(attempt, rest.len());
+            if covered == 0 {
+                let toll = if self.reputation.lock().is_blamed() { &tolls.blamed } else { &tolls.doubted };
+                toll.pay(1).await;
+            }
+            let admitted;
+            (admitted, rest) =
+                rest.split_at(if covered > 0 { covered } else { rest.len().min(POINTS / price(attempt)) });
+            submitter.submit(attempt, admitted.to_vec()).await;
+        }
+        submitter.submit(attempt, if rest.len() == payments.len() { payments } else { rest.to_vec() }).await;
     }
 
     async fn write(&self, sender: &mut Sender, mut replies: Replies) -> Result<(), Error> {
@@ -94,7 +105,10 @@ impl Wallet {
                 Some(reply) => reply,
                 None => {
                     timeout(WRITE_PATIENCE, sender.flush()).await.map_err(|_| Error::TimedOut)??;
-                    replies.next().await.ok_or(Error::TimedOut)?
+                    tokio::select! {
+                        reply = replies.next() => reply.ok_or(Error::TimedOut)?,
+                        () = self.submitted.notified().then(|()| sleep(SIGN_OF_LIFE_AFTER)) => FromGateway::Alive,
+                    }
                 }
             };
             self.judge(&reply);
@@ -106,13 +120,14 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
+            FromGateway::Alive => {}
             FromGateway::Receipts(batch) => {
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
-                self.credit.lock().handle_receipts(new);
+                self.reputation.lock().handle_receipts(new);
             }
             FromGateway::Failed(failed) => {
                 let invalid = failed.iter().filter(|(_, why)| matches!(why, Failure::Invalid(_))).count();
-                self.credit.lock().handle_invalid(invalid);
+                self.reputation.lock().handle_invalid(invalid);
                 // A replay that the validators no longer remember ends so.
                 let overlapping = failed.iter().filter(|(_, why)| *why == Failure::Overlaps).count();
                 self.alarm.lock().handle_waste(Instant::now(), invalid + overlapping);
@@ -123,19 +138,19 @@ impl Wallet {
 
 /// The next submission and any that are already behind it. Links take turns at the relay, and a turn should be
 /// worth as much to one that sends many small frames as to one that sends a large one.
-async fn arrived(receiver: &mut Receiver, enough: usize) -> Result<Vec<Payment>, Error> {
-    let ToGateway::Submit(mut payments) = receiver.next().await?;
-    while payments.len() < enough {
-        tokio::select! {
-            biased;
-            next = receiver.next() => match next {
-                Ok(ToGateway::Submit(more)) => payments.extend(more),
-                // The next read reports the link's end again, after these payments have been handed over.
-                Err(Error::Closed) => break,
-                Err(error) => return Err(error),
-            },
-            () = std::future::ready(()) => break,
+async fn arrived(receiver: &mut Receiver, enough: usize) -> Result<BTreeMap<Attempt, Vec<Payment>>, Error> {
+    let ToGateway::Submit(attempt, payments) = receiver.next().await?;
+    let (mut count, mut arrived) = (payments.len(), BTreeMap::from([(attempt, payments)]));
+    while count < enough {
+        match receiver.next().now_or_never() {
+            Some(Ok(ToGateway::Submit(attempt, more))) => {
+                count += more.len().max(1);
+                arrived.entry(attempt).or_default().extend(more);
+            }
+            // The next read reports the link's end again, after these payments have been handed over.
+            None | Some(Err(Error::Closed)) => break,
+            Some(Err(error)) => return Err(error),
         }
     }
-    Ok(payments)
+    Ok(arrived)
 }

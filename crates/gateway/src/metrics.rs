@@ -19,8 +19,8 @@ pub(crate) struct Metrics {
     shed: Counter,
     unconfirmed: Counter,
     checked_votes: Counter,
-    spared: Counter,
-    resent: Counter,
+    skipped: Counter,
+    sent_late: Counter,
     fetched: Counter,
     distrusted: Counter,
 }
@@ -41,13 +41,16 @@ impl Metrics {
             confirmed: counter("confirmed_payments", "Payments that got a receipt"),
             invalid: counter("invalid_payments", "Payments that were invalid"),
             shed: counter("shed_payments", "Payments that were told to retry because the gateway was busy"),
-            unconfirmed: counter("unconfirmed_payments", "Valid payments that were refused or timed out"),
-            checked_votes: counter("checked_votes", "Votes whose signatures were checked"),
-            spared: counter("spared_bundles", "Bundles kept from a validator that was behind and not needed"),
-            resent: counter(
-                "resent_bundles",
-                "Bundles sent late, to a validator that was away, lagging or busy",
+            unconfirmed: counter(
+                "unconfirmed_payments",
+                "Valid payments that were refused or left short of votes",
             ),
+            checked_votes: counter("checked_votes", "Votes whose signatures were checked"),
+            skipped: counter(
+                "skipped_bundles",
+                "New bundles kept from a validator that had no link or no room",
+            ),
+            sent_late: counter("late_bundles", "Bundles sent to a validator that had been skipped"),
             fetched: counter("body_requests", "Requests for an earlier bundle that holds a retried payment"),
             distrusted: counter("false_answers", "False votes and bodies from validators"),
         }
@@ -63,8 +66,8 @@ impl Metrics {
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),
             Measure::CheckedVotes(count) => (&self.checked_votes, count),
-            Measure::Spared(count) => (&self.spared, count),
-            Measure::Resent => (&self.resent, 1),
+            Measure::Skipped(count) => (&self.skipped, count),
+            Measure::SentLate => (&self.sent_late, 1),
             Measure::Fetched => (&self.fetched, 1),
             Measure::Distrusted(_) => (&self.distrusted, 1),
         };

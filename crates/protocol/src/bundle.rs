@@ -20,6 +20,9 @@ pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
 /// No bundle's body is longer than this.
 pub const MAX_BODY_BYTES: usize = 2 + MAX_BUNDLE_PAYMENTS * MAX_PAYMENT_BYTES;
 
+/// Every bundle costs every reader a stamp, so it counts as at least this many payments.
+const LEAST_COST: usize = 16;
+
 /// A bundle's payments, encoded and not yet looked at. Cloning it is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -62,6 +65,12 @@ impl Body {
     /// The number of payments that the body says it has, read without decoding them.
     pub fn claimed_count(&self) -> usize {
         postcard::take_from_bytes::<u16>(&self.0).map_or(0, |(count, _)| usize::from(count))
+    }
+
+    /// What it costs a validator, in payments. The length counts too, since the claimed count may be a lie.
+    pub fn cost(&self) -> usize {
+        let claimed = self.claimed_count().min(MAX_BUNDLE_PAYMENTS);
+        claimed.max(self.0.len() / MAX_PAYMENT_BYTES).max(LEAST_COST)
     }
 
     /// Decodes the payments without hashing them.

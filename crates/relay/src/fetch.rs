@@ -12,16 +12,15 @@ use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex, Vote};
 
-use crate::flight::voters;
-use crate::options::ms;
+use crate::flight::{TIMEOUT, voters};
 
-const ROUND: Duration = ms(120);
-/// After this a fetch is forgotten, and starts afresh if it is still wanted.
-const LIFETIME: Duration = ms(5000);
+/// A little more than the round trip to the furthest validator.
+const ROUND: Duration = Duration::from_millis(120);
 const MAX_FETCHES: usize = 8192;
-/// The budget is a megabyte a second, so a byte costs a microsecond. This is how far ahead it may be spent.
-const BUDGET_AHEAD: Duration = ms(2000);
-const REQUEST_COST: Duration = ms(4);
+/// The budget is a megabyte a second, so a byte costs a microsecond. This many may be spent ahead.
+const BUDGET_BYTES: u64 = 2_000_000;
+/// What a request counts for, whatever its answer.
+const REQUEST_BYTES: u64 = 4000;
 
 #[derive(Debug)]
 struct Fetch {
@@ -79,7 +78,9 @@ impl Fetches {
         for (validator, _) in known.iter().flat_map(|fetch| &fetch.asked).filter(|&(_, &awaited)| awaited) {
             self.holders[validator.as_usize()].service = Service::Failed;
         }
-        let affordable = |holder: &Holder| !doubtful || holder.budget_spent_until < now + BUDGET_AHEAD;
+        let affordable = |holder: &Holder| {
+            !doubtful || holder.budget_spent_until < now + Duration::from_micros(BUDGET_BYTES)
+        };
         let mut chosen: Vec<_> = (votes.iter().map(|vote| (vote.validator, vote.sequence)))
             .filter(|(validator, _)| known.is_none_or(|fetch| !fetch.asked.contains_key(validator)))
             .filter(|&(validator, _)| reachable(validator) && affordable(&self.holders[validator.as_usize()]))
@@ -94,8 +95,8 @@ impl Fetches {
             for &(validator, _) in &chosen {
                 fetch.asked.insert(validator, true);
                 let holder = &mut self.holders[validator.as_usize()];
-                holder.occupied_until = holder.occupied_until.max(now) + REQUEST_COST;
-                holder.charge(now, doubtful, REQUEST_COST);
+                holder.occupied_until = holder.occupied_until.max(now) + Duration::from_micros(REQUEST_BYTES);
+                holder.charge(now, doubtful, REQUEST_BYTES);
             }
         }
         chosen
@@ -117,7 +118,7 @@ impl Fetches {
         if bytes.is_none() {
             holder.service = Service::Failed;
         }
-        holder.charge(now, fetch.doubtful, Duration::from_micros(bytes.unwrap_or(0) as u64));
+        holder.charge(now, fetch.doubtful, bytes.unwrap_or(0) as u64);
         fetch.next_round = if bytes.is_some() { now + ROUND } else { now };
         true
     }
@@ -138,21 +139,22 @@ impl Fetches {
         self.fetches.remove(root);
     }
 
+    /// Forgets old fetches. One that is still wanted starts afresh.
     pub fn expire(&mut self, now: Timestamp) {
-        self.fetches.retain(|_, fetch| now.since(fetch.started) < LIFETIME);
+        self.fetches.retain(|_, fetch| now.since(fetch.started) < TIMEOUT);
     }
 }
 
 impl Holder {
     /// Lowest first. A wave of requests is spread out, since bodies share a link with that validator's votes.
     fn rank(&self, now: Timestamp) -> (bool, u128, Service) {
-        let backlog = self.occupied_until.since(now).as_micros() / (4 * REQUEST_COST.as_micros());
+        let backlog = self.occupied_until.since(now).as_micros() / u128::from(4 * REQUEST_BYTES);
         (self.service == Service::Failed, backlog, self.service)
     }
 
-    fn charge(&mut self, now: Timestamp, doubtful: bool, cost: Duration) {
+    fn charge(&mut self, now: Timestamp, doubtful: bool, bytes: u64) {
         if doubtful {
-            self.budget_spent_until = self.budget_spent_until.max(now) + cost;
+            self.budget_spent_until = self.budget_spent_until.max(now) + Duration::from_micros(bytes);
         }
     }
 }

@@ -8,11 +8,10 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use tallyline_protocol::wire::{self, Failure, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, PaymentId, Signature, Timestamp,
-    ValidatorIndex,
+    Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, Timestamp, ValidatorIndex,
 };
 
-use crate::flight::{Ballot, FlightId};
+use crate::flight::{Ballot, FlightId, Key};
 use crate::intake::{Origin, Waiting};
 
 /// Work for another thread. Its [`Done`] must go back to [`crate::Dispatcher::handle_done`].
@@ -32,10 +31,20 @@ pub struct Done {
 /// Each kind has its own workers, so that neither forgers nor a wave of retries can hold up fresh payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    FreshVotes,
+    OwnVotes,
     Payments,
-    Recovery,
+    EarlierVotes,
     SuspectPayments,
+}
+
+impl Kind {
+    /// In the order in which they are started.
+    pub const ALL: [Self; 4] = [Self::OwnVotes, Self::Payments, Self::EarlierVotes, Self::SuspectPayments];
+
+    /// How many run at once. Each checks about 80,000 payments a second.
+    pub fn workers(self) -> usize {
+        if self == Self::SuspectPayments { 1 } else { 3 }
+    }
 }
 
 /// One bundle's votes within one flight.
@@ -63,7 +72,7 @@ pub(crate) enum Outcome {
 pub(crate) struct Packed {
     /// The valid payments, if any, and the frame that submits them to every validator.
     pub bundle: Option<(Arc<Bundle>, Bytes)>,
-    pub failed: Vec<((PaymentId, Signature), Failure)>,
+    pub failed: Vec<(Key, Failure)>,
     /// How many of each origin's payments were valid, and how many forged.
     pub conduct: BTreeMap<Origin, (usize, usize)>,
     pub oldest: Timestamp,
@@ -111,7 +120,7 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
                 valid.push(waiting.payment);
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
-            Ok(_) => packed.failed.push((key, Failure::Busy)),
+            Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
             Err(reason) => {
                 conduct.1 += usize::from(matches!(reason, Invalid::ForgedPayment | Invalid::ForgedAllowance));
                 packed.failed.push((key, Failure::Invalid(reason)));

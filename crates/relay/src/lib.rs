@@ -1,14 +1,15 @@
 //! Takes payments to every validator and brings back receipts. A gateway is this behind a listener, and a
 //! wallet that trusts no gateway runs it for itself.
 //!
-//! The [`Dispatcher`] makes every decision and does no I/O. A payment passes through it like this:
+//! The [`Dispatcher`] makes every decision and does no I/O. A payment passes through its parts like this:
 //!
-//! 1. `intake`: it waits its client's turn and the `cadence`, while the `window` says whether the validators are keeping up.
+//! 1. `intake`: it waits for the `cadence` and for room in the congestion `window`. This is the only place in the
+//!    whole network where load is shed. Whatever gets past it is finished.
 //! 2. `job`: it is checked and packed into a bundle, on another thread.
-//! 3. `peer`: the bundle goes to each validator that is not lagging, and later to those that were. `speed`
-//!    says which are far enough behind to be spared it.
-//! 4. `flight`: votes are counted, checked once they could make a quorum, and turned into receipts.
-//! 5. `fetch`, `shelf`: if its votes are on earlier bundles, their bodies are fetched once and shared.
+//! 3. `fanout`: the bundle goes to every validator, at once if that one's own `window` has room and otherwise later.
+//! 4. `collector`: the bundle's `flight` counts votes, and has them checked once they could make a quorum. If some are
+//!    on earlier bundles, `fetch` gets those bodies and the `shelf` keeps them.
+//! 5. `clients`: whoever awaits it gets the receipt.
 //!
 //! [`Relay`] drives a dispatcher with real links, threads and time.
 //!
@@ -16,23 +17,22 @@
 //! no validator, client or forger may hold up the payments of another.
 
 mod cadence;
+mod clients;
+mod collector;
 mod dispatcher;
+mod fanout;
 mod fetch;
 mod flight;
 mod intake;
 mod job;
-mod measure;
-mod options;
-mod peer;
+mod output;
 mod shelf;
 mod shell;
-mod speed;
-mod spell;
 mod window;
 
-pub use dispatcher::{Client, Dispatcher, Output};
+pub use clients::Client;
+pub use dispatcher::Dispatcher;
 pub use intake::Origin;
 pub use job::{Done, Job};
-pub use measure::{Measure, Stage};
-pub use options::{Options, Pacing};
+pub use output::{Measure, Output, Stage};
 pub use shell::{Relay, Replies, Submitter};

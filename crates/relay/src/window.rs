@@ -1,158 +1,162 @@
-//! How much may be in flight while the validators are not keeping up.
+//! The congestion window: how many payments may be unanswered at once. It is the network's only reaction to load.
 //!
-//! While every bundle finishes within the target delay there is no limit, so a burst after silence leaves at
-//! once. Otherwise the limit is what finished during the last such delay. By Little's law that holds the delay
-//! near the target at whatever rate the validators can do. If they do nothing, almost nothing is sent, and so
-//! few payments have their votes spread over several bundles when they return.
+//! A relay has one window for the quorum, which decides what is admitted, and one for each validator, which decides
+//! who is sent a bundle now and who later. It rests on answers alone, so it finds a bottleneck wherever that is, and
+//! nobody can claim room that it does not have.
 //!
-//! A stall is not an overload: the validators that still run can do the work now, and refusing it only brings it
-//! back later as retries. So time in which nothing finishes is excused, up to a bound, and the excuse wears off
-//! at a pace that the backlog has to match. Validators that are merely too slow earn none.
-//!
-//! Once so many validators say `Busy` that no quorum is left, the relay is *rationed*. Each drops different bundles,
-//! and charges for a small one as for a larger, so what is sent beyond their rate spoils the rest. The limit then
-//! holds whether or not anything is late, and what is always allowed shrinks to one bundle, since every relay takes
-//! that much. Liars are too few to bring this about.
+//! A bundle that left with `n` payments unanswered and came back after `t` shows a rate of `n / t` (Little's law). The
+//! window is what that rate delivers in a little less than the delay that counts as late. A late bundle sets the
+//! window, and a prompt one can only raise it. So under any overload the delay settles just below that, with the
+//! bottleneck never idle. Until something is late the window is wide open, and a burst leaves at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::wire::LISTED_CREDIT;
+use tallyline_protocol::{BundleRoot, Timestamp};
 
-use crate::options::ms;
-use crate::spell::Spell;
+/// When a bundle is late for the quorum. It is well above a round trip on a noisy day, and well below the 600 ms after
+/// which wallets send a second copy.
+pub(crate) const LATE: Duration = Duration::from_millis(350);
 
-/// Always allowed, so that a stalled relay finds out when the stall is over.
-const LEAST_PAYMENTS: usize = 512;
-/// The same while rationed, and the size of a bundle that then does not wait: twice what validators charge for any.
-pub(crate) const RATION_PAYMENTS: usize = 32;
-/// How long rationing outlasts the last `Busy`, at first.
-const BRIEF_RATION: Duration = ms(400);
-/// A bundle that takes this much longer than the quickest is queueing somewhere.
-const QUEUEING: Duration = ms(60);
-/// Fewer bundles in flight than this are not what makes the queue.
-const MANY_FLIGHTS: usize = 3;
-/// The quickest time moves this slowly towards longer ones, so that it follows the route and not the queues.
-const DRIFT: u32 = 512;
-/// How long small bundles gather for longer at first, after one was seen to queue.
-const FULLER_FOR: Duration = ms(3000);
-/// The limit is spent in this many bundles or more, so that every client's turn comes round before it is shed.
-const STEPS: usize = 16;
-/// A shorter silence is only the time between two bundles.
-const SHORTEST_STALL: Duration = ms(60);
-/// An excuse lasts this many times its length, which is enough for validators with a fifth to spare.
-const WEAR: u32 = 5;
+/// How long evidence counts. A window with no sign of a queue for this long opens again, and one that has been cut for
+/// this long to no effect concludes that the delay is not a queue.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// In payments. One more bundle still fits in a validator's credit, so validators never stop reading a relay's link.
+const WIDEST: usize = LISTED_CREDIT - tallyline_protocol::MAX_BUNDLE_PAYMENTS;
+
+/// One bundle's departure.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sent {
+    pub bundle: BundleRoot,
+    pub at: Timestamp,
+    cost: usize,
+    /// The cost of all that was unanswered then, itself included.
+    load: usize,
+    /// Whether the window had room for it.
+    fitted: bool,
+}
 
 #[derive(Debug)]
 pub(crate) struct Window {
-    target: Duration,
-    longest_stall: Duration,
-    /// How many payments finished at each time, during the last `target`.
-    finished: VecDeque<(Timestamp, usize)>,
-    total: usize,
-    finished_at: Timestamp,
-    /// How much of the present delay is due to stalls that have ended.
-    excused: Duration,
+    /// Oldest first.
+    unanswered: VecDeque<Sent>,
+    load: usize,
+    /// In force only until `limited_until`.
+    limit: usize,
     limited_until: Timestamp,
-    /// About the least time that a quorum takes to answer.
-    quickest: Duration,
-    fuller: Spell,
-    rationed: Spell,
+    target: Duration,
+    /// The target, or more on a path that is that slow even when it is empty.
+    late: Duration,
+    late_since: Option<Timestamp>,
+    /// When the newest bundle that has been timed left. An older one was held up by something of its own.
+    timed_up_to: Timestamp,
 }
 
 impl Window {
-    pub fn new(target: Duration, longest_stall: Duration) -> Self {
+    /// A window for which a bundle is late after `target`.
+    pub fn new(target: Duration) -> Self {
         Self {
             target,
-            longest_stall,
-            finished: VecDeque::new(),
-            total: 0,
-            finished_at: Timestamp::ZERO,
-            excused: Duration::ZERO,
+            unanswered: VecDeque::new(),
+            load: 0,
+            limit: WIDEST,
             limited_until: Timestamp::ZERO,
-            quickest: target,
-            fuller: Spell::new(FULLER_FOR),
-            rationed: Spell::new(BRIEF_RATION),
+            late: target,
+            late_since: None,
+            timed_up_to: Timestamp::ZERO,
         }
     }
 
-    /// Some payments of a bundle that left at `sent_at` have finished.
-    pub fn record(&mut self, now: Timestamp, sent_at: Timestamp, payments: usize) {
-        self.forget(now);
-        self.excused = self.excuse(now, sent_at);
-        self.finished_at = now;
-        self.finished.push_back((now, payments));
-        self.total += payments;
+    /// How many payments may be unanswered. An overdue bundle counts as if it came back now, so a stall closes the window.
+    pub fn size(&self, now: Timestamp) -> usize {
+        let limit = if now < self.limited_until { self.limit } else { WIDEST };
+        self.overdue(now).map_or(limit, |sent| limit.min(self.size_shown_by(sent, now)))
     }
 
-    /// A quorum took this long to answer a bundle.
-    pub fn note_answers(&mut self, took: Duration) {
-        self.quickest = took.min(self.quickest + took.saturating_sub(self.quickest) / DRIFT);
+    /// How many more payments may leave. It is never zero while nothing is unanswered.
+    pub fn room(&self, now: Timestamp) -> usize {
+        self.size(now).saturating_sub(self.load)
     }
 
-    /// The validators that have not lately said `Busy` are fewer than a quorum.
-    pub fn ration(&mut self, now: Timestamp) {
-        self.rationed.renew(now);
+    /// How long this many payments take, at the rate that the window allows.
+    pub fn time_for(&self, now: Timestamp, payments: usize) -> Duration {
+        self.aim().mul_f64(payments as f64 / self.size(now) as f64)
     }
 
-    pub fn is_rationed(&self, now: Timestamp) -> bool {
-        self.rationed.is_on(now)
+    /// Whether one more bundle would stay within a validator's credit.
+    pub fn has_credit(&self) -> bool {
+        self.load < WIDEST
     }
 
-    /// Whether small bundles should gather for longer. Validators say `Busy` only after a long wait, and a payment
-    /// that they then drop misses its second. So this begins as soon as a bundle is queueing, or is half late.
-    pub fn wants_fuller(&mut self, now: Timestamp, oldest: Option<Timestamp>, flights: usize) -> bool {
-        let may_be_the_cause = flights >= MANY_FLIGHTS || self.fuller.is_on(now);
-        let queueing = if may_be_the_cause { self.quickest + QUEUEING } else { Duration::MAX };
-        if oldest.is_some_and(|oldest| now.since(oldest) > queueing.min(self.target / 2)) {
-            self.fuller.renew(now);
+    /// How long all that is unanswered should take.
+    pub fn lag(&self, now: Timestamp) -> Duration {
+        self.time_for(now, self.load)
+    }
+
+    pub fn is_stalled(&self, now: Timestamp) -> bool {
+        self.overdue(now).is_some()
+    }
+
+    pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) -> Sent {
+        let fitted = self.room(now) > 0;
+        self.load += cost;
+        let sent = Sent { bundle, at: now, cost, load: self.load, fitted };
+        self.unanswered.push_back(sent);
+        sent
+    }
+
+    /// Frees a bundle's room.
+    pub fn handle_answered(&mut self, bundle: BundleRoot) -> Option<Sent> {
+        let sent = self.unanswered.remove(self.unanswered.iter().position(|sent| sent.bundle == bundle)?)?;
+        self.load -= sent.cost;
+        Some(sent)
+    }
+
+    /// Gives up on the oldest bundle if it left before `cutoff`, and then allows only one at a time.
+    pub fn forget_oldest(&mut self, now: Timestamp, cutoff: Timestamp) -> Option<Sent> {
+        let oldest = *self.unanswered.front().filter(|oldest| oldest.at < cutoff)?;
+        (self.limit, self.limited_until) = (1, now + MEMORY);
+        self.handle_answered(oldest.bundle)
+    }
+
+    /// Learns from the time that a bundle has taken.
+    pub fn handle_timed(&mut self, now: Timestamp, sent: Sent) {
+        if sent.at < self.timed_up_to {
+            return;
         }
-        self.fuller.is_on(now)
-    }
-
-    pub fn is_limited(&self, now: Timestamp) -> bool {
-        now < self.limited_until || self.is_rationed(now)
-    }
-
-    /// How many payments the next bundle may have, given when the oldest flight left and how many are in flight.
-    pub fn room(&mut self, now: Timestamp, oldest: Option<Timestamp>, load: impl FnOnce() -> usize) -> usize {
-        self.forget(now);
-        let delay = now.since(oldest.unwrap_or(now));
-        self.excused = self.excused.min(delay);
-        let excuse = self.excuse(now, oldest.unwrap_or(now));
-        let is_late = delay > self.target + excuse;
-        let is_still_out = now < self.limited_until && oldest.is_some() && self.total == 0;
-        if is_late || is_still_out {
-            // Lifting the limit at the first good news would let all that waits rush in, and make it late again.
-            self.limited_until = now + self.target;
-        }
-        if self.is_rationed(now) && delay > BRIEF_RATION {
-            // One of many relays seldom hears `Busy`, and must not rush in while its bundles still queue.
-            self.rationed.prolong(now);
-        }
-        let limit = match (self.is_rationed(now), now < self.limited_until) {
-            (true, _) => RATION_PAYMENTS + self.total,
-            (false, true) => LEAST_PAYMENTS + self.total,
-            (false, false) => return usize::MAX,
-        };
-        if load() < limit { RATION_PAYMENTS.max(limit / STEPS) } else { 0 }
-    }
-
-    /// How late a bundle that left at `sent_at` may be through stalls, the present one included.
-    fn excuse(&self, now: Timestamp, sent_at: Timestamp) -> Duration {
-        if now < self.limited_until {
-            return Duration::ZERO;
-        }
-        let silence = now.since(self.finished_at.max(sent_at));
-        match silence >= SHORTEST_STALL {
-            true => self.longest_stall.min(self.excused + silence),
-            false => self.excused.saturating_sub(silence / WEAR),
+        self.timed_up_to = sent.at;
+        let took = now.since(sent.at);
+        if took <= self.late {
+            self.late_since = None;
+            self.late = self.late.min(2 * took).max(self.target);
+            self.limit = self.limit.max(self.size_shown_by(&sent, now));
+            if now < self.limited_until && took > self.late / 2 {
+                self.limited_until = now + MEMORY;
+            }
+        } else if sent.at < *self.late_since.get_or_insert(now) + MEMORY || !sent.fitted {
+            (self.limit, self.limited_until) = (self.size_shown_by(&sent, now), now + MEMORY);
+        } else {
+            (self.late, self.late_since, self.limited_until) = (took * 3 / 2, None, now);
         }
     }
 
-    fn forget(&mut self, now: Timestamp) {
-        while let Some((_, payments)) = self.finished.pop_front_if(|(at, _)| now.since(*at) > self.target) {
-            self.total -= payments;
-        }
+    fn overdue(&self, now: Timestamp) -> Option<&Sent> {
+        let overtaken = self.unanswered.partition_point(|sent| sent.at < self.timed_up_to);
+        self.unanswered.get(overtaken).filter(|oldest| now.since(oldest.at) > self.late)
+    }
+
+    fn size_shown_by(&self, sent: &Sent, now: Timestamp) -> usize {
+        let size = sent.load as u128 * self.aim().as_micros() / now.since(sent.at).as_micros().max(1);
+        size.clamp(1, WIDEST as u128) as usize
+    }
+
+    /// The margin lets a queue that has been cut show that it is prompt again.
+    fn aim(&self) -> Duration {
+        self.late * 4 / 5
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,6 +14,7 @@ mod inquiry;
 mod purse;
 mod pursuit;
 mod refill;
+pub mod retry;
 mod till;
 mod wallet;
 

@@ -45,7 +45,7 @@ const error = variants({
 const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes } });
 const failure = variants({
   Invalid: { reason },
-  Busy: {},
+  Busy: { retryAfterMs: u16 },
   NoQuorum: {},
   Overlaps: {},
   Early: {},
@@ -73,18 +73,21 @@ const types: Record<string, Codec<unknown>> = {
       earlier: list(voteOnBundle),
       refusals: list(struct({ index: u16, refusal })),
     },
-    Rejected: { root: hash, rejection: variants({ Bad: { error }, Busy: {} }) },
+    Rejected: { root: hash, error },
     Record: { record: LogRecord },
     Pruned: { first: u64 },
     Body,
   }),
-  ToGateway: variants({ Submit: { payments: list(Payment) } }),
+  ToGateway: variants({
+    Submit: { attempt: variants({ first: {}, retry: {}, backlog: {} }), payments: list(Payment) },
+  }),
   FromGateway: variants({
     Receipts: {
       certificates: list(struct({ bundle: hash, votes: list(Vote) })),
       entries: list(struct({ id: hash, places: list(struct({ certificate: u16, place: Place })) })),
     },
     Failed: { failures: list(struct({ id: hash, failure })) },
+    Alive: {},
   }),
   ToArchive: variants({
     NewestSeal: { validator: u16 },

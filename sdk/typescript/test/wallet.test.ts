@@ -194,8 +194,15 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       ...(await Promise.all(lies.map((lie) => liar(t, lie)))),
       gateway(0),
     ];
-    const wallet = await devnet.wallet(await devnet.customer(), { gateways, hedgeAfterMs: 10 * PATIENCE_MS });
+    const setbacks = new Set<string>();
+    const onSetback = (server: string) => setbacks.add(server);
+    const wallet = await devnet.wallet(await devnet.customer(), { gateways, onSetback });
     equal((await wallet.pay(bill(7n))).payment.terms.amount, 7n);
+    deepEqual(
+      gateways.slice(0, -1).filter((liar) => !setbacks.has(liar)),
+      [],
+      "none was merely waited out",
+    );
   });
 
   test("gets the receipt from an archive when a gateway keeps it", async (t) => {

@@ -2,7 +2,7 @@
 
 use tallyline_devnet::Role;
 use tallyline_link::connect;
-use tallyline_protocol::wire::{Greeting, MAX_FRAME_BYTES, Rejection, ToValidator};
+use tallyline_protocol::wire::{Greeting, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Offset, Payment, Retry, SecretKey, Terms};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -35,7 +35,7 @@ fn invalid_payments_are_refused_for_good_and_take_no_range() {
         let problem = rig.submit(0, &payment).unwrap_err();
         assert!(problem.code == "invalid_payment" && problem.extensions["reason"] == rule, "{problem:?}");
         let refused = rig.offer(validator, &[rig.payment(20, 1), payment]);
-        assert!(matches!(refused, Err(Rejection::Bad(_))), "{refused:?}");
+        assert!(refused.is_err(), "{refused:?}");
     }
     rig.submit(0, &rig.payment(0, LIMIT)).unwrap();
     rig.wait_ready();

@@ -91,19 +91,21 @@ impl Rig {
     }
 
     /// What one validator says to a bundle.
-    pub fn offer(&self, validator: usize, payments: &[Payment]) -> Result<Answer, wire::Rejection> {
+    pub fn offer(
+        &self,
+        validator: usize,
+        payments: &[Payment],
+    ) -> Result<Answer, tallyline_protocol::BundleError> {
         let bundle = Bundle::new(self.devnet.network(), payments.to_vec());
-        let offer = async || {
+        self.runtime.block_on(async {
             let (mut receiver, mut sender) = self.greet(validator).await;
             sender.send(&ToValidator::Submit(bundle.root(), bundle.body().clone())).await.unwrap();
             match timeout(PATIENCE, receiver.next()).await.unwrap().unwrap() {
-                FromValidator::Answer(answer) => Some(Ok(*answer)),
-                FromValidator::Rejected(_, wire::Rejection::Busy) => None,
-                FromValidator::Rejected(_, rejection) => Some(Err(rejection)),
+                FromValidator::Answer(answer) => Ok(*answer),
+                FromValidator::Rejected(_, error) => Err(error),
                 other => panic!("unexpected {other:?}"),
             }
-        };
-        eventually("the validator is not busy", || self.runtime.block_on(offer()))
+        })
     }
 
     /// Has each of `validators` vote for `payment`, as a gateway that dies in mid-broadcast would.

@@ -34,7 +34,7 @@ fn rows(prefix: &str, table: &Value) -> String {
             value => format!("`{value}`"),
         };
         let meaning = key["description"].as_str().expect("every key has a comment");
-        let meaning = meaning.replace('\n', " ").replace("[`Options::", "`").replace("`]", "`");
+        let meaning = meaning.replace('\n', " ");
         let row = format!("| `{prefix}{name}` | {} | {default} | {meaning} |\n", kind(key));
         match name.as_str() {
             "http" => row.replace("| table |", "| [table](#the-http-table) |"),

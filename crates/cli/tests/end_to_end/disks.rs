@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tallyline_devnet::Role::{Archive, Validator, Witness};
 use tallyline_devnet::{NodeId, Plan};
-use tallyline_protocol::wire::{self, FromValidator, Rejection, ToValidator};
+use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Bundle, Payment, Sequence};
 
 use crate::program::{TALLYLINE, eventually};
@@ -47,8 +47,12 @@ fn a_full_disk_on_either_side_stops_stamping_until_there_is_room() {
         eventually("the validator says that a disk is full", || {
             rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
         });
-        let answer = ask(&rig, &submission(&rig, rig.payment(offset, 1)));
-        assert!(matches!(answer, Some(FromValidator::Rejected(_, Rejection::Busy))), "{answer:?}");
+        let answer = rig.runtime.block_on(async {
+            let (mut receiver, mut sender) = rig.greet(0).await;
+            sender.send(&submission(&rig, rig.payment(offset, 1))).await.unwrap();
+            tokio::time::timeout(std::time::Duration::from_secs(1), receiver.next::<FromValidator>()).await
+        });
+        assert!(answer.is_err(), "{answer:?}");
 
         reconfigure(&mut rig, role.node(0), |config| *config = roomy);
         rig.wait_ready();

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
 use tallyline_link::{Receiver, Sender, connect};
-use tallyline_protocol::wire::{Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::wire::{Attempt, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{Invalid, Payment, ProofFile, Verdict};
-use tallyline_relay::{Options, Relay};
+use tallyline_relay::Relay;
 use tallyline_service::Problem;
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
 use tokio::time::timeout;
@@ -26,18 +26,22 @@ async fn deliver(rig: &Rig, gateway: usize, payments: &[Payment]) -> Vec<Failure
     let (mut receiver, mut sender) = link(rig, gateway).await;
     let mut open: BTreeSet<_> = payments.iter().map(|payment| payment.id(network)).collect();
     let mut failures = Vec::new();
-    sender.send(&ToGateway::Submit(payments.to_vec())).await.unwrap();
+    sender.send(&ToGateway::Submit(Attempt::First, payments.to_vec())).await.unwrap();
     while !open.is_empty() {
         match receiver.next().await.unwrap() {
+            FromGateway::Alive => {}
             FromGateway::Receipts(batch) => {
                 let batch = batch.verify(network).unwrap();
                 batch.confirmations().iter().for_each(|confirmed| assert!(open.remove(&confirmed.id())));
             }
             FromGateway::Failed(failed) => {
                 for (id, failure) in failed {
-                    if let Failure::Busy | Failure::NoQuorum = failure {
+                    if let Failure::Busy { .. } | Failure::NoQuorum = failure {
                         let again = payments.iter().filter(|payment| payment.id(network) == id);
-                        sender.send(&ToGateway::Submit(again.copied().collect())).await.unwrap();
+                        sender
+                            .send(&ToGateway::Submit(Attempt::Retry, again.copied().collect()))
+                            .await
+                            .unwrap();
                     } else {
                         assert!(open.remove(&id));
                         failures.push(failure);
@@ -69,7 +73,7 @@ fn a_relay_with_no_gateway_reconnects_by_itself() {
     let mut rig = Rig::bare();
     rig.kill(Role::Gateway, 0..2);
     let network = rig.devnet.network().clone();
-    let relay = rig.runtime.block_on(async { Relay::start(network.clone(), None, Options::default()) });
+    let relay = rig.runtime.block_on(async { Relay::start(network.clone(), None) });
     for offset in 0..2 {
         let payment = rig.payment(offset, 1);
         let receipt =

@@ -31,6 +31,8 @@ const NEXT_GATEWAYS_SHARE: f64 = 0.6;
 pub enum Way {
     /// With the rest, by this gateway first if one is named.
     Courier(Option<usize>),
+    /// The same, for a payment that was sent before.
+    Again(usize),
     /// On the links of those who cheat.
     Cheat(usize),
     /// Alone over HTTP, by this gateway first.
@@ -194,7 +196,10 @@ impl Ledger {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some((_, id, gateway)) = self.later.pop_front_if(|(at, ..)| *at <= now) {
             if let Some(flight) = self.flights.get(&id) {
-                self.sends.push((flight.signed.payment, Way::honest(flight.standalone, gateway)));
+                self.sends.push((
+                    flight.signed.payment,
+                    if flight.standalone { Way::Standalone(gateway) } else { Way::Again(gateway) },
+                ));
                 self.last_sent = now;
             }
         }

@@ -160,8 +160,12 @@ impl Fleet {
         let (mut honest, mut dishonest) = (Vec::new(), Vec::new());
         for (payment, way) in self.ledger.poll_sends() {
             match way {
-                Way::Courier(via) => honest.push(Submission { payment, tag: 0, via }),
-                Way::Cheat(via) => dishonest.push(Submission { payment, tag: 0, via: Some(via) }),
+                Way::Courier(via) => honest.push(Submission { via, ..payment.into() }),
+                Way::Again(via) => {
+                    let age = clock::now().since(payment.terms.issued_at);
+                    honest.push(Submission { via: Some(via), age, ..payment.into() });
+                }
+                Way::Cheat(via) => dishonest.push(Submission { via: Some(via), ..payment.into() }),
                 Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
                 Way::Archives => self.standalone.inquire(payment),
             }

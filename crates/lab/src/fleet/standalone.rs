@@ -4,6 +4,7 @@
 //! alone, which takes a millisecond or two at 150 validators, and any more share their [checks of votes](super::votes).
 
 use std::num::NonZero;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
@@ -12,10 +13,10 @@ use anyhow::{Result, bail, ensure};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use reqwest::header::ACCEPT;
-use tallyline_link::Backoff;
+use tallyline_protocol::wire::Attempt;
 use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
-use tallyline_service::api::gateway::Submission;
-use tallyline_wallet::{Fate, Finding, Inquirer};
+use tallyline_service::api::gateway::{Submission, SubmitQuery};
+use tallyline_wallet::{Fate, Finding, Inquirer, retry};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -25,14 +26,26 @@ use super::votes::CheckedVotes;
 use super::{News, inquiries};
 use crate::clock;
 
-const HEDGE_AFTER: Duration = Duration::from_millis(250);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// In an outage the rest wait their turn, so that they do not use up the machine's ports.
 const MAX_REQUESTS: usize = 12_000;
 /// The share of all payments whose receipts are verified with no help.
 const UNAIDED_SHARE: f64 = 0.01;
 const MAX_INQUIRIES: usize = 2;
 const MAX_THREADS: usize = 8;
+
+/// The part of a gateway's problem document that a wallet acts on.
+#[derive(Debug, serde::Deserialize)]
+struct Refused {
+    code: String,
+    retry_after_ms: Option<u64>,
+}
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.code)
+    }
+}
 
 pub struct Standalone {
     runtime: Option<Runtime>,
@@ -109,29 +122,40 @@ impl Drop for Standalone {
 }
 
 impl Wallets {
-    /// Fails over at once the first time and with backoff after that. A silent gateway gets one hedge.
+    /// Follows the [`retry`] rule.
     async fn deliver(&self, payment: &Payment, first: usize) -> News {
-        let (mut attempts, mut backoff) = (FuturesUnordered::new(), Backoff::new());
-        let (mut gateway, mut pause, mut unrefused) = (first, Duration::ZERO, Vec::<Timestamp>::new());
+        let gateways = self.network.file().gateways.len();
+        let age = || clock::now().since(payment.terms.issued_at);
+        let (mut copies, mut unrefused) = (FuturesUnordered::new(), Vec::<Timestamp>::new());
+        let (mut gateway, mut attempt) = (first, retry::first_attempt(age()));
         loop {
-            let sent = clock::now() + pause;
-            unrefused.push(sent);
-            attempts.push(self.attempt(payment, gateway, pause).map(move |outcome| (sent, outcome)));
-            gateway += 1;
-            let may_hedge = attempts.len() == 1;
-            pause = tokio::select! {
-                Some((sent, outcome)) = attempts.next() => match outcome {
-                    Ok(news) => return News { admitted_at: unrefused.into_iter().min(), ..news },
-                    Err(error) => {
-                        if !error.downcast_ref().is_some_and(reqwest::Error::is_timeout) {
-                            unrefused.retain(|other| *other != sent);
-                        }
-                        tracing::debug!("a stand-alone wallet tries again: {error:#}");
-                        if gateway == first + 1 { Duration::ZERO } else { backoff.next_delay() }
-                    }
-                },
-                () = sleep(pause + HEDGE_AFTER), if may_hedge => Duration::ZERO,
-            };
+            let newest = clock::now();
+            unrefused.push(newest);
+            copies.push(self.submit(payment, gateway, attempt).map(move |outcome| (newest, outcome)));
+            let mut next_copy = pin!(sleep(retry::patience(age())));
+            loop {
+                let (sent, error) = tokio::select! {
+                    Some((sent, outcome)) = copies.next() => match outcome {
+                        Ok(news) => return News { admitted_at: unrefused.into_iter().min(), ..news },
+                        Err(error) => (sent, error),
+                    },
+                    () = &mut next_copy => break,
+                };
+                tracing::debug!("a stand-alone wallet has no receipt yet: {error:#}");
+                if !error.downcast_ref().is_some_and(reqwest::Error::is_timeout) {
+                    unrefused.retain(|&other| other != sent);
+                }
+                if sent == newest {
+                    let asked = error.downcast_ref().and_then(|problem: &Refused| problem.retry_after_ms);
+                    next_copy.set(sleep(retry::pause(
+                        attempt,
+                        age(),
+                        Duration::from_millis(asked.unwrap_or(0)),
+                        rand::random(),
+                    )));
+                }
+            }
+            (gateway, attempt) = (gateway + rand::random_range(1..gateways.max(2)), retry::attempt(age()));
         }
     }
 
@@ -161,18 +185,21 @@ impl Wallets {
         News { from_archives: true, ..News::new(id, clock::now(), confirmation) }
     }
 
-    async fn attempt(&self, payment: &Payment, gateway: usize, pause: Duration) -> Result<News> {
-        if !pause.is_zero() {
-            sleep(pause).await;
-        }
+    async fn submit(&self, payment: &Payment, gateway: usize, attempt: Attempt) -> Result<News> {
         let _request = self.requests.acquire().await?;
         let gateways = &self.network.file().gateways;
         let url = format!("{}/v1/payments", gateways[gateway % gateways.len()].http);
         let body = Submission::from(payment);
-        let response =
-            self.client.post(url).header(ACCEPT, "application/octet-stream").json(&body).send().await?;
+        let response = self
+            .client
+            .post(url)
+            .query(&SubmitQuery { attempt })
+            .header(ACCEPT, "application/octet-stream")
+            .json(&body)
+            .send()
+            .await?;
         let (status, bytes) = (response.status(), response.bytes().await?);
-        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&bytes));
+        ensure!(status.is_success(), serde_json::from_slice::<Refused>(&bytes)?);
         let finality = self.verify(payment, &ProofFile::decode(&self.network, &bytes)?).await?;
         let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
         Ok(News { receipt_bytes: Some(bytes.len()), ..news })

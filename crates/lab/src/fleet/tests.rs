@@ -59,7 +59,7 @@ fn a_resend_goes_again_by_another_gateway_even_when_confirmed() {
     assert_eq!(ways(&mut ledger), [Way::Courier(Some(0))]);
     assert!(!ledger.is_settled(at(999)));
     ledger.handle_timeout(at(1000));
-    assert_eq!(ways(&mut ledger), [Way::Courier(Some(1))]);
+    assert_eq!(ways(&mut ledger), [Way::Again(1)]);
     assert_eq!(report(ledger).tally.copies_unanswered, 1);
 }
 
@@ -69,7 +69,7 @@ fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
     ledger.handle_due(at(0), &signed);
     ledger.handle_news(News { confirmation: None, ..news });
     ledger.handle_timeout(at(1010));
-    assert_eq!(ways(&mut ledger), [Way::Courier(Some(0)), Way::Courier(Some(1)), Way::Archives]);
+    assert_eq!(ways(&mut ledger), [Way::Courier(Some(0)), Way::Again(1), Way::Archives]);
     assert!(!ledger.is_settled(at(1_000_000)));
     let report = report(ledger);
     assert_eq!((report.payer.p50_ms, report.over_1s, report.is_success()), (None, 1, false));

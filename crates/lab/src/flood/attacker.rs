@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{
-    self, FromArchive, FromValidator, Greeting, MAX_BODY_REQUESTS, MAX_FRAME_BYTES, Start, ToArchive,
-    ToGateway, ToValidator,
+    self, Attempt, FromArchive, FromValidator, Greeting, MAX_BODY_REQUESTS, MAX_FRAME_BYTES, Start,
+    ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Network, Payment, PublicKey, SecretKey, Sequence, ValidatorIndex,
@@ -57,14 +57,19 @@ impl Attacker {
 
     /// Makes one request, or uses one link for as long as it lasts.
     pub(super) async fn strike(&self, kind: Kind) -> Result<()> {
-        let submit = |count| wire::encode(&ToGateway::Submit(self.forgeries.take(count)));
+        let submit = |count| wire::encode(&ToGateway::Submit(Attempt::First, self.forgeries.take(count)));
         match kind {
             Kind::ForgedLinks => {
                 self.pour(self.connect(None).await?, FORGERIES_A_FRAME, || submit(FORGERIES_A_FRAME)).await
             }
             Kind::Replays => {
                 ensure!(!self.forgeries.replays(1).is_empty(), "nothing has been paid yet");
-                let replay = || wire::encode(&ToGateway::Submit(self.forgeries.replays(FORGERIES_A_FRAME)));
+                let replay = || {
+                    wire::encode(&ToGateway::Submit(
+                        Attempt::First,
+                        self.forgeries.replays(FORGERIES_A_FRAME),
+                    ))
+                };
                 self.pour(self.connect(None).await?, FORGERIES_A_FRAME, replay).await
             }
             Kind::ForgedChurn => {

@@ -1,5 +1,7 @@
 //! A busy client's link to a gateway: payments stream in, and receipts stream back in any order.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Retry;
@@ -8,11 +10,31 @@ use crate::hash::PaymentId;
 use crate::payment::{Invalid, Payment};
 use crate::range::Range;
 
+/// No gateway asks a wallet to wait longer than this, and no wallet does. It bounds what a liar can cost, and how long
+/// a backlog takes to notice that an outage is over.
+pub const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(4);
+
+/// The longest that a gateway leaves a submission on a link without a word. Any reply will do.
+pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
+
 /// From a wallet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGateway {
     /// At most [`crate::MAX_BUNDLE_PAYMENTS`] payments. Submitting one again is harmless.
-    Submit(Vec<Payment>),
+    Submit(Attempt, Vec<Payment>),
+}
+
+/// How long a wallet has been trying. A gateway that is short of room serves them in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Attempt {
+    /// The payment has not been sent before.
+    #[default]
+    First,
+    /// It has, less than a second ago.
+    Retry,
+    /// It has already missed its second.
+    Backlog,
 }
 
 /// From a gateway, which may lie.
@@ -22,6 +44,8 @@ pub enum FromGateway {
     Receipts(ReceiptBatch),
     /// Payments that the gateway has stopped working on.
     Failed(Vec<(PaymentId, Failure)>),
+    /// A sign of life, when a submission has been followed by nothing else for [`SIGN_OF_LIFE_AFTER`].
+    Alive,
 }
 
 /// Why a gateway has no receipt. Only `Invalid`, which the wallet can check, means that there never will be.
@@ -30,8 +54,8 @@ pub enum FromGateway {
 pub enum Failure {
     #[error("{0}; retrying cannot help")]
     Invalid(Invalid),
-    #[error("the gateway is at capacity; retry later")]
-    Busy,
+    #[error("the gateway is at capacity; retry in {retry_after_ms} ms, or elsewhere")]
+    Busy { retry_after_ms: u16 },
     #[error("too few validators have answered so far; retry later")]
     NoQuorum,
     #[error("too many validators hold its range for a rival, or for this payment long ago; ask an archive")]
@@ -47,7 +71,7 @@ impl Failure {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Invalid(_) | Self::Overlaps => Retry::No,
-            Self::Busy | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) => Retry::Later,
+            Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) => Retry::Later,
         }
     }
 }

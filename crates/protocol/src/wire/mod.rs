@@ -9,10 +9,11 @@ mod validator;
 
 pub use archive::{FromArchive, ToArchive};
 use bytes::Bytes;
-pub use gateway::{Failure, FromGateway, ToGateway};
+pub use gateway::{Attempt, Failure, FromGateway, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway};
 use serde::{Deserialize, Serialize};
 pub use validator::{
-    Answer, FromValidator, Greeting, MAX_BODY_REQUESTS, Refusal, Rejection, Start, ToValidator,
+    Answer, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, Refusal, STRANGER_CREDIT, Start,
+    ToValidator,
 };
 
 /// No frame on a public link is longer than this.

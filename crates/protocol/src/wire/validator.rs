@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Retry;
 use crate::bundle::{Body, BundleError};
 use crate::hash::{BundleRoot, NetworkId};
 use crate::range::Range;
@@ -12,6 +11,12 @@ use crate::vote::Vote;
 
 /// The most bodies that one [`ToValidator::GetBodies`] may name.
 pub const MAX_BODY_REQUESTS: usize = 1024;
+
+/// How much may be unanswered on the link of a gateway or archive of the network file, by [`Body::cost`]. A validator
+/// answers every bundle that it reads, and stops reading a link that goes beyond its credit.
+pub const LISTED_CREDIT: usize = 16_384;
+/// The same for any other link.
+pub const STRANGER_CREDIT: usize = 2048;
 
 /// A client's first message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,8 +77,8 @@ pub enum FromValidator {
     },
     /// What became of each payment of a submitted bundle.
     Answer(Box<Answer>),
-    /// A submitted bundle was not looked at, or was refused whole.
-    Rejected(BundleRoot, Rejection),
+    /// A submitted bundle was refused whole.
+    Rejected(BundleRoot, BundleError),
     /// The next record of the log.
     Record(Box<Record>),
     /// The record that the follower needs next is gone; the oldest retained is this. The stream has ended.
@@ -106,24 +111,4 @@ pub enum Refusal {
     Early,
     #[error("the account has too many holes; re-send the payments in them, then retry")]
     TooManyHoles(Vec<Range>),
-}
-
-/// Why a validator does not stamp a bundle at all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Rejection {
-    #[error(transparent)]
-    Bad(BundleError),
-    #[error("the validator is busy, or the sender is over its quota; retry later")]
-    Busy,
-}
-
-impl Rejection {
-    /// Whether the same bundle may be taken later.
-    pub fn retry(&self) -> Retry {
-        match self {
-            Self::Bad(_) => Retry::No,
-            Self::Busy => Retry::Later,
-        }
-    }
 }

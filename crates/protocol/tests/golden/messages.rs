@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tallyline_protocol::wire::{
-    self, Answer, Failure, FromArchive, FromGateway, FromValidator, Greeting, Refusal, Rejection, Start,
+    self, Answer, Attempt, Failure, FromArchive, FromGateway, FromValidator, Greeting, Refusal, Start,
     ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
@@ -55,7 +55,7 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         earlier: vec![(root, record.vote(0))],
         refusals: vec![(1, Refusal::Overlaps), (2, Refusal::Early), (200, Refusal::TooManyHoles(vec![HOLE]))],
     };
-    let bad = |error| FromValidator::Rejected(root, Rejection::Bad(error));
+    let bad = |error| FromValidator::Rejected(root, error);
     cases(&[
         FromValidator::Welcome { first: Sequence(7), next: Sequence(300) },
         FromValidator::Answer(Box::new(answer)),
@@ -63,7 +63,6 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         bad(BundleError::WrongRoot),
         bad(BundleError::Repeated { index: 1 }),
         bad(BundleError::Invalid { index: 1, reason: Invalid::Unfunded }),
-        FromValidator::Rejected(root, Rejection::Busy),
         FromValidator::Record(Box::new(record.clone())),
         FromValidator::Pruned(Sequence(7)),
         FromValidator::Body(root, Some(bundle.body().clone())),
@@ -80,14 +79,14 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
     let of_terms = [WrongNetwork, UnknownBank, WeakKey, ZeroAmount, Overflow, FloorAboveOffset, Unfunded];
     let invalid = of_terms.into_iter().chain([ForgedPayment, ForgedAllowance]).map(Failure::Invalid);
     let others = [
-        Failure::Busy,
+        Failure::Busy { retry_after_ms: 1500 },
         Failure::NoQuorum,
         Failure::Overlaps,
         Failure::Early,
         Failure::TooManyHoles(vec![HOLE]),
     ];
     let failed = invalid.chain(others).map(|failure| (id, failure)).collect();
-    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed)])
+    cases(&[FromGateway::Receipts(batch), FromGateway::Failed(failed), FromGateway::Alive])
 }
 
 #[test]
@@ -97,7 +96,10 @@ fn messages() {
     let all = [
         to_validator(&bundle, &record),
         from_validator(&bundle, &record),
-        cases(&[ToGateway::Submit(bundle.payments().to_vec())]),
+        cases(
+            &[Attempt::First, Attempt::Retry, Attempt::Backlog]
+                .map(|attempt| ToGateway::Submit(attempt, bundle.payments().to_vec())),
+        ),
         from_gateway(&bundle),
         cases(&[
             ToArchive::NewestSeal(ValidatorIndex(3)),

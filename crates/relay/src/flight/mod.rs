@@ -15,8 +15,8 @@ mod tally;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
 use refusals::Refusals;
@@ -29,6 +29,11 @@ use tallyline_protocol::{
 };
 
 use crate::shelf::Shelf;
+use crate::window::Sent;
+
+/// How long an answer that may never come is waited for: a liar's, or the last vote of a contested payment. It is far
+/// longer than any queue that the window allows.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The source that is the flight's own bundle.
 pub(crate) const OWN: usize = 0;
@@ -37,27 +42,21 @@ pub(crate) const OWN: usize = 0;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FlightId(pub u64);
 
-/// How far the bundle has got with one validator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Delivery {
-    /// Held back, unless the others turn out not to be enough.
-    Spared,
-    Owed,
-    Sent,
-    Answered,
-}
+/// What tells one submitted payment from another. The id leaves out the signature, so alone it would let a forged copy
+/// take the place of the real one.
+pub(crate) type Key = (PaymentId, Signature);
 
 #[derive(Debug)]
 pub(crate) struct Flight {
-    pub frame: Bytes,
-    pub delivery: Vec<Delivery>,
     /// When its oldest payment was submitted.
     pub submitted_at: Timestamp,
-    pub sent_at: Timestamp,
+    pub sent: Sent,
     /// When a quorum had answered, with votes or without.
     pub answered_at: Option<Timestamp>,
     quorum: Quorum,
     open: Positions,
+    /// By validator.
+    has_answered: Vec<bool>,
     answers: usize,
     sources: Vec<Source>,
     source_numbers: BTreeMap<BundleRoot, usize>,
@@ -70,22 +69,15 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
-    pub fn new(
-        quorum: Quorum,
-        bundle: Arc<Bundle>,
-        frame: Bytes,
-        submitted_at: Timestamp,
-        now: Timestamp,
-    ) -> Self {
+    pub fn new(quorum: Quorum, bundle: Arc<Bundle>, submitted_at: Timestamp, sent: Sent) -> Self {
         let (validators, payments) = (quorum.validators(), bundle.ids().len());
         Self {
-            frame,
-            delivery: vec![Delivery::Owed; validators],
             submitted_at,
-            sent_at: now,
+            sent,
             answered_at: None,
             quorum,
             open: Positions::all(payments),
+            has_answered: vec![false; validators],
             answers: 0,
             source_numbers: BTreeMap::from([(bundle.root(), OWN)]),
             sources: vec![Source::own(bundle, validators)],
@@ -110,20 +102,13 @@ impl Flight {
         self.len() + self.quorum.validators()
     }
 
-    /// What tells one submitted payment from another.
-    pub fn key(&self, position: usize) -> (PaymentId, Signature) {
+    pub fn key(&self, position: usize) -> Key {
         (self.bundle().ids()[position], self.bundle().payments()[position].signature)
     }
 
     /// The payments that have had no reply yet.
     pub fn open(&self) -> Positions {
         self.open
-    }
-
-    /// The open payments that wait only on the validators' speed. One that is being refused may wait for ever,
-    /// at its payer's choice, which says nothing about the load.
-    pub fn load(&self) -> usize {
-        if self.answered_at.is_some() { self.open - self.refusals.positions() } else { self.open }.len()
     }
 
     /// Whether a quorum has answered, and yet some payment could not be confirmed even if every vote held.
@@ -144,6 +129,9 @@ impl Flight {
         answer: Answer,
         shelf: &Shelf,
     ) -> Vec<BundleRoot> {
+        if std::mem::replace(&mut self.has_answered[from.as_usize()], true) {
+            return Vec::new();
+        }
         self.answers += 1;
         if self.answers == self.quorum.size() {
             self.answered_at = Some(now);
@@ -203,6 +191,11 @@ impl Flight {
         (source.bundle.root(), ballots)
     }
 
+    /// Whether these are the first of its payments to be confirmed.
+    pub fn are_first(&self, confirmed: Positions) -> bool {
+        self.checked.reaching(self.quorum.size(), Positions::all(self.len())) == confirmed
+    }
+
     /// Counts votes that hold, and closes and returns the payments that now have a quorum.
     pub fn end_check(&mut self, source: usize, good: Vec<Ballot>) -> Positions {
         good.iter().for_each(|ballot| self.checked.add(ballot.vote.validator, ballot.covers));
@@ -226,15 +219,11 @@ impl Flight {
     }
 
     /// Closes and returns the payments that too many validators refuse.
-    pub fn close_hopeless(
-        &mut self,
-        is_away: impl Fn(usize) -> bool,
-    ) -> Vec<((PaymentId, Signature), Failure)> {
+    pub fn close_hopeless(&mut self, is_away: impl Fn(usize) -> bool) -> Vec<(Key, Failure)> {
         if self.refusals.is_empty() {
             return Vec::new();
         }
-        let awaited =
-            (0..self.delivery.len()).filter(|&validator| self.delivery[validator] != Delivery::Answered);
+        let awaited = (0..self.has_answered.len()).filter(|&validator| !self.has_answered[validator]);
         let away = awaited.filter(|&validator| is_away(validator)).count();
         let hopeless = self.refusals.hopeless(self.quorum, self.answers, away, self.open);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();

@@ -51,10 +51,6 @@ impl Refusals {
         self.0.is_empty()
     }
 
-    pub fn positions(&self) -> Positions {
-        self.0.keys().copied().collect()
-    }
-
     /// The `open` payments that cannot get a quorum, now that this many validators have answered and this many of
     /// the others are `away`.
     pub fn hopeless(

@@ -2,24 +2,23 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_link::Outbox;
-use tallyline_protocol::{Network, Payment, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::session::Sessions;
+use super::session::{Sessions, Submission};
 use super::validator_link::{Event, ValidatorLink};
-use crate::{Client, Dispatcher, Done, Measure, Output};
+use crate::{Dispatcher, Done, Measure, Output};
 
 const QUEUED_EVENTS: usize = 512;
 /// How many events or submissions are taken before the others get a look.
 const TURN: usize = 64;
-
-pub(super) type Submission = (Client, Vec<Payment>);
+/// Where the dispatcher's clock starts. It takes zero for long ago.
+const START: Timestamp = Timestamp(1 << 32);
 
 pub(super) struct Driver {
     network: Arc<Network>,
@@ -65,7 +64,7 @@ impl Driver {
         let (mut events, mut submissions) = (Vec::new(), Vec::new());
         let mut timer = pin!(sleep_until(self.epoch));
         loop {
-            let timeout = self.dispatcher.poll_timeout().map(|at| self.epoch + Duration::from_micros(at.0));
+            let timeout = self.dispatcher.poll_timeout().map(|at| self.epoch + at.since(START));
             if let Some(at) = timeout.filter(|&at| at != timer.deadline()) {
                 timer.as_mut().reset(at);
             }
@@ -82,8 +81,8 @@ impl Driver {
                     if count == 0 {
                         return;
                     }
-                    for (client, payments) in submissions.drain(..) {
-                        self.dispatcher.handle_submit(self.now(), client, payments);
+                    for (client, attempt, payments) in submissions.drain(..) {
+                        self.dispatcher.handle_submit(self.now(), client, attempt, payments);
                     }
                 }
                 () = &mut timer, if timeout.is_some() => self.dispatcher.handle_timeout(self.now()),
@@ -97,11 +96,11 @@ impl Driver {
             Event::Message(message) => return self.dispatcher.handle_message(self.now(), validator, message),
             Event::Up(outbox) => {
                 self.outboxes[validator.as_usize()] = Some(outbox);
-                self.dispatcher.handle_connected(validator);
+                self.dispatcher.handle_connected(self.now(), validator);
             }
             Event::Down => {
                 self.outboxes[validator.as_usize()] = None;
-                self.dispatcher.handle_disconnected(validator);
+                self.dispatcher.handle_disconnected(self.now(), validator);
             }
         }
         self.connected.send_replace(self.dispatcher.connected());
@@ -134,7 +133,7 @@ impl Driver {
     }
 
     fn now(&self) -> Timestamp {
-        Timestamp::ZERO + self.epoch.elapsed()
+        START + self.epoch.elapsed()
     }
 }
 

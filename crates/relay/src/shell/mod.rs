@@ -9,13 +9,15 @@ mod validator_link;
 
 use std::sync::Arc;
 
-use driver::{Driver, Submission};
+use driver::Driver;
+use session::Submission;
 pub use session::{Replies, Submitter};
-use tallyline_protocol::wire::{Failure, FromGateway};
+use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{Network, Payment, Receipt, SecretKey};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Client, Dispatcher, Measure, Options, Origin};
+use crate::flight::TIMEOUT;
+use crate::{Client, Dispatcher, Measure, Origin};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
 const QUEUED_SUBMISSIONS: usize = 256;
@@ -31,21 +33,20 @@ pub struct Relay {
 
 impl Relay {
     /// Starts connecting to every validator, as `identity` if given. Needs a Tokio runtime.
-    pub fn start(network: Arc<Network>, identity: Option<SecretKey>, options: Options) -> Self {
-        Self::start_measured(network, identity, options, |_| {})
+    pub fn start(network: Arc<Network>, identity: Option<SecretKey>) -> Self {
+        Self::start_measured(network, identity, |_| {})
     }
 
     /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick.
     pub fn start_measured(
         network: Arc<Network>,
         identity: Option<SecretKey>,
-        options: Options,
         measured: impl FnMut(Measure) + Send + 'static,
     ) -> Self {
         let (submissions, submitted) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (count, connected) = watch::channel(0);
         let sessions = session::Sessions::default();
-        let dispatcher = Dispatcher::new(network.clone(), options);
+        let dispatcher = Dispatcher::new(network.clone());
         let driver = Driver::new(network.clone(), dispatcher, sessions.clone(), count, Box::new(measured));
         tokio::spawn(driver.run(identity, submitted));
         Self { network, submissions, sessions, connected }
@@ -56,21 +57,27 @@ impl Relay {
         self.session_from(None)
     }
 
-    /// Submits one payment and waits for its receipt, or for the reason why there is none yet.
+    /// Submits one payment and waits for its receipt, or for the reason why there is none yet. In an outage
+    /// that is [`Failure::NoQuorum`] after a few seconds, though the relay goes on trying.
     pub async fn confirm(&self, payment: Payment) -> Result<Receipt, Failure> {
-        self.confirm_from(Origin(0), payment).await
+        self.confirm_from(Origin(0), Attempt::First, payment).await
     }
 
     /// [`Self::confirm`] on behalf of `origin`. Sessions count their own origins up from 1, so choose it above 2⁶³.
-    pub async fn confirm_from(&self, origin: Origin, payment: Payment) -> Result<Receipt, Failure> {
+    pub async fn confirm_from(
+        &self,
+        origin: Origin,
+        attempt: Attempt,
+        payment: Payment,
+    ) -> Result<Receipt, Failure> {
         let (submitter, mut replies) = self.session_from(Some(origin));
-        submitter.submit(vec![payment]).await;
-        match replies.next().await {
+        submitter.submit(attempt, vec![payment]).await;
+        match tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)? {
             Some(FromGateway::Receipts(batch)) => {
                 Ok(batch.receipt(self.network.quorum(), &batch.entries[0], payment))
             }
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
-            None => Err(Failure::Busy),
+            Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
         }
     }
 

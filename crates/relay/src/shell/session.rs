@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tallyline_protocol::wire::FromGateway;
+use tallyline_protocol::wire::{Attempt, FromGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Payment};
 use tokio::sync::mpsc;
 
-use super::driver::Submission;
 use crate::Client;
 
 /// Several seconds of replies for the busiest client.
 const QUEUED_REPLIES: usize = 2048;
+
+pub(super) type Submission = (Client, Attempt, Vec<Payment>);
 
 /// The half of a session that takes payments.
 #[derive(Clone, Debug)]
@@ -40,14 +41,14 @@ struct Open {
 
 impl Submitter {
     /// Hands over payments. It never waits long: a relay that is full says so in a reply.
-    pub async fn submit(&self, mut payments: Vec<Payment>) {
+    pub async fn submit(&self, attempt: Attempt, mut payments: Vec<Payment>) {
         while !payments.is_empty() {
             // In pieces, so that one submission never keeps the relay from its validators for long.
             let piece = match payments.len() {
                 ..=MAX_BUNDLE_PAYMENTS => std::mem::take(&mut payments),
                 _ => payments.drain(..MAX_BUNDLE_PAYMENTS).collect(),
             };
-            let _runtime_has_stopped = self.submissions.send((self.client, piece)).await;
+            let _runtime_has_stopped = self.submissions.send((self.client, attempt, piece)).await;
         }
     }
 }

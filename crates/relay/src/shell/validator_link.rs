@@ -1,17 +1,14 @@
 //! Keeping one link to one validator for ever.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
-use tallyline_protocol::wire::{FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{BundleRoot, Network, SecretKey, ValidatorIndex, Vote};
+use tallyline_protocol::wire::{FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{BundleRoot, MAX_PAYMENT_BYTES, Network, SecretKey, ValidatorIndex, Vote};
 use tokio::sync::mpsc;
 
-use crate::peer::MAX_UNANSWERED_BYTES;
-
-/// A link that lasts this long was of use, and its successor is tried at once.
-const USEFUL: Duration = Duration::from_secs(1);
+/// The window keeps the queue to half of this, unless the validator answers without reading.
+const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
 
 pub(super) enum Event {
     Up(Outbox),
@@ -60,23 +57,18 @@ impl ValidatorLink {
             return Err(Error::Malformed("a validator must begin with its welcome".to_owned()));
         }
 
-        // The dispatcher stops sending long before this fills, unless the validator answers without reading.
-        let (outbox, drain) = outbox(2 * MAX_UNANSWERED_BYTES);
-        let since = tokio::time::Instant::now();
+        let (outbox, drain) = outbox(OUTBOX_BYTES);
         self.report(Event::Up(outbox)).await;
         let ended = tokio::select! {
             written = drain.run(sender) => written.err().unwrap_or(Error::Closed),
-            error = self.read(receiver) => error,
+            error = self.read(receiver, backoff) => error,
         };
         self.report(Event::Down).await;
         tracing::info!(validator = %self.validator, reason = %ended, "lost the link to a validator");
-        if since.elapsed() >= USEFUL {
-            backoff.reset();
-        }
         Ok(())
     }
 
-    async fn read(&mut self, mut receiver: Receiver) -> Error {
+    async fn read(&mut self, mut receiver: Receiver, backoff: &mut Backoff) -> Error {
         loop {
             let message = match receiver.next().await {
                 Ok(message) => message,
@@ -86,6 +78,7 @@ impl ValidatorLink {
                 && let Some(vote) = &answer.vote
                 && self.newest_vote.as_ref().is_none_or(|(_, newest)| newest.sequence < vote.sequence)
             {
+                backoff.reset();
                 self.newest_vote = Some((answer.bundle, vote.clone()));
             }
             self.report(Event::Message(message)).await;

@@ -12,11 +12,12 @@
 //! | 409 | `dead` | no | The member `proof` is its proof of death. |
 //! | 409 | `overlaps` | no | Its range is taken, but nothing proves by what. It may yet be confirmed: ask an archive. |
 //! | 409 | `too_many_holes` | yes | First re-send the payments in the member `holes`, each a [`Hole`]. |
-//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. |
+//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`. |
 
 use serde::{Deserialize, Serialize};
+use tallyline_protocol::wire::Attempt;
 use tallyline_protocol::{Network, NetworkFile, NetworkId, Payment, PaymentId, wire};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::text::{self, Base64};
 
@@ -25,6 +26,17 @@ use super::text::{self, Base64};
 pub struct Submission {
     /// The signed payment, in its wire encoding.
     pub payment: Base64,
+}
+
+/// How a submission is to be queued.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SubmitQuery {
+    /// `retry` if the payment was first sent less than a second ago, and `backlog` if longer ago than that. A gateway that
+    /// is short of room serves those after first attempts, so that copies cannot feed an overload.
+    #[serde(default)]
+    #[param(value_type = Option<String>, pattern = "^(first|retry|backlog)$")]
+    pub attempt: Attempt,
 }
 
 /// A payment that the gateway says is final.

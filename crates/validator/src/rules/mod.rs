@@ -10,8 +10,8 @@
 
 mod ahead;
 mod checkpoint;
+mod fair_queue;
 mod intake;
-mod lane;
 mod memory;
 mod ranges;
 mod recent;
@@ -20,7 +20,6 @@ mod retention;
 mod rival;
 mod shown;
 mod stamper;
-mod suspects;
 #[cfg(test)]
 mod synthetic;
 mod timekeeper;

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use tallyline_chain::Entry;
 use tallyline_link::{Link, Outbox, Receiver, Toll, outbox, source};
-use tallyline_protocol::wire::{self, FromValidator, MAX_BODY_REQUESTS, Start, ToValidator};
+use tallyline_protocol::wire::{
+    self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
+};
 use tallyline_protocol::{BundleRoot, PublicKey, Sequence, Utterance};
 use tokio::sync::{mpsc, watch};
 
 use super::Error;
+use super::credit::Credit;
 use super::feed::{Feed, Standing};
 use super::node::Event;
 use super::pruning::Pruning;
@@ -29,6 +32,8 @@ const FOLLOW_BYTES: usize = 64 << 10;
 
 /// Requests for bodies that may wait on one link before it is no longer read.
 const BODY_REQUESTS: usize = 4;
+
+type Answered = mpsc::UnboundedReceiver<FromValidator>;
 
 #[derive(Clone)]
 pub(super) struct Shared {
@@ -56,9 +61,9 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: 
     let connection = Connection { shared, client, sender, address: source(address.ip()), peer, outbox };
     let mut joined = false;
     let converse = async {
-        connection.greet(&mut receiver).await?;
+        let answers = connection.greet(&mut receiver).await?;
         joined = true;
-        connection.run(&mut receiver, toll).await
+        connection.run(&mut receiver, answers, toll).await
     };
     let hangup = tokio::select! {
         Err(hangup) = converse => hangup,
@@ -77,7 +82,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: 
     }
     // Until the validator has started, nothing may queue ahead of the news that it has forgotten a seal.
     if joined {
-        let _ = events.send(Event::Left(client)).await;
+        let _ = events.send(Event::Left(client, sender)).await;
     }
 }
 
@@ -90,7 +95,9 @@ enum Hangup {
 }
 
 impl Connection {
-    async fn run(&self, receiver: &mut Receiver, toll: Toll) -> Result<(), Hangup> {
+    async fn run(&self, receiver: &mut Receiver, answers: Answered, toll: Toll) -> Result<(), Hangup> {
+        let credit =
+            Credit::new(if let Sender::Listed(_) = self.sender { LISTED_CREDIT } else { STRANGER_CREDIT });
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
@@ -98,6 +105,7 @@ impl Connection {
                 let frame = receiver.frame().await?;
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
                     ToValidator::Submit(root, body) => {
+                        credit.spend(root, body.cost()).await;
                         let Self { client, sender, address, .. } = *self;
                         self.tell(Event::Submitted(Submission { client, sender, address, root, body }))
                             .await?;
@@ -119,12 +127,13 @@ impl Connection {
         };
         tokio::select! {
             outcome = listen => outcome,
+            outcome = self.send_answers(answers, &credit) => outcome,
             outcome = self.follow(starts) => outcome,
             outcome = self.send_bodies(requests) => outcome,
         }
     }
 
-    async fn greet(&self, receiver: &mut Receiver) -> Result<(), Hangup> {
+    async fn greet(&self, receiver: &mut Receiver) -> Result<Answered, Hangup> {
         let first = tokio::time::timeout(GREETING_PATIENCE, receiver.next()).await;
         let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
             return Err(Hangup::malformed("a link must start with a greeting"));
@@ -141,8 +150,22 @@ impl Connection {
         }
         let _ = self.shared.welcoming.clone().wait_for(|&welcoming| welcoming).await;
         self.send(&FromValidator::Welcome { first: feed.first(), next: feed.released() }).await?;
-        let (client, outbox) = (self.client, self.outbox.clone());
-        self.tell(Event::Joined { client, outbox, submits: greeting.submits }).await
+        let (answers, answered) = mpsc::unbounded_channel();
+        self.tell(Event::Joined { client: self.client, answers, submits: greeting.submits }).await?;
+        Ok(answered)
+    }
+
+    /// Credit comes back only once an answer is on its way, so a client that does not read is soon not read either.
+    async fn send_answers(&self, mut answers: Answered, credit: &Credit) -> Result<(), Hangup> {
+        while let Some(answer) = answers.recv().await {
+            self.send(&answer).await?;
+            match answer {
+                FromValidator::Answer(answer) => credit.restore(answer.bundle),
+                FromValidator::Rejected(root, _) => credit.restore(root),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     async fn follow(&self, mut starts: watch::Receiver<Option<Start>>) -> Result<(), Hangup> {

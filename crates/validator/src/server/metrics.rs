@@ -11,7 +11,7 @@ pub(super) struct Metrics {
     pub(super) gaps: Counter,
     pub(super) refusals: Counter,
     pub(super) bad_bundles: Counter,
-    pub(super) shed_bundles: Counter,
+    pub(super) waiting_payments: Gauge,
     pub(super) next_sequence: Gauge,
     pub(super) first_sequence: Gauge,
     pub(super) accounts: Gauge,
@@ -35,8 +35,8 @@ impl Metrics {
             gaps: monitor.counter("validator_gaps", "Seals that declared a gap"),
             refusals: monitor.counter("validator_refusals", "Valid payments that got no vote"),
             bad_bundles: monitor.counter("validator_bad_bundles", "Bundles refused whole"),
-            shed_bundles: monitor
-                .counter("validator_shed_bundles", "Bundles whose sender was told to retry later"),
+            waiting_payments: monitor
+                .gauge("validator_waiting_payments", "Payments whose signatures are waiting to be checked"),
             next_sequence: monitor.gauge("validator_next_sequence", "The sequence number of the next seal"),
             first_sequence: monitor.gauge("validator_first_sequence", "The oldest seal retained"),
             accounts: monitor.gauge("validator_accounts", "Accounts with a stamped range"),

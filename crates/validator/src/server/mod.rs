@@ -5,6 +5,7 @@
 //! they open they can take at most that thread. Handshakes have yet another.
 
 mod connection;
+mod credit;
 mod disk;
 mod door;
 mod feed;

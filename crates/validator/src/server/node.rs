@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, ToWitness};
-use tallyline_link::Outbox;
-use tallyline_protocol::wire::{self, FromValidator, Rejection};
+use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{BundleError, KnownValid, Network, Sequence, ValidBundle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -22,15 +21,20 @@ use super::metrics::Metrics;
 use super::pruning::{Pruned, Pruning};
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
-use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
+use crate::rules::{
+    Client, Intake, Phase, ReconcileError, Release, Sender, Stamper, Submission, check_batch,
+};
 
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
+/// Where a link's answers go. The link's credit bounds how many there can be.
+pub(super) type Answers = mpsc::UnboundedSender<FromValidator>;
+
 /// What clients' links tell the loop.
 pub(super) enum Event {
-    Joined { client: Client, outbox: Outbox, submits: bool },
+    Joined { client: Client, answers: Answers, submits: bool },
     Submitted(Submission),
-    Left(Client),
+    Left(Client, Sender),
     Failed(Error),
 }
 
@@ -67,7 +71,7 @@ pub(super) struct Node {
     checking: usize,
     known: Arc<KnownValid>,
     is_pruning: bool,
-    clients: HashMap<Client, (Outbox, bool)>,
+    clients: HashMap<Client, (Answers, bool)>,
     short_of_room: bool,
     witness_short_of_room: bool,
     /// When each unreleased entry was made, for the metrics.
@@ -134,10 +138,6 @@ impl Node {
         {
             self.check(batch);
         }
-        while let Some(shed) = self.parts.intake.poll_shed() {
-            self.parts.metrics.shed_bundles.inc();
-            self.send(shed.client, &FromValidator::Rejected(shed.root, Rejection::Busy));
-        }
     }
 
     fn deadline(&self) -> Duration {
@@ -180,14 +180,14 @@ impl Node {
         self.parts.feed.publish(entry, record);
         for (client, answer) in answers {
             metrics.refusals.inc_by(answer.refusals.len() as u64);
-            self.send(client, &FromValidator::Answer(Box::new(answer)));
+            self.send(client, FromValidator::Answer(Box::new(answer)));
         }
     }
 
-    /// A client that has left or is not reading loses the message, and gets the same votes when it retries.
-    fn send(&self, client: Client, message: &FromValidator) {
-        if let Some((outbox, _)) = self.clients.get(&client) {
-            let _ = outbox.try_push(wire::encode(message));
+    /// A client that has left loses the answer, and gets the same votes when it retries.
+    fn send(&self, client: Client, answer: FromValidator) {
+        if let Some((answers, _)) = self.clients.get(&client) {
+            let _ = answers.send(answer);
         }
     }
 
@@ -202,11 +202,16 @@ impl Node {
     fn handle_event(&mut self, event: Event) -> Result<(), Error> {
         match event {
             Event::Submitted(submission) => {
-                self.parts.intake.handle_submission(submission, self.parts.clocks.started.elapsed());
+                self.parts.intake.handle_submission(submission);
                 return Ok(());
             }
-            Event::Joined { client, outbox, submits } => drop(self.clients.insert(client, (outbox, submits))),
-            Event::Left(client) => drop(self.clients.remove(&client)),
+            Event::Joined { client, answers, submits } => {
+                drop(self.clients.insert(client, (answers, submits)))
+            }
+            Event::Left(client, sender) => {
+                self.clients.remove(&client);
+                self.parts.intake.handle_left(client, sender);
+            }
             Event::Failed(failure) => return Err(failure),
         }
         self.note_receiving();
@@ -261,7 +266,7 @@ impl Node {
                         batch,
                         self.parts.clocks.started.elapsed(),
                     );
-                    self.send(sent.client, &FromValidator::Rejected(sent.root, Rejection::Bad(error)));
+                    self.send(sent.client, FromValidator::Rejected(sent.root, error));
                 }
             }
         }
@@ -315,7 +320,7 @@ impl Node {
     }
 
     fn keep_house(&mut self) {
-        self.parts.intake.handle_time(self.parts.clocks.started.elapsed());
+        self.parts.metrics.waiting_payments.set(self.parts.intake.waiting() as i64);
         self.note_receiving();
         self.report_readiness();
         let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;

@@ -1,4 +1,4 @@
-//! Fair shares, shedding and forgeries.
+//! Fair shares and forgeries.
 
 use std::time::Duration;
 
@@ -42,27 +42,42 @@ fn a_bad_bundle_is_refused_whole_and_its_neighbours_pass() {
 }
 
 #[test]
-fn a_flooding_sender_loses_its_own_bundles_and_delays_nobody() {
-    let mut intake = Intake::new(Quotas { waiting_payments: 2000, ..Quotas::default() });
+fn a_flooding_sender_delays_nobody_and_loses_nothing() {
+    let mut intake = Intake::new(Quotas::default());
     let flood = of_size(Sender::Listed(0), 200);
-    (0..50).for_each(|_| intake.handle_submission(flood.clone(), MS));
-    intake.handle_submission(of_size(Sender::Listed(1), 50), MS);
-    assert!(intake.poll_batch(MS).unwrap().iter().any(|sent| sent.sender == Sender::Listed(1)));
-    let shed: Vec<_> = std::iter::from_fn(|| intake.poll_shed()).collect();
-    assert!(shed.len() == 41 && shed.iter().all(|sent| sent.sender == Sender::Listed(0)));
+    (0..50).for_each(|_| intake.handle_submission(flood.clone()));
+    intake.handle_submission(of_size(Sender::Listed(1), 50));
+    let first = intake.poll_batch(MS).unwrap();
+    assert!(first.iter().any(|sent| sent.sender == Sender::Listed(1)));
+    let rest = (1..60).flat_map(|second| intake.poll_batch(MS * 1000 * second)).flatten().count();
+    assert_eq!(first.len() + rest, 51);
+}
+
+#[test]
+fn busy_senders_get_equal_numbers_of_payments_whatever_their_bundles_size() {
+    let mut intake = Intake::new(Quotas::default());
+    for (sender, size) in [(0, 32), (1, 256)] {
+        let sent = of_size(Sender::Listed(sender), size);
+        (0..8192 / size).for_each(|_| intake.handle_submission(sent.clone()));
+    }
+    let mut served = [0_usize; 2];
+    for sent in (0..10).flat_map(|_| intake.poll_batch(MS).unwrap()) {
+        served[usize::from(sent.sender == Sender::Listed(1))] += sent.body.cost();
+    }
+    assert!(served[0].abs_diff(served[1]) <= 256, "{served:?}");
 }
 
 #[test]
 fn batches_gather_for_longer_while_others_are_being_checked_but_a_full_one_never_waits() {
     let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 200));
-    intake.handle_submission(sent.clone(), MS);
+    intake.handle_submission(sent.clone());
     assert!(intake.poll_batch(MS).is_some());
-    intake.handle_submission(sent.clone(), MS);
+    intake.handle_submission(sent.clone());
     for (checking, intervals) in [(0, 1), (1, 2), (3, 8), (64, 8)] {
         intake.handle_checking(checking);
         assert_eq!(intake.deadline(), Some(MS + Quotas::default().batch_interval * intervals));
     }
-    (0..11).for_each(|_| intake.handle_submission(sent.clone(), MS));
+    (0..11).for_each(|_| intake.handle_submission(sent.clone()));
     assert_eq!(intake.poll_batch(MS).unwrap().len(), 10);
 }
 
@@ -72,7 +87,7 @@ fn strangers_share_one_budget_however_many_links_they_open() {
     let (template, mut checked) = (of_size(Sender::Listed(0), 100), 0);
     for tick in 0..10_000 {
         let sender = Sender::Stranger(Client(u64::from(tick)));
-        intake.handle_submission(Submission { sender, ..template.clone() }, MS * tick);
+        intake.handle_submission(Submission { sender, ..template.clone() });
         checked += 100 * intake.poll_batch(MS * tick).map_or(0, |batch| batch.len());
     }
     assert!((9000..=11_000).contains(&checked), "{checked} payments were checked in ten seconds");
@@ -88,14 +103,11 @@ fn beside_forgers(size: usize, wallets_address: [u8; 4]) -> (u128, usize) {
     for tick in 0..5000 {
         let now = MS * tick;
         for link in (0..32).map(|link| u64::from(32 * tick + link) % 256) {
-            intake.handle_submission(
-                Submission { sender: Sender::Stranger(Client(link)), ..forged.clone() },
-                now,
-            );
+            intake.handle_submission(Submission { sender: Sender::Stranger(Client(link)), ..forged.clone() });
         }
         if tick % 100 == 10 && sent_at.is_none() {
             sent_at = Some(now);
-            intake.handle_submission(honest.clone(), now);
+            intake.handle_submission(honest.clone());
         }
         let batch = intake.poll_batch(now).unwrap_or_default();
         for sent in &batch {
@@ -107,7 +119,6 @@ fn beside_forgers(size: usize, wallets_address: [u8; 4]) -> (u128, usize) {
             }
         }
         longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);
-        while intake.poll_shed().is_some() {}
     }
     (longest, forgeries)
 }
@@ -122,34 +133,23 @@ fn an_honest_stranger_gets_past_forgers_who_get_no_more_than_the_budget() {
 }
 
 #[test]
-fn a_forger_is_refused_for_a_while() {
+fn a_forger_is_not_served_for_a_while() {
     let mut intake = Intake::new(Quotas::default());
     let sent = of_size(Sender::Listed(0), 1);
+    intake.handle_submission(sent.clone());
     intake.handle_bad_bundle(sent.sender, std::slice::from_ref(&sent), MS);
-    intake.handle_submission(sent.clone(), MS * 1000);
-    assert!(intake.poll_shed().is_some() && intake.poll_batch(MS * 1000).is_none());
-    intake.handle_submission(sent, MS * 3000);
-    assert!(intake.poll_batch(MS * 3000).is_some());
+    intake.handle_submission(sent);
+    assert!(intake.poll_batch(MS * 1000).is_none());
+    assert_eq!(intake.poll_batch(intake.deadline().unwrap()).unwrap().len(), 2);
 }
 
-/// Which of an old bundle and a new one are checked, in order, with the default quotas.
-fn checked_after(sender: Sender, wait: Duration) -> Vec<&'static str> {
+#[test]
+fn only_what_a_departed_link_sent_is_dropped() {
     let mut intake = Intake::new(Quotas::default());
-    let (old, new) = (of_size(sender, 1), of_size(sender, 2));
-    intake.handle_submission(old.clone(), MS);
-    intake.handle_submission(new, MS + wait);
-    let batch = intake.poll_batch(MS + wait).unwrap();
-    assert_eq!(batch.len() + std::iter::from_fn(|| intake.poll_shed()).count(), 2, "each gets an answer");
-    batch.iter().map(|sent| if sent.root == old.root { "old" } else { "new" }).collect()
-}
-
-#[test]
-fn a_backlog_is_shed_so_that_new_traffic_goes_first() {
-    assert_eq!(checked_after(Sender::Listed(0), MS * 2001), ["new"]);
-    assert_eq!(checked_after(Sender::Stranger(Client(0)), MS * 401), ["new"]);
-}
-
-#[test]
-fn what_a_relay_sent_during_a_short_stall_is_kept_in_order() {
-    assert_eq!(checked_after(Sender::Listed(0), MS * 2000), ["old", "new"]);
+    let sent = of_size(Sender::Listed(0), 1);
+    [1, 2, 1]
+        .into_iter()
+        .for_each(|link| intake.handle_submission(Submission { client: Client(link), ..sent.clone() }));
+    intake.handle_left(Client(1), sent.sender);
+    assert!(intake.poll_batch(MS * 60_000).unwrap().iter().map(|sent| sent.client).eq([Client(2)]));
 }

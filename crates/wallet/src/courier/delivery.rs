@@ -10,13 +10,6 @@ use tallyline_protocol::{Confirmation, Invalid, Network, Payment, PaymentId, Ran
 pub struct CourierOptions {
     /// The routes that share the payments which name none. Empty means all of them.
     pub prefer: Vec<usize>,
-    /// The longest that a payment goes unanswered before a copy may take another route. Where receipts
-    /// usually come much sooner, so does the copy. It is up to 75 ms more where gateways are many and small, and
-    /// up to 500 ms for all but a few copies while hedges keep proving needless.
-    pub hedge_after: Duration,
-    /// How long a payment goes unanswered before it is taken for lost and sent again. While no payment
-    /// is answered promptly, only a few are.
-    pub patience: Duration,
     /// The most submissions that may be waiting for their outcome to be read.
     pub max_in_flight: usize,
     /// Decides which route is used first, so that wallets spread over the gateways.
@@ -25,13 +18,7 @@ pub struct CourierOptions {
 
 impl Default for CourierOptions {
     fn default() -> Self {
-        Self {
-            prefer: Vec::new(),
-            hedge_after: Duration::from_millis(250),
-            patience: Duration::from_secs(2),
-            max_in_flight: 1 << 22,
-            seed: 0,
-        }
+        Self { prefer: Vec::new(), max_in_flight: 1 << 22, seed: 0 }
     }
 }
 
@@ -42,13 +29,15 @@ pub struct Submission {
     pub payment: Payment,
     /// Comes back in its [`Delivery`].
     pub tag: u64,
-    /// The route to try first, unless it is known to be in trouble.
+    /// The route to try first, unless it is down or silent.
     pub via: Option<usize>,
+    /// How long ago it was first sent, if it has been before.
+    pub age: Duration,
 }
 
 impl From<Payment> for Submission {
     fn from(payment: Payment) -> Self {
-        Self { payment, tag: 0, via: None }
+        Self { payment, tag: 0, via: None, age: Duration::ZERO }
     }
 }
 
@@ -119,9 +108,9 @@ impl Confirmed {
 pub struct Counts {
     /// Payments with no final outcome yet.
     pub in_flight: usize,
-    /// Copies sent because the first went unanswered.
+    /// Copies sent because the last went unanswered.
     pub hedges: u64,
-    /// Payments sent again after a refusal, a dead link or a long silence.
+    /// Payments sent again after a refusal, or on a link that broke or fell silent.
     pub retries: u64,
     /// Payments that a gateway refused as busy.
     pub busy: u64,

@@ -1,40 +1,46 @@
-//! The courier's decisions: where each payment goes, when it is hedged, and when it is tried again.
+//! The courier's decisions: it applies the [`retry`] rule to each payment, as if that were the only one.
 //!
-//! Sending the same bytes twice never pays twice, so no choice here can cost money, only time. And no gateway
-//! is believed: a receipt is verified before it gets here, "invalid" is checked, and "overlaps" is passed on
+//! No gateway is believed: a receipt is verified before it gets here, "invalid" is checked, and "overlaps" is passed on
 //! as the hint that it is.
-//!
-//! Extra copies must not feed an overload. A hedge waits for a route that has just proved prompt, and is paid for
-//! by earlier prompt receipts. A retry waits for room in a window that halves whenever its route is busy or late.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::wire::Failure;
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch};
+use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_protocol::{
+    BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch,
+};
 
-use super::flight::{Attempt, Flight, Wait};
-use super::retries::Retries;
+use super::delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 use super::routes::Routes;
-use super::{Counts, CourierOptions, Delivery, Outcome, Submission};
+use crate::retry;
 
-/// How many prompt receipts pay for one hedge.
-const HEDGE_PRICE: u32 = 2;
-/// Enough to move all that a frozen gateway took in before it was found out, at 60,000 payments a second.
-const MAX_HEDGE_CREDIT: u32 = 16_384 * HEDGE_PRICE;
-/// How often hedges and retries look for a route, if no answer makes them.
-const RETRY_TICK: Duration = Duration::from_millis(10);
+/// One payment that the courier has not finished with.
+#[derive(Debug)]
+struct Flight {
+    payment: Arc<Payment>,
+    tag: u64,
+    /// The tags of further submissions of the same payment.
+    more_tags: Vec<u64>,
+    submitted: Timestamp,
+    /// The newest copy. Earlier ones may still bring the receipt, but nothing waits for them.
+    copy: Option<Sent>,
+    /// When the next copy leaves.
+    due: Timestamp,
+    /// Whether there was no route when its last copy was due.
+    is_stranded: bool,
+    /// A route that has said "overlaps". One gateway's word is not enough while there is another to ask.
+    overlaps_on: Option<usize>,
+}
 
-/// What became of a copy that brought no receipt.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Ending {
-    /// It got no further than the gateway.
-    Shed,
-    /// It may have been stamped.
-    Unknown,
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    route: usize,
+    attempt: Attempt,
+    is_open: bool,
 }
 
 /// A courier without its I/O. Routes are numbered from zero and start disconnected. Times are from any clock
@@ -42,17 +48,11 @@ enum Ending {
 #[derive(Debug)]
 pub struct Dispatcher {
     network: Arc<Network>,
-    options: CourierOptions,
     routes: Routes,
     flights: HashMap<PaymentId, Flight>,
-    /// An entry counts only while its flight is still waiting for that very time.
+    /// An entry counts only while its flight is still due at that very time.
     timers: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
-    retries: Retries,
-    /// For each route, the flights that are waiting for a hedge, with when they were sent, oldest first.
-    overdue: Vec<VecDeque<(Timestamp, PaymentId)>>,
-    retried_at: Timestamp,
-    hedge_credit: u32,
-    outgoing: Vec<Vec<Payment>>,
+    outgoing: BTreeMap<(Attempt, usize), Vec<Payment>>,
     deliveries: Vec<Delivery>,
     counts: Counts,
 }
@@ -61,16 +61,11 @@ impl Dispatcher {
     /// A dispatcher over `routes` routes.
     pub fn new(network: Arc<Network>, routes: usize, options: CourierOptions) -> Self {
         Self {
-            routes: Routes::new(routes, network.file().gateways.len(), &options),
             network,
-            options,
+            routes: Routes::new(routes, &options.prefer, options.seed),
             flights: HashMap::default(),
             timers: BinaryHeap::new(),
-            retries: Retries::default(),
-            overdue: vec![VecDeque::new(); routes],
-            retried_at: Timestamp::ZERO,
-            hedge_credit: MAX_HEDGE_CREDIT,
-            outgoing: vec![Vec::new(); routes],
+            outgoing: BTreeMap::new(),
             deliveries: Vec::new(),
             counts: Counts::default(),
         }
@@ -82,120 +77,145 @@ impl Dispatcher {
         if self.flights.contains_key(&id) {
             return self.resubmit(now, id, submission);
         }
-        self.flights.insert(id, Flight::new(now, submission.payment, submission.tag));
-        let Some(route) = self.routes.for_new(now, submission.via) else {
-            return self.queue_retry(id);
+        let Submission { payment, tag, via, age } = submission;
+        let (payment, more_tags) = (Arc::new(payment), Vec::new());
+        let flight = Flight {
+            payment,
+            tag,
+            more_tags,
+            submitted: now - age,
+            copy: None,
+            due: now,
+            is_stranded: false,
+            overlaps_on: None,
         };
-        self.send(now, id, route, false);
-        if let Some(avoided) = self.routes.for_probe(now, id, route) {
-            self.outgoing[avoided].push(submission.payment);
-        }
+        self.flights.insert(id, flight);
+        let route = self.routes.first(now, via);
+        self.send(now, id, route);
     }
 
     /// Sends payments once, in this order and by this route, whether or not they are in flight.
     pub fn handle_refill(&mut self, route: usize, payments: Vec<Payment>) {
-        if self.routes.is_connected(route) {
-            self.outgoing[route].extend(payments);
+        if self.routes.is_connected(route) && !payments.is_empty() {
+            self.outgoing.entry((Attempt::Retry, route)).or_default().extend(payments);
         }
     }
 
     /// Stops sending a payment, and returns how many submissions will now get no outcome. Copies that have
     /// left may still confirm it.
     pub fn handle_withdrawal(&mut self, id: PaymentId) -> usize {
-        let Some(flight) = self.flights.remove(&id) else { return 0 };
-        self.free_windows(&flight);
-        1 + flight.more_tags.len()
+        self.flights.remove(&id).map_or(0, |flight| 1 + flight.more_tags.len())
     }
 
-    /// A route can carry payments.
+    /// A route can carry payments. If it is the only one, it takes at once those that had none.
     pub fn handle_connected(&mut self, now: Timestamp, route: usize) {
-        self.routes.note_connected(route);
-        self.send_retries(now);
+        self.routes.handle_link(route, true);
+        if self.routes.connected() == 1 {
+            for id in self.select(|flight| flight.is_stranded) {
+                self.send(now, id, Some(route));
+            }
+        }
     }
 
-    /// A route's link has ended, or it sent something that does not verify. Its payments move at once.
+    /// A route's link has ended, or it sent something that does not verify.
     pub fn handle_disconnected(&mut self, now: Timestamp, route: usize) {
-        self.routes.note_disconnected(route);
-        self.outgoing[route].clear();
-        let on_route = |(id, flight): (&PaymentId, &Flight)| flight.attempt_on(route).map(|_| *id);
-        let mut stranded: Vec<_> = self.flights.iter().filter_map(on_route).collect();
-        stranded.sort_unstable();
-        stranded.into_iter().for_each(|id| self.end_attempt(now, id, route, Ending::Unknown));
-        self.send_retries(now);
+        self.routes.handle_link(route, false);
+        self.outgoing.retain(|&(_, by), _| by != route);
+        self.close_copies(now, route);
+    }
+
+    /// A route has given a sign of life.
+    pub fn handle_alive(&mut self, route: usize) {
+        self.routes.handle_heard(route);
     }
 
     /// Receipts came by `route`.
-    pub fn handle_receipts(&mut self, now: Timestamp, route: usize, batch: &Arc<VerifiedBatch>) {
-        let mut newest = None;
-        for (entry, id) in batch.entries.iter().map(|entry| entry.id).enumerate() {
-            let flight = self.flights.remove(&id);
-            let sent =
-                flight.as_ref().and_then(|flight| flight.attempt_on(route)).map(|attempt| attempt.sent);
-            newest = newest.max(sent);
-            if let Some((flight, sent)) = flight.as_ref().zip(sent)
-                && flight.was_hedged_after(sent)
-            {
-                self.routes.note_needless_hedge(now, sent);
-            }
-            if self.routes.note_receipt(now, route, &id, sent) {
-                self.hedge_credit = MAX_HEDGE_CREDIT.min(self.hedge_credit + 1);
-            }
-            if let Some(flight) = flight {
-                let outcome = flight.outcome_of(&self.network, batch, entry);
-                self.finish(id, flight, outcome);
-            }
+    pub fn handle_receipts(&mut self, route: usize, batch: &Arc<VerifiedBatch>) {
+        self.routes.handle_heard(route);
+        for (number, entry) in batch.entries.iter().enumerate() {
+            let Some(flight) = self.flights.remove(&entry.id) else { continue };
+            // The id leaves out the signature, so ours may be a forged copy of the payment that is final.
+            let is_ours = |placed: &BatchPlace| placed.place.signature == flight.payment.signature;
+            let forged =
+                (!entry.places.iter().all(is_ours)).then(|| flight.payment.verify(&self.network).err());
+            let confirmed =
+                Confirmed { payment: flight.payment.clone(), batch: batch.clone(), entry: number };
+            self.finish(
+                entry.id,
+                flight,
+                forged.flatten().map_or(Outcome::Confirmed(confirmed), Outcome::Invalid),
+            );
         }
-        if let Some(sent) = newest {
-            self.routes.note_batch(now, route, sent);
-        }
-        self.send_hedges(now);
-        self.send_retries(now);
     }
 
     /// A route has stopped working on these payments.
     pub fn handle_failures(&mut self, now: Timestamp, route: usize, failures: Vec<(PaymentId, Failure)>) {
+        self.routes.handle_heard(route);
         for (id, failure) in failures {
-            let Some(attempt) = self.flights.get(&id).and_then(|flight| flight.attempt_on(route)) else {
-                continue;
-            };
-            let ending = if failure == Failure::Busy { Ending::Shed } else { Ending::Unknown };
-            match self.judge(now, id, attempt, failure) {
+            let Some(flight) = self.flights.get_mut(&id) else { continue };
+            let (mut outcome, mut asked) = (None, Duration::ZERO);
+            match failure {
+                Failure::Invalid(_) => {
+                    outcome = flight.payment.verify(&self.network).err().map(Outcome::Invalid)
+                }
+                Failure::Overlaps => {
+                    let seconded = flight.overlaps_on.replace(route).is_some_and(|first| first != route);
+                    outcome = (seconded || self.routes.connected() == 1).then_some(Outcome::Overlaps);
+                }
+                Failure::Busy { retry_after_ms } => {
+                    self.counts.busy += 1;
+                    asked = Duration::from_millis(retry_after_ms.into());
+                }
+                Failure::TooManyHoles(holes) => {
+                    self.deliveries.push(Delivery {
+                        tag: flight.tag,
+                        id,
+                        outcome: Outcome::Holes { route, holes },
+                    });
+                }
+                Failure::NoQuorum | Failure::Early => {}
+            }
+            match outcome {
                 Some(outcome) => {
                     let flight = self.flights.remove(&id).expect("it was just found");
                     self.finish(id, flight, outcome);
                 }
-                None => self.end_attempt(now, id, route, ending),
+                None => self.close_copy(now, id, route, asked),
             }
         }
-        self.send_retries(now);
     }
 
-    /// Hedges and retries whatever is due.
+    /// Sends the copies that are due.
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        while let Some(route) = self.routes.poll_silent(now) {
+            self.close_copies(now, route);
+        }
         while let Some(&Reverse((due, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
-            if self.flights.get(&id).is_some_and(|flight| flight.wait == Wait::Until(due)) {
-                self.wake(now, id);
+            if self.flights.get(&id).is_some_and(|flight| flight.due == due) {
+                self.send_again(now, id);
             }
         }
-        self.send_hedges(now);
-        self.send_retries(now);
     }
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let is_waiting = !self.retries.is_empty() || self.overdue.iter().any(|queue| !queue.is_empty());
-        let retry = is_waiting.then(|| self.retried_at + RETRY_TICK);
-        self.timers.peek().map(|timer| timer.0.0).into_iter().chain(retry).min()
+        self.timers.peek().map(|timer| timer.0.0).into_iter().chain(self.routes.poll_timeout()).min()
     }
 
-    /// A route, and one frame's worth of payments to submit on it.
-    pub fn poll_send(&mut self) -> Option<(usize, Vec<Payment>)> {
-        let (route, queued) = self.outgoing.iter_mut().enumerate().find(|(_, queued)| !queued.is_empty())?;
-        if queued.len() <= MAX_BUNDLE_PAYMENTS {
-            return Some((route, std::mem::take(queued)));
+    /// Whether there is no timeout to wait for. Asking costs less than [`Self::poll_timeout`].
+    pub fn is_idle(&self) -> bool {
+        self.timers.is_empty()
+    }
+
+    /// A route, and one frame's worth of payments to submit on it. First attempts come first.
+    pub fn poll_send(&mut self) -> Option<(usize, Attempt, Vec<Payment>)> {
+        let mut queued = self.outgoing.first_entry()?;
+        let (attempt, route) = *queued.key();
+        if queued.get().len() <= MAX_BUNDLE_PAYMENTS {
+            return Some((route, attempt, queued.remove()));
         }
-        Some((route, queued.drain(..MAX_BUNDLE_PAYMENTS).collect()))
+        Some((route, attempt, queued.get_mut().drain(..MAX_BUNDLE_PAYMENTS).collect()))
     }
 
     /// The news since the last call.
@@ -213,7 +233,8 @@ impl Dispatcher {
         Counts { in_flight: self.flights.len(), ..self.counts }
     }
 
-    fn resubmit(&mut self, now: Timestamp, id: PaymentId, Submission { payment, tag, via }: Submission) {
+    fn resubmit(&mut self, now: Timestamp, id: PaymentId, submission: Submission) {
+        let Submission { payment, tag, via, .. } = submission;
         // The id leaves out the signature, so one of the two may be a forgery of the other.
         if self.flights[&id].payment.signature != payment.signature {
             if let Err(reason) = payment.verify(&self.network) {
@@ -222,153 +243,85 @@ impl Dispatcher {
             if let Err(reason) = self.flights[&id].payment.verify(&self.network) {
                 let forged = self.flights.remove(&id).expect("it is in flight");
                 self.finish(id, forged, Outcome::Invalid(reason));
-                return self.handle_submission(now, id, Submission { payment, tag, via });
+                return self.handle_submission(now, id, submission);
             }
         }
-        let flight = self.flight(id);
+        let flight = self.flights.get_mut(&id).expect("it is in flight");
         flight.more_tags.push(tag);
-        if let Some(route) = via.filter(|&route| flight.has_room_for(route))
-            && self.routes.is_connected(route)
-        {
-            self.send(now, id, route, false);
+        if let Some(route) = via.filter(|&route| self.routes.is_connected(route)) {
+            self.outgoing
+                .entry((retry::attempt(now.since(flight.submitted)), route))
+                .or_default()
+                .push(payment);
         }
     }
 
-    /// The final outcome that a failure amounts to, if any.
-    fn judge(
-        &mut self,
-        now: Timestamp,
-        id: PaymentId,
-        attempt: Attempt,
-        failure: Failure,
-    ) -> Option<Outcome> {
-        let route = attempt.route;
-        match failure {
-            Failure::Invalid(_) => {
-                return self.flights[&id].payment.verify(&self.network).err().map(Outcome::Invalid);
-            }
-            Failure::Overlaps => {
-                let seconded = self.flight(id).overlaps_on.replace(route).is_some_and(|first| first != route);
-                return (seconded || self.routes.connected() == 1).then_some(Outcome::Overlaps);
-            }
-            Failure::Busy => {
-                self.counts.busy += 1;
-                self.routes.note_busy(now, route);
-            }
-            Failure::NoQuorum => self.routes.note_overdue(route, attempt.sent),
-            Failure::Early => {}
-            Failure::TooManyHoles(holes) => {
-                self.deliveries.push(Delivery {
-                    tag: self.flights[&id].tag,
-                    id,
-                    outcome: Outcome::Holes { route, holes },
-                });
-            }
-        }
-        None
-    }
-
-    /// A flight's time has come: its pause is over, or its attempts are overdue.
-    fn wake(&mut self, now: Timestamp, id: PaymentId) {
-        let attempts = self.flights[&id].attempts();
-        let Some(newest) = attempts.max_by_key(|attempt| attempt.sent) else { return self.queue_retry(id) };
-        self.routes.note_overdue(newest.route, newest.sent);
-        let lost_at = newest.sent + self.options.patience;
-        if now < lost_at {
-            self.overdue[newest.route].push_back((newest.sent, id));
-            return self.wait_until(id, lost_at);
-        }
-        if !self.routes.presume_lost(now, newest.sent) {
-            return self.wait_until(id, now + self.options.hedge_after);
-        }
-        let mut attempts: Vec<_> = self.flights[&id].attempts().collect();
-        attempts.sort_by_key(|attempt| attempt.sent);
-        attempts.into_iter().for_each(|attempt| self.end_attempt(now, id, attempt.route, Ending::Unknown));
-    }
-
-    fn send_hedges(&mut self, now: Timestamp) {
-        for first in 0..self.overdue.len() {
-            while let Some(&(sent, id)) = self.overdue[first].front() {
-                if self.flights.get(&id).is_some_and(|flight| flight.is_only_on(first, sent)) {
-                    let affordable = self.hedge_credit >= HEDGE_PRICE;
-                    let route = affordable.then(|| self.routes.for_hedge(now, id, first, sent));
-                    let Some(route) = route.flatten() else { break };
-                    self.hedge_credit -= HEDGE_PRICE;
-                    self.counts.hedges += 1;
-                    self.send(now, id, route, false);
-                }
-                self.overdue[first].pop_front();
-            }
+    fn close_copies(&mut self, now: Timestamp, route: usize) {
+        for id in self.select(|flight| flight.copy.is_some_and(|copy| copy.is_open && copy.route == route)) {
+            self.close_copy(now, id, route, Duration::ZERO);
         }
     }
 
-    fn end_attempt(&mut self, now: Timestamp, id: PaymentId, route: usize, ending: Ending) {
-        let flight = self.flight(id);
-        flight.may_have_votes |= ending == Ending::Unknown;
-        let attempt = flight.take_attempt_on(route).expect("callers name a route that has an attempt");
-        let pause = flight.attempts().next().is_none().then(|| flight.fail(&id, route));
-        if attempt.is_retry {
-            self.routes.note_retry_ended(route);
-        }
-        match pause {
-            Some(Duration::ZERO) => self.queue_retry(id),
-            Some(pause) => self.wait_until(id, now + pause),
-            // The copy that is left may be hedged afresh.
-            None => self.wait_until(id, now + self.routes.overdue_after()),
+    /// The copy on `route` is no longer waited for. That matters only if it is the newest.
+    fn close_copy(&mut self, now: Timestamp, id: PaymentId, route: usize, asked: Duration) {
+        let flight = self.flights.get_mut(&id).expect("callers name a payment in flight");
+        let Some(copy) = flight.copy.as_mut().filter(|copy| copy.is_open && copy.route == route) else {
+            return;
+        };
+        copy.is_open = false;
+        match retry::pause(copy.attempt, now.since(flight.submitted), asked, jitter(now, id)) {
+            Duration::ZERO => self.send_again(now, id),
+            pause => self.schedule(id, now + pause),
         }
     }
 
-    fn queue_retry(&mut self, id: PaymentId) {
-        self.flight(id).wait = Wait::ForRoute;
-        self.retries.push(id, &self.flights[&id]);
-    }
-
-    fn send_retries(&mut self, now: Timestamp) {
-        self.retried_at = now;
-        let mut passed_over = BTreeSet::new();
-        while let Some(id) = self.retries.pop(now, &passed_over) {
-            let Some(flight) = self.flights.get(&id).filter(|flight| flight.wait == Wait::ForRoute) else {
-                continue;
-            };
-            let is_retry = flight.failed_on.is_some();
-            match self.routes.for_retry(now, flight.failed_on, flight.may_have_votes) {
-                Some(route) => {
-                    self.counts.retries += u64::from(is_retry);
-                    self.routes.note_retry_sent(route);
-                    self.send(now, id, route, true);
-                }
-                None => _ = passed_over.insert(self.retries.push(id, flight)),
-            }
+    fn send_again(&mut self, now: Timestamp, id: PaymentId) {
+        let last = self.flights[&id].copy;
+        match last {
+            Some(Sent { is_open: true, .. }) => self.counts.hedges += 1,
+            Some(_) => self.counts.retries += 1,
+            None => {}
         }
+        let route = self.routes.other_than(now, last.map(|copy| copy.route));
+        self.send(now, id, route);
     }
 
-    fn send(&mut self, now: Timestamp, id: PaymentId, route: usize, is_retry: bool) {
+    /// Having no route counts as a refusal.
+    fn send(&mut self, now: Timestamp, id: PaymentId, route: Option<usize>) {
         let flight = self.flights.get_mut(&id).expect("only flights are sent");
-        let slot = flight.attempts.iter_mut().find(|slot| slot.is_none()).expect("callers check for room");
-        *slot = Some(Attempt { route, sent: now, is_retry });
-        self.outgoing[route].push(*flight.payment);
-        self.wait_until(id, now + self.routes.overdue_after());
+        let age = now.since(flight.submitted);
+        flight.is_stranded = route.is_none();
+        let Some(route) = route else {
+            return self.schedule(id, now + retry::pause(retry::attempt(age), age, age, jitter(now, id)));
+        };
+        let attempt = if flight.copy.is_none() { retry::first_attempt(age) } else { retry::attempt(age) };
+        flight.copy = Some(Sent { route, attempt, is_open: true });
+        self.outgoing.entry((attempt, route)).or_default().push(*flight.payment);
+        self.routes.handle_sent(now, route);
+        self.schedule(id, now + retry::patience(age));
     }
 
-    fn wait_until(&mut self, id: PaymentId, due: Timestamp) {
-        self.flight(id).wait = Wait::Until(due);
+    fn schedule(&mut self, id: PaymentId, due: Timestamp) {
+        self.flights.get_mut(&id).expect("only flights are due").due = due;
         self.timers.push(Reverse((due, id)));
     }
 
     fn finish(&mut self, id: PaymentId, flight: Flight, outcome: Outcome) {
-        self.free_windows(&flight);
         let others = flight.more_tags.iter().map(|&tag| Delivery { tag, id, outcome: outcome.clone() });
         self.deliveries.extend(others);
         self.deliveries.push(Delivery { tag: flight.tag, id, outcome });
     }
 
-    fn free_windows(&mut self, flight: &Flight) {
-        for attempt in flight.attempts().filter(|attempt| attempt.is_retry) {
-            self.routes.note_retry_ended(attempt.route);
-        }
+    /// Oldest first, whatever order the table has them in.
+    fn select(&self, wanted: impl Fn(&Flight) -> bool) -> Vec<PaymentId> {
+        let chosen = self.flights.iter().filter(|(_, flight)| wanted(flight));
+        let mut chosen: Vec<_> = chosen.map(|(&id, flight)| (flight.submitted, id)).collect();
+        chosen.sort_unstable();
+        chosen.into_iter().map(|(_, id)| id).collect()
     }
+}
 
-    fn flight(&mut self, id: PaymentId) -> &mut Flight {
-        self.flights.get_mut(&id).expect("callers name a payment in flight")
-    }
+/// A byte of the id, which is as good as random and keeps the decision repeatable.
+fn jitter(now: Timestamp, id: PaymentId) -> u8 {
+    id.0[(now.0 / 1000) as usize % id.0.len()]
 }

@@ -4,16 +4,10 @@
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
 
-mod caution;
-mod crowding;
 mod delivery;
 mod dispatcher;
-mod flight;
-mod health;
-mod retries;
 mod route;
 mod routes;
-mod usual;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,7 +17,7 @@ pub use delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submiss
 pub use dispatcher::Dispatcher;
 use parking_lot::Mutex;
 pub use route::Route;
-use tallyline_protocol::wire::Failure;
+use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
@@ -59,7 +53,7 @@ struct Shared {
     dispatcher: Mutex<Dispatcher>,
     started: Instant,
     /// One queue for each route.
-    frames: Vec<mpsc::Sender<Vec<Payment>>>,
+    frames: Vec<mpsc::Sender<(Attempt, Vec<Payment>)>>,
     /// Bounded by `unread`, which counts a submission until its outcome has been taken from here.
     news: mpsc::UnboundedSender<Vec<Delivery>>,
     unread: Arc<AtomicUsize>,
@@ -144,14 +138,16 @@ impl Shared {
     /// Gives the dispatcher an input, and carries out what it decides.
     fn decide(&self, input: impl FnOnce(&mut Dispatcher, Timestamp)) {
         let mut dispatcher = self.dispatcher.lock();
-        // A second above zero, which the dispatcher takes for "never".
-        let now = Timestamp(1_000_000) + self.started.elapsed();
-        let was_idle = dispatcher.poll_timeout().is_none();
+        // Far from zero, so that a payment's age can be taken from it.
+        let now = Timestamp(1 << 52) + self.started.elapsed();
+        let was_idle = dispatcher.is_idle();
         input(&mut dispatcher, now);
-        while let Some((route, payments)) = dispatcher.poll_send() {
-            if let Err(refused) = self.frames[route].try_send(payments) {
-                let busy = |payment: &Payment| (payment.id(&self.network), Failure::Busy);
-                dispatcher.handle_failures(now, route, refused.into_inner().iter().map(busy).collect());
+        while let Some((route, attempt, payments)) = dispatcher.poll_send() {
+            if let Err(refused) = self.frames[route].try_send((attempt, payments)) {
+                let busy = |payment: &Payment| {
+                    (payment.id(&self.network), Failure::Busy { retry_after_ms: u16::MAX })
+                };
+                dispatcher.handle_failures(now, route, refused.into_inner().1.iter().map(busy).collect());
             }
         }
         let news = dispatcher.poll_deliveries();
@@ -177,7 +173,7 @@ impl Shared {
     async fn keep_time(self: Arc<Self>) {
         loop {
             self.has_timers.notified().await;
-            while self.dispatcher.lock().poll_timeout().is_some() {
+            while !self.dispatcher.lock().is_idle() {
                 tokio::time::sleep(TICK).await;
                 self.decide(Dispatcher::handle_timeout);
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Receiver, Sender};
-use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
 use tallyline_relay::Relay;
 use tokio::sync::mpsc;
@@ -14,7 +14,7 @@ use super::Shared;
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
 
-type Queue = mpsc::Receiver<Vec<Payment>>;
+type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
 /// A way to the validators.
 #[derive(Clone)]
@@ -42,7 +42,7 @@ impl Route {
 
     /// A relay of one's own, which connects to every validator. Needs a Tokio runtime.
     pub fn direct(network: Arc<Network>) -> Self {
-        Self::Direct(Relay::start(network, None, tallyline_relay::Options::default()))
+        Self::Direct(Relay::start(network, None))
     }
 
     pub(super) async fn run(self, index: usize, queue: Queue, shared: Arc<Shared>) {
@@ -82,8 +82,8 @@ async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Sh
         let (submitter, mut replies) = relay.session();
         shared.set_connected(index, true);
         let send = async {
-            while let Some(payments) = queue.recv().await {
-                submitter.submit(payments).await;
+            while let Some((attempt, payments)) = queue.recv().await {
+                submitter.submit(attempt, payments).await;
             }
         };
         let receive = async {
@@ -98,10 +98,9 @@ async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Sh
 async fn send(mut sender: Sender, queue: &mut Queue) -> Result<std::convert::Infallible, Ended> {
     let mut frames = Vec::new();
     while queue.recv_many(&mut frames, 64).await > 0 {
-        for payments in frames.concat().chunks(MAX_BUNDLE_PAYMENTS) {
-            sender.feed(&wire::encode(&ToGateway::Submit(payments.to_vec()))).await?;
+        for (attempt, payments) in frames.drain(..) {
+            sender.feed(&wire::encode(&ToGateway::Submit(attempt, payments))).await?;
         }
-        frames.clear();
         sender.flush().await?;
     }
     Err(tallyline_link::Error::Closed.into())
@@ -146,8 +145,9 @@ fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), P
     match reply {
         FromGateway::Receipts(batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);
-            shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
+            shared.decide(|dispatcher, _| dispatcher.handle_receipts(index, &batch));
         }
+        FromGateway::Alive => shared.decide(|dispatcher, _| dispatcher.handle_alive(index)),
         FromGateway::Failed(failures) => {
             shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, failures));
         }

@@ -49,7 +49,7 @@ async fn gateway(mut answer: impl FnMut(Payment) -> FromGateway + Send + 'static
     let address = listener.local_addr().to_string();
     tokio::spawn(async move {
         let (mut receiver, mut sender) = listener.accept().await.split();
-        while let Ok(ToGateway::Submit(payments)) = receiver.next().await {
+        while let Ok(ToGateway::Submit(_, payments)) = receiver.next().await {
             for payment in payments {
                 sender.feed(&wire::encode(&answer(payment))).await.unwrap();
             }
@@ -124,7 +124,7 @@ async fn a_receipt_one_vote_short_sends_the_payment_elsewhere() {
     let options = CourierOptions { max_in_flight: 1, ..CourierOptions::default() };
     let (courier, mut deliveries) = Courier::start(Arc::new(sample.network.clone()), routes, options);
     courier.wait_connected(2).await;
-    let submission = Submission { payment: sample.payment(0, 1, 0, 5), tag: 7, via: Some(0) };
+    let submission = Submission { tag: 7, via: Some(0), ..sample.payment(0, 1, 0, 5).into() };
     courier.submit([submission]).unwrap();
     assert_eq!(courier.submit([submission]), Err(Full));
 

@@ -11,6 +11,7 @@ import { Payment, verifyPayment } from "../protocol/payment.js";
 import { type Fate, verifyFate } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { call, fromBase64 } from "./http.js";
+import { type Attempt, attemptAt, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
@@ -18,8 +19,6 @@ export interface CourierOptions {
   gateways?: readonly string[];
   /** Base URLs. By default, the network file's archives. */
   archives?: readonly string[];
-  /** How long the first gateway has before a second gets the payment too. 250 by default. */
-  hedgeAfterMs?: number;
   /** Told of each attempt that brought no proof, for logs. */
   onSetback?: (server: string, error: unknown) => void;
 }
@@ -33,12 +32,10 @@ export interface DeliveryOptions {
 }
 
 /** One payment on its way. */
-interface Errand extends DeliveryOptions {
+interface Delivery extends DeliveryOptions {
   id: string;
   body: { payment: string };
   signal: AbortSignal;
-  /** The gateways that it has not tried lately, best first. */
-  untried: string[];
 }
 
 export class Courier {
@@ -63,18 +60,11 @@ export class Courier {
   async deliver(payment: Payment, options: DeliveryOptions = {}): Promise<Fate> {
     const id = verifyPayment(this.network, payment);
     const scope = new Scope(options.signal);
-    const errand = {
-      ...options,
-      id,
-      body: bodyOf(payment),
-      signal: scope.signal,
-      untried: [...this.#gateways],
-    };
-    const hedgeAfterMs = this.options.hedgeAfterMs ?? 250;
+    const delivery = { ...options, id, body: bodyOf(payment), signal: scope.signal };
     const contested = new Set<string>();
     const attempts = [
-      ...[0, hedgeAfterMs].slice(0, this.#gateways.length).map((ms) => this.#send(errand, ms)),
-      ...this.archives.map((archive) => this.#inquire(errand, archive, contested, 2 * hedgeAfterMs)),
+      this.#send(delivery),
+      ...this.archives.map((archive) => this.#inquire(delivery, archive, contested)),
     ];
     try {
       return await until(Promise.race(attempts), options.signal);
@@ -86,35 +76,45 @@ export class Courier {
   /** Sends a payment once, for the sake of validators that missed it. */
   async repeat(payment: Payment, signal?: AbortSignal): Promise<void> {
     const [gateway = ""] = this.#gateways;
-    const sent = call(gateway, "/v1/payments", { body: bodyOf(payment), signal });
+    const sent = call(gateway, "/v1/payments?attempt=retry", { body: bodyOf(payment), signal });
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
-  /** Holds one gateway at a time. Two of these run, so hedging at most doubles the load. */
-  async #send(errand: Errand, afterMs: number): Promise<Fate> {
-    if (afterMs > 0) await pause(afterMs, errand.signal);
-    for (let attempts = 1; ; attempts++) {
-      errand.signal.throwIfAborted();
-      if (!errand.withheld?.()) {
-        const gateway = errand.untried.shift() ?? "";
+  /** Follows the retry rule. Each copy goes to the next gateway, and earlier ones may still bring the proof. */
+  #send(delivery: Delivery): Promise<Fate> {
+    const [gateways, started] = [this.#gateways, performance.now()];
+    const age = () => performance.now() - started;
+    let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
+    delivery.signal.addEventListener("abort", () => clearTimeout(timer));
+    return new Promise((resolve) => {
+      const schedule = (ms: number) => {
+        clearTimeout(timer);
+        if (!delivery.signal.aborted) timer = setTimeout(send, ms);
+      };
+      const send = async () => {
+        schedule(patienceMs(age()));
+        if (delivery.withheld?.()) return;
+        const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age())] as const;
+        const gateway = gateways[copy % gateways.length] ?? "";
         try {
-          const fate = verifyFate(this.network, errand.id, fromBase64(await this.#submit(errand, gateway)));
+          resolve(
+            verifyFate(this.network, delivery.id, fromBase64(await this.#submit(delivery, gateway, attempt))),
+          );
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
-          return fate;
         } catch (error) {
-          this.#setback(errand, gateway, error);
-          errand.untried.push(gateway);
+          this.#setback(delivery, gateway, error);
+          const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
+          if (copy === copies - 1) schedule(pauseMs(attempt, age(), askedMs));
         }
-      }
-      // Each gateway gets its first chance without delay.
-      const repeats = attempts - this.#gateways.length;
-      if (repeats >= 0) await pause(backoffMs(repeats), errand.signal);
-    }
+      };
+      if (!delivery.signal.aborted) send();
+    });
   }
 
-  async #submit({ body, signal, fill }: Errand, gateway: string): Promise<unknown> {
+  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<unknown> {
     try {
-      return (await call<{ receipt: string }>(gateway, "/v1/payments", { body, signal })).receipt;
+      return (await call<{ receipt: string }>(gateway, `/v1/payments?attempt=${attempt}`, { body, signal }))
+        .receipt;
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.code === "dead") return error.members.proof;
@@ -126,9 +126,9 @@ export class Courier {
     }
   }
 
-  async #inquire(errand: Errand, archive: string, contested: Set<string>, afterMs: number): Promise<Fate> {
-    const { id, body, signal } = errand;
-    await pause(afterMs, signal);
+  async #inquire(delivery: Delivery, archive: string, contested: Set<string>): Promise<Fate> {
+    const { id, body, signal } = delivery;
+    await pause(FIRST_DEADLINE_MS, signal);
     for (let attempts = 0; ; attempts++) {
       signal.throwIfAborted();
       try {
@@ -140,7 +140,7 @@ export class Courier {
         if (answer.state === "contested") contested.add(archive);
         else contested.delete(archive);
       } catch (error) {
-        this.#setback(errand, archive, error);
+        this.#setback(delivery, archive, error);
       }
       // A race looks split while its last votes are on their way, so the first few answers do not count.
       if (attempts >= 5 && contested.size === this.archives.length) {
@@ -150,7 +150,7 @@ export class Courier {
     }
   }
 
-  #setback({ signal }: Errand, server: string, error: unknown): void {
+  #setback({ signal }: Delivery, server: string, error: unknown): void {
     if (!signal.aborted) this.options.onSetback?.(server, error);
   }
 }

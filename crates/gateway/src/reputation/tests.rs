@@ -16,14 +16,22 @@ fn the_alarm_is_raised_by_a_flood_and_not_by_a_trickle() {
 }
 
 #[test]
-fn credit_is_earned_by_receipts_and_a_forgery_undoes_many() {
-    let mut credit = Credit::default();
-    assert_eq!(credit.spend(1), 0);
-    credit.handle_receipts(1);
-    assert_eq!([credit.spend(5), credit.spend(5)], [5, 3]);
-    credit.handle_receipts(30);
-    credit.handle_invalid(1);
-    assert_eq!(credit.spend(1), 0);
+fn reputation_is_earned_by_receipts_and_a_forgery_undoes_many() {
+    let mut reputation = Reputation::default();
+    assert_eq!(reputation.spend(Attempt::First, 1), 0);
+    reputation.handle_receipts(1);
+    assert_eq!([reputation.spend(Attempt::First, 5), reputation.spend(Attempt::First, 5)], [5, 3]);
+    reputation.handle_receipts(30);
+    reputation.handle_invalid(1);
+    assert_eq!(reputation.spend(Attempt::First, 1), 0);
+}
+
+#[test]
+fn a_backlog_of_retries_leaves_room_for_first_attempts() {
+    let mut reputation = Reputation::default();
+    reputation.handle_receipts(1000);
+    assert_eq!(reputation.spend(Attempt::Backlog, 100_000), 100_000);
+    assert_eq!(reputation.spend(Attempt::First, 4000), 4000);
 }
 
 #[test]
@@ -47,15 +55,16 @@ fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
 
 #[test]
 fn a_forgery_or_a_replay_is_blamed_on_its_link_until_it_brings_something_new() {
-    let mut credit = Credit::default();
-    credit.handle_invalid(0);
-    assert!(!credit.is_blamed());
-    for waste in
-        [|credit: &mut Credit| credit.handle_invalid(1), |credit: &mut Credit| credit.handle_receipts(0)]
-    {
-        waste(&mut credit);
-        assert!(credit.is_blamed());
-        credit.handle_receipts(1);
-        assert!(!credit.is_blamed());
+    let mut reputation = Reputation::default();
+    reputation.handle_invalid(0);
+    assert!(!reputation.is_blamed());
+    for waste in [
+        |reputation: &mut Reputation| reputation.handle_invalid(1),
+        |reputation: &mut Reputation| reputation.handle_receipts(0),
+    ] {
+        waste(&mut reputation);
+        assert!(reputation.is_blamed());
+        reputation.handle_receipts(1);
+        assert!(!reputation.is_blamed());
     }
 }

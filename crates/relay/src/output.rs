@@ -1,8 +1,21 @@
-//! What a relay reports about its own work, for metrics. Nothing depends on anyone listening.
+//! What a relay asks of its shell, and what it reports about its own work.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tallyline_protocol::ValidatorIndex;
+use tallyline_protocol::wire::FromGateway;
+
+/// What the shell must do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this encoded [`tallyline_protocol::wire::ToValidator`], or else end the link and say so.
+    Send(ValidatorIndex, Bytes),
+    /// Pass this to a session, if it is still there.
+    Reply(u64, FromGateway),
+    /// Count this, or not. Nothing depends on it.
+    Measure(Measure),
+}
 
 /// A part of a bundle's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,14 +47,14 @@ pub enum Measure {
     Invalid(usize),
     /// This many payments were answered `Busy`.
     Shed(usize),
-    /// This many valid payments were refused by the validators or timed out.
+    /// This many valid payments were refused by the validators, or left short of votes.
     Unconfirmed(usize),
     /// This many votes had their signatures checked.
     CheckedVotes(usize),
-    /// This many validators that were behind were not sent a bundle.
-    Spared(usize),
-    /// A bundle went to a validator that had been away, lagging or busy.
-    Resent,
+    /// This many validators were not sent a new bundle, since they had no link or no room.
+    Skipped(usize),
+    /// A bundle went to a validator that had been skipped.
+    SentLate,
     /// A validator was asked for the body of an earlier bundle.
     Fetched,
     /// A validator sent a false vote or body, and is ignored for a while.

@@ -6,12 +6,16 @@
 //! small toll. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
 //!
 //! Links that are known to bring waste have a toll of their own, so a new link does not wait its turn among them.
+//!
+//! A payment that is declared a retry is served after all first attempts, so it can do little harm, and costs little
+//! here. Otherwise the retries that follow an outage would be taken for a flood, and hold up new payments behind them.
 
 #[cfg(test)]
 mod tests;
 
 use std::time::{Duration, Instant};
 
+use tallyline_protocol::wire::Attempt;
 use tallyline_protocol::{BatchEntry, ReceiptBatch, Timestamp};
 
 const WINDOW: Duration = Duration::from_secs(1);
@@ -21,10 +25,12 @@ const FLOOD: usize = 200;
 /// A receipt is for a replay if even its last vote is this much older than the newest receipt seen.
 const STALE: Duration = Duration::from_millis(500);
 
-/// Above one, so that an honest link's speed multiplies with each round trip.
-const EARNED_BY_RECEIPT: usize = 8;
-const LOST_BY_INVALID: usize = 256;
-const MAX_CREDIT: usize = 1 << 16;
+/// What a first attempt costs. A retry costs one point.
+pub(crate) const POINTS: usize = 32;
+/// Above what a payment costs, so that an honest link's speed multiplies with each round trip.
+const EARNED_BY_RECEIPT: usize = 8 * POINTS;
+const LOST_BY_INVALID: usize = 256 * POINTS;
+const MAX_POINTS: usize = POINTS << 16;
 
 /// Whether the gateway is being flooded.
 pub(crate) struct Alarm {
@@ -35,10 +41,10 @@ pub(crate) struct Alarm {
     newest_receipt: Timestamp,
 }
 
-/// How many payments one link may submit without paying the toll.
+/// How much one link may submit without paying the toll.
 #[derive(Default)]
-pub(crate) struct Credit {
-    payments: usize,
+pub(crate) struct Reputation {
+    points: usize,
     /// Whether the link has brought waste, and nothing new since.
     blamed: bool,
 }
@@ -79,32 +85,37 @@ impl Alarm {
     }
 }
 
+pub(crate) fn price(attempt: Attempt) -> usize {
+    if attempt == Attempt::First { POINTS } else { 1 }
+}
+
 fn vote_times<'a>(batch: &'a ReceiptBatch, entry: &'a BatchEntry) -> impl Iterator<Item = Timestamp> {
     let votes =
         entry.places.iter().flat_map(|place| &batch.certificates[usize::from(place.certificate)].votes);
     votes.map(|vote| vote.timestamp)
 }
 
-impl Credit {
+impl Reputation {
     pub(crate) fn handle_receipts(&mut self, new: usize) {
-        self.payments = (self.payments + EARNED_BY_RECEIPT * new).min(MAX_CREDIT);
+        self.points = (self.points + EARNED_BY_RECEIPT * new).min(MAX_POINTS);
         self.blamed = new == 0;
     }
 
     pub(crate) fn handle_invalid(&mut self, count: usize) {
-        self.payments = self.payments.saturating_sub(LOST_BY_INVALID * count);
+        self.points = self.points.saturating_sub(LOST_BY_INVALID * count);
         self.blamed |= count > 0;
     }
 
     /// How many of `wanted` payments it covers.
-    pub(crate) fn spend(&mut self, wanted: usize) -> usize {
-        let covered = wanted.min(self.payments);
-        self.payments -= covered;
+    pub(crate) fn spend(&mut self, attempt: Attempt, wanted: usize) -> usize {
+        let covered = wanted.min(self.points / price(attempt));
+        self.points -= covered * price(attempt);
         covered
     }
 
+    /// How many first attempts it covers.
     pub(crate) fn left(&self) -> usize {
-        self.payments
+        self.points / POINTS
     }
 
     pub(crate) fn is_blamed(&self) -> bool {

@@ -1,0 +1,265 @@
+//! The relay's decisions, with no sockets, threads or clock.
+//!
+//! After any `handle_*` call, drain [`Dispatcher::poll_job`] and [`Dispatcher::poll_output`], then wait for the
+//! next input or until [`Dispatcher::poll_timeout`]. Times come from any clock that does not go back.
+//!
+//! Every submitted payment is in exactly one place (the intake, a packing job, or open in a flight) until its
+//! clients have had one reply, and each of those places has a bound on its size.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
+use tallyline_protocol::{Network, Payment, Timestamp, ValidatorIndex};
+
+use crate::cadence::Cadence;
+use crate::clients::{Client, Clients, Registered};
+use crate::collector::{Collector, Progress};
+use crate::fanout::FanOut;
+use crate::flight::Flight;
+use crate::intake::{Intake, Line, Waiting};
+use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
+use crate::output::{Measure, Output, Stage};
+use crate::window::{LATE, Window};
+
+/// How often timeouts and fetches are looked at. Nothing on the usual path waits for it.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A full window is spent in about this many bundles: few enough to be cheap, and enough to keep the pipe full.
+const BUNDLES_PER_WINDOW: usize = 8;
+/// How many payments a bundle may take beyond the window. It keeps the smallest bundle worth sending, and it is the
+/// additive increase that brings competing relays to equal shares.
+const OVERDRAFT: usize = 32;
+
+/// The state of one relay.
+#[derive(Debug)]
+pub struct Dispatcher {
+    network: Arc<Network>,
+    clients: Clients,
+    intake: Intake,
+    /// For the quorum as a whole.
+    window: Window,
+    fanout: FanOut,
+    collector: Collector,
+    /// By [`Kind`].
+    running: [usize; 4],
+    /// The payments in running jobs.
+    packing: usize,
+    /// When all that has been shed could have been served, if it came back in order.
+    booked_until: Timestamp,
+    outputs: VecDeque<Output>,
+    next_sweep: Timestamp,
+    polled_at: Timestamp,
+}
+
+impl Dispatcher {
+    /// A relay with no validator connected.
+    pub fn new(network: Arc<Network>) -> Self {
+        Self {
+            clients: Clients::default(),
+            intake: Intake::new(Cadence::new(network.file().gateways.len())),
+            window: Window::new(LATE),
+            fanout: FanOut::new(network.quorum()),
+            collector: Collector::new(network.quorum()),
+            running: [0; 4],
+            packing: 0,
+            booked_until: Timestamp::ZERO,
+            outputs: VecDeque::new(),
+            next_sweep: Timestamp::ZERO,
+            polled_at: Timestamp::ZERO,
+            network,
+        }
+    }
+
+    /// How many validators have a link.
+    pub fn connected(&self) -> usize {
+        self.fanout.connected()
+    }
+
+    /// How many payments have been submitted and have had no reply.
+    pub fn pending(&self) -> usize {
+        self.clients.payments_awaited()
+    }
+
+    /// The validator has welcomed a new link.
+    pub fn handle_connected(&mut self, now: Timestamp, validator: ValidatorIndex) {
+        self.fanout.handle_link(now, validator, true);
+        self.collector.handle_link(validator);
+    }
+
+    /// The validator's link has ended, and what was sent on it may be lost.
+    pub fn handle_disconnected(&mut self, now: Timestamp, validator: ValidatorIndex) {
+        self.fanout.handle_link(now, validator, false);
+        self.collector.handle_link(validator);
+    }
+
+    /// Takes payments. The session gets one reply for each, however often it submits it meanwhile.
+    pub fn handle_submit(
+        &mut self,
+        now: Timestamp,
+        client: Client,
+        attempt: Attempt,
+        payments: Vec<Payment>,
+    ) {
+        let Client { session, origin } = client;
+        let (mut shed, mut joined) = (Vec::new(), 0);
+        for payment in payments {
+            let id = payment.id(&self.network);
+            let queue = || self.intake.push(Waiting { id, payment, origin, attempt, since: now });
+            match self.clients.register(session, (id, payment.signature), queue) {
+                Registered::New => {}
+                Registered::Joined => joined += 1,
+                Registered::Refused => shed.push(id),
+            }
+        }
+        if joined > 0 {
+            self.measure(Measure::Joined(joined));
+        }
+        if !shed.is_empty() {
+            let busy = self.book(now, shed.len());
+            self.clients.refuse(session, &shed.iter().map(|&id| (id, busy.clone())).collect::<Vec<_>>());
+            self.measure(Measure::Shed(shed.len()));
+        }
+    }
+
+    /// Takes a message from a validator's link. It may be anything at all.
+    pub fn handle_message(&mut self, now: Timestamp, from: ValidatorIndex, message: FromValidator) {
+        match message {
+            FromValidator::Answer(answer) => {
+                let has_votes = answer.vote.is_some() || !answer.earlier.is_empty();
+                self.fanout.handle_answer(now, from, answer.bundle, has_votes);
+                self.collector.handle_answer(now, from, *answer, &self.fanout);
+            }
+            // Our bundles are valid, so only a liar calls one bad.
+            FromValidator::Rejected(root, _) => self.fanout.handle_answer(now, from, root, false),
+            FromValidator::Body(root, body) => self.collector.handle_body(now, from, root, body),
+            _ => {}
+        }
+        self.take_progress();
+    }
+
+    /// Takes the result of a job.
+    pub fn handle_done(&mut self, now: Timestamp, done: Done) {
+        self.running[done.kind as usize] -= 1;
+        match done.outcome {
+            Outcome::Packed(packed) => self.launch(now, packed),
+            Outcome::Checked { id, root, good, liars } => {
+                liars.into_iter().for_each(|liar| self.collector.distrust(now, liar));
+                if let Some((flight, confirmed)) = self.collector.handle_checked(id, root, good) {
+                    self.clients.confirm(flight, confirmed);
+                    // Liars can hurry a quorum's answers, but not a receipt, so that is what the window times.
+                    if flight.are_first(confirmed) {
+                        self.window.handle_timed(now, flight.sent);
+                        let took = now.since(flight.answered_at.unwrap_or(now));
+                        self.measure(Measure::Took(Stage::Check, took));
+                    }
+                }
+                self.collector.advance(now, id.flight, &self.fanout);
+            }
+            Outcome::Decoded { from, bundle } => {
+                self.collector.handle_decoded(now, from, bundle, &self.fanout)
+            }
+        }
+        self.take_progress();
+    }
+
+    /// Lets time pass. Calling it early or often is harmless.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_INTERVAL;
+        let expired = self.intake.expire(now);
+        let busy = self.book(now, expired.len());
+        self.clients
+            .fail(expired.iter().map(|waiting| ((waiting.id, waiting.payment.signature), busy.clone())));
+        self.fanout.handle_timeout(now);
+        self.collector.handle_timeout(now, &self.fanout);
+        self.take_progress();
+    }
+
+    /// When to call [`Self::handle_timeout`], if nothing else happens first.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let sweep = (self.pending() > 0).then_some(self.next_sweep.max(self.polled_at))?;
+        // A cut that was due at the last poll is waiting for a worker or the window, not for time.
+        let cuts = Line::BOTH.into_iter().filter_map(|line| self.intake.due(line));
+        Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
+    }
+
+    /// The next job to start.
+    pub fn poll_job(&mut self, now: Timestamp) -> Option<Job> {
+        self.polled_at = now;
+        Kind::ALL.into_iter().find_map(|kind| {
+            if self.running[kind as usize] == kind.workers() {
+                return None;
+            }
+            let work = match kind {
+                Kind::OwnVotes => self.collector.poll_own_work(),
+                Kind::Payments => self.admit(now, Line::Trusted),
+                Kind::EarlierVotes => self.collector.poll_earlier_work(),
+                Kind::SuspectPayments => self.admit(now, Line::Suspect),
+            }?;
+            self.running[kind as usize] += 1;
+            self.take_progress();
+            Some(Job { kind, work })
+        })
+    }
+
+    /// The next thing to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.clients.poll_output().or_else(|| self.fanout.poll_output()).or_else(|| self.outputs.pop_front())
+    }
+
+    /// Cuts a line's next bundle, if it is due and the window has room.
+    fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
+        self.intake.due(line).filter(|&due| due <= now)?;
+        let room = self.window.room(now).saturating_sub(self.packing);
+        let share = self.window.size(now).div_ceil(BUNDLES_PER_WINDOW);
+        if room < share.min(self.intake.waiting(line)).min(line.full_bundle()) {
+            return None;
+        }
+        let batch = self.intake.cut(now, line, share.min(room) + OVERDRAFT);
+        self.packing += batch.len();
+        Some(Work::Pack { batch, cut_at: now })
+    }
+
+    fn launch(&mut self, now: Timestamp, packed: Packed) {
+        self.packing -= packed.failed.len();
+        for (origin, (valid, forged)) in packed.conduct {
+            self.intake.handle_checked(now, origin, valid, forged);
+        }
+        self.clients.fail(packed.failed);
+        let Some((bundle, frame)) = packed.bundle else { return };
+        let (root, cost, payments) = (bundle.root(), bundle.body().cost(), bundle.ids().len());
+        self.packing -= payments;
+        let sent = self.window.handle_sent(now, root, cost);
+        let id = self.collector.launch(Flight::new(self.network.quorum(), bundle, packed.oldest, sent));
+        self.fanout.handle_bundle(now, id, root, frame, cost);
+        self.measure(Measure::Bundled(payments));
+        self.measure(Measure::Took(Stage::Wait, packed.cut_at.since(packed.oldest)));
+        self.measure(Measure::Took(Stage::Pack, now.since(packed.cut_at)));
+    }
+
+    /// Tells shed payments to come back after those shed before them, so that they return as fast as they can be served.
+    fn book(&mut self, now: Timestamp, payments: usize) -> Failure {
+        let booked_until = self.booked_until.max(now) + self.window.time_for(now, payments);
+        self.booked_until = booked_until.min(now + LONGEST_RETRY_AFTER);
+        Failure::Busy { retry_after_ms: self.booked_until.since(now).as_millis() as u16 }
+    }
+
+    fn take_progress(&mut self) {
+        while let Some(progress) = self.collector.poll_progress() {
+            match progress {
+                Progress::Answered(root) => _ = self.window.handle_answered(root),
+                Progress::Failed(failures) => self.clients.fail(failures),
+                Progress::Ended(id) => self.fanout.handle_finished(id),
+                Progress::Output(output) => self.outputs.push_back(output),
+            }
+        }
+    }
+
+    fn measure(&mut self, measure: Measure) {
+        self.outputs.push_back(Output::Measure(measure));
+    }
+}

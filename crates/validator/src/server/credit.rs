@@ -1,0 +1,35 @@
+//! Flow control for one link: it may have so much unanswered, and is not read while it has more.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use tallyline_protocol::BundleRoot;
+use tokio::sync::Semaphore;
+
+pub(super) struct Credit {
+    total: usize,
+    left: Semaphore,
+    unanswered: Mutex<VecDeque<(BundleRoot, usize)>>,
+}
+
+impl Credit {
+    pub(super) fn new(total: usize) -> Self {
+        Self { total, left: Semaphore::new(total), unanswered: Mutex::default() }
+    }
+
+    /// Waits until the link can afford a bundle. An oversized one takes all the credit, and is then refused.
+    pub(super) async fn spend(&self, bundle: BundleRoot, cost: usize) {
+        let cost = cost.min(self.total);
+        self.left.acquire_many(cost as u32).await.expect("it is never closed").forget();
+        self.unanswered.lock().push_back((bundle, cost));
+    }
+
+    /// A bundle has been answered.
+    pub(super) fn restore(&self, bundle: BundleRoot) {
+        let mut unanswered = self.unanswered.lock();
+        let position = unanswered.iter().position(|&(root, _)| root == bundle);
+        let (_, cost) =
+            position.and_then(|position| unanswered.remove(position)).expect("answers follow submissions");
+        self.left.add_permits(cost);
+    }
+}

@@ -1,0 +1,46 @@
+//! When a payment is sent again. This is the whole rule, and it needs nothing but the payment's age, which is the time
+//! since it was first sent.
+//!
+//! Sending the same bytes twice never pays twice, so the rule can cost only time. It cannot feed an overload either: a
+//! gateway serves copies only after first attempts, and what it sheds never reaches a validator.
+
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Attempt, LONGEST_RETRY_AFTER};
+
+/// The time within which a payment is promised a receipt.
+const PROMISED: Duration = Duration::from_secs(1);
+/// Longer than an overloaded gateway takes to answer, and short enough to leave a second gateway time to keep the promise.
+const FIRST_DEADLINE: Duration = Duration::from_millis(600);
+
+/// A link that has said nothing for this long after a submission counts as broken, until it speaks again. It is a round
+/// trip, a sign of life, and room for a hiccup.
+pub const SILENCE: Duration = Duration::from_millis(220);
+
+/// What to tell a gateway about the first copy that this process sends. An earlier process may have sent others.
+pub fn first_attempt(age: Duration) -> Attempt {
+    if age < PROMISED { Attempt::First } else { Attempt::Backlog }
+}
+
+/// What to tell a gateway about a payment that has been sent before.
+pub fn attempt(age: Duration) -> Attempt {
+    if age < PROMISED { Attempt::Retry } else { Attempt::Backlog }
+}
+
+/// How long to wait for the answer to a copy that leaves now, before trying another gateway as well.
+pub fn patience(age: Duration) -> Duration {
+    age.clamp(FIRST_DEADLINE, LONGEST_RETRY_AFTER)
+}
+
+/// How long to wait before trying another gateway, after the newest copy was refused or its connection broke.
+///
+/// One refusal is usually one gateway's trouble, and costs no pause. After that the gateway's `asked` delay, or zero, is believed
+/// between an eighth of the payment's age and the whole of it, and shortened by up to half by a `random` byte.
+pub fn pause(refused: Attempt, age: Duration, asked: Duration, random: u8) -> Duration {
+    if refused == Attempt::First {
+        return Duration::ZERO;
+    }
+    let age = age.max(FIRST_DEADLINE / 8);
+    let pause = asked.clamp(age / 8, age).min(LONGEST_RETRY_AFTER);
+    pause * (256 + u32::from(random)) / 512
+}

@@ -1,0 +1,27 @@
+// When a payment is sent again (protocol §9). It needs nothing but the payment's age: the time since it was first sent.
+
+export type Attempt = "first" | "retry" | "backlog";
+
+const PROMISED_MS = 1000;
+export const FIRST_DEADLINE_MS = 600;
+const LONGEST_MS = 4000;
+
+const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
+
+/** What to tell a gateway about a payment that has been sent before. */
+export function attemptAt(ageMs: number): Attempt {
+  return ageMs < PROMISED_MS ? "retry" : "backlog";
+}
+
+/** How long to wait for the answer to a copy that leaves now, before trying another gateway as well. */
+export function patienceMs(ageMs: number): number {
+  return clamp(ageMs, FIRST_DEADLINE_MS, LONGEST_MS);
+}
+
+/** How long to wait after the newest copy was refused. `askedMs` is whatever the gateway said. */
+export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): number {
+  if (refused === "first") return 0;
+  const age = Math.max(ageMs, FIRST_DEADLINE_MS / 8);
+  const believed = clamp(typeof askedMs === "number" ? askedMs : 0, age / 8, age);
+  return Math.min(believed, LONGEST_MS) * (0.5 + Math.random() / 2);
+}
