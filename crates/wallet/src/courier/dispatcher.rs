@@ -3,8 +3,7 @@
 //! No gateway is believed: a receipt is verified before it gets here, "invalid" is checked, and "overlaps" is passed on
 //! as the hint that it is.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,11 @@ use tallyline_protocol::{
 
 use super::delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 use super::routes::Routes;
+use super::timers::Timers;
 use crate::retry;
+
+/// How many timers one call looks at, so that a backlog never keeps new payments or receipts waiting.
+const TIMERS_AT_ONCE: usize = 512;
 
 /// One payment that the courier has not finished with.
 #[derive(Debug)]
@@ -50,8 +53,8 @@ pub struct Dispatcher {
     network: Arc<Network>,
     routes: Routes,
     flights: HashMap<PaymentId, Flight>,
-    /// An entry counts only while its flight is still due at that very time.
-    timers: BinaryHeap<Reverse<(Timestamp, PaymentId)>>,
+    /// For payments within their first second, and for the backlog. An entry counts only while its flight is still due then.
+    timers: [Timers; 2],
     outgoing: BTreeMap<(Attempt, usize), Vec<Payment>>,
     deliveries: Vec<Delivery>,
     counts: Counts,
@@ -64,7 +67,7 @@ impl Dispatcher {
             network,
             routes: Routes::new(routes, &options.prefer, options.seed),
             flights: HashMap::default(),
-            timers: BinaryHeap::new(),
+            timers: Default::default(),
             outgoing: BTreeMap::new(),
             deliveries: Vec::new(),
             counts: Counts::default(),
@@ -185,13 +188,13 @@ impl Dispatcher {
         }
     }
 
-    /// Sends the copies that are due.
+    /// Sends copies that are due. If there are very many, the timeout stays due.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some(route) = self.routes.poll_silent(now) {
             self.close_copies(now, route);
         }
-        while let Some(&Reverse((due, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.timers.pop();
+        for _ in 0..TIMERS_AT_ONCE {
+            let Some((due, id)) = self.timers.iter_mut().find_map(|timers| timers.pop(now)) else { break };
             if self.flights.get(&id).is_some_and(|flight| flight.due == due) {
                 self.send_again(now, id);
             }
@@ -200,12 +203,12 @@ impl Dispatcher {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.timers.peek().map(|timer| timer.0.0).into_iter().chain(self.routes.poll_timeout()).min()
+        self.timers.iter().filter_map(Timers::next).chain(self.routes.poll_timeout()).min()
     }
 
     /// Whether there is no timeout to wait for. Asking costs less than [`Self::poll_timeout`].
     pub fn is_idle(&self) -> bool {
-        self.timers.is_empty()
+        self.timers.iter().all(|timers| timers.next().is_none())
     }
 
     /// A route, and one frame's worth of payments to submit on it. First attempts come first.
@@ -302,8 +305,9 @@ impl Dispatcher {
     }
 
     fn schedule(&mut self, id: PaymentId, due: Timestamp) {
-        self.flights.get_mut(&id).expect("only flights are due").due = due;
-        self.timers.push(Reverse((due, id)));
+        let flight = self.flights.get_mut(&id).expect("only flights are due");
+        let is_backlog = retry::attempt(due.since(flight.submitted)) == Attempt::Backlog;
+        flight.due = self.timers[usize::from(is_backlog)].insert(due, id);
     }
 
     fn finish(&mut self, id: PaymentId, flight: Flight, outcome: Outcome) {

@@ -8,6 +8,7 @@ mod delivery;
 mod dispatcher;
 mod route;
 mod routes;
+mod timers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 
 pub use delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 pub use dispatcher::Dispatcher;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub use route::Route;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
@@ -151,7 +152,7 @@ impl Shared {
             }
         }
         let news = dispatcher.poll_deliveries();
-        drop(dispatcher);
+        MutexGuard::unlock_fair(dispatcher);
         if was_idle {
             self.has_timers.notify_one();
         }
@@ -174,8 +175,12 @@ impl Shared {
         loop {
             self.has_timers.notified().await;
             while !self.dispatcher.lock().is_idle() {
-                tokio::time::sleep(TICK).await;
-                self.decide(Dispatcher::handle_timeout);
+                let mut is_behind = false;
+                self.decide(|dispatcher, now| {
+                    dispatcher.handle_timeout(now);
+                    is_behind = dispatcher.poll_timeout().is_some_and(|due| due <= now);
+                });
+                if is_behind { tokio::task::yield_now().await } else { tokio::time::sleep(TICK).await }
             }
         }
     }
