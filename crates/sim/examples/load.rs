@@ -14,9 +14,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     /// Each is a load's name, or the start of several names followed by `*`. With none, the names are listed.
     names: Vec<String>,
-    /// How many real payments each simulated one stands for, if not as many as the load says.
-    #[arg(long)]
-    scale: Option<u32>,
+    /// How many real payments each simulated one stands for.
+    #[arg(long, default_value_t = 16)]
+    scale: u32,
     /// With fewer than 150, each stands for several, and a run is that much quicker.
     #[arg(long, default_value_t = 150)]
     validators: usize,
@@ -40,7 +40,7 @@ fn main() -> ExitCode {
         names.iter().any(|name| name.strip_suffix('*').map_or(name == case, |start| case.starts_with(start)))
     };
     let (chosen, others): (Vec<_>, Vec<_>) =
-        Size { validators, gateways }.cases().into_iter().partition(|(name, _)| is_named(name));
+        Size { validators, gateways, scale }.cases().into_iter().partition(|(name, _)| is_named(name));
     if chosen.is_empty() {
         others.iter().for_each(|(name, _)| println!("{name}"));
         return ExitCode::from(u8::from(!names.is_empty()));
@@ -49,8 +49,8 @@ fn main() -> ExitCode {
     let take = || chosen.lock().expect("nothing panics while taking").next();
     let work = || {
         while let Some((name, load)) = take() {
-            let (started, scale) = (Instant::now(), scale.unwrap_or(load.scale));
-            let run = Load { scale, seed, ..load }.run();
+            let started = Instant::now();
+            let run = Load { seed, ..load }.run();
             let figures = run.unwrap_or_else(|violation| panic!("{name} breaks {violation}"));
             match brief {
                 true => println!("{name}: {}", figures.summary()),

@@ -17,7 +17,7 @@ use crate::host::{Address, Host, Process};
 use crate::judge::Judge;
 use crate::links::LinkId;
 use crate::load::meter::Meter;
-use crate::nodes::Input;
+use crate::nodes::{Conduct, Input};
 use crate::world::{Event, World};
 
 pub(crate) struct Context<'a> {
@@ -88,10 +88,15 @@ impl<'a> Context<'a> {
     /// Sends a message that takes `payment_bytes` of the machines' links.
     pub fn send_payments(&mut self, link: LinkId, bytes: Bytes, payment_bytes: usize) {
         let (from, to, now) = (self.me.address, self.peer(link), self.now);
+        let distorted = match &self.host().conduct {
+            Conduct::Honest => Some((bytes, Duration::ZERO)),
+            conduct => conduct.distort(from, to, bytes),
+        };
+        let Some((bytes, delay)) = distorted else { return };
         let World { machines, links, dice, .. } = &mut *self.world;
         let carried_at =
             machines.as_mut().map_or(now, |machines| machines.carry(from, to, now, payment_bytes));
-        let (to, arrival) = links.carry(link, from, now, carried_at - now, dice);
+        let (to, arrival) = links.carry(link, from, now, carried_at - now + delay, dice);
         self.world.schedule(arrival, Event::Input(to, Input::Message(link, bytes)));
     }
 
@@ -112,10 +117,6 @@ impl<'a> Context<'a> {
 
     pub fn meter(&mut self) -> &mut Meter {
         self.world.meter.as_mut().expect("only what runs under load asks")
-    }
-
-    pub fn withholds(&self) -> bool {
-        self.now < self.host().withholds_until
     }
 
     /// See [`Host::stamper`].

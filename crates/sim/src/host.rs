@@ -6,7 +6,7 @@ use tallyline_protocol::ValidatorIndex;
 use tallyline_store::{MemoryDisk, Snapshot};
 use tallyline_validator::rules::Stamper;
 
-use crate::nodes::Node;
+use crate::nodes::{Conduct, Node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Address {
@@ -64,8 +64,7 @@ pub(crate) struct Host {
     pub skew_us: i64,
     pub disk: MemoryDisk,
     pub slow_disk: bool,
-    /// Until then it keeps its votes, or its receipts, to itself.
-    pub withholds_until: Duration,
+    pub conduct: Conduct,
     /// Under load, logs hold no payments to replay, so a validator's memory outlives its process.
     pub stamper: Option<Stamper>,
     pub backups: Vec<Snapshot>,

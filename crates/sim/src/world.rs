@@ -16,7 +16,7 @@ use crate::links::{LinkId, Links};
 use crate::load::Figures;
 use crate::load::machines::Machines;
 use crate::load::meter::Meter;
-use crate::nodes::{self, Exit, Input};
+use crate::nodes::{self, Conduct, Exit, Input};
 use crate::{Run, Scenario};
 
 const REDIAL: Duration = ms(200);
@@ -90,7 +90,26 @@ impl World {
     pub fn run_load(mut self) -> Result<Figures, Violation> {
         self.schedule(self.now, Event::Review);
         self.run_to_the_end()?;
-        Ok(self.meter.expect("there is a load").finish())
+        let (meter, machines) = self.meter.zip(self.machines).expect("there is a load");
+        Ok(meter.finish(machines.usage_percent()))
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<(), Violation> {
+        let end = self.now + time;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let (key, event) = next.remove_entry();
+            self.now = key.0;
+            self.happen(key, event);
+        }
+        self.now = end;
+        self.judge.verdict_so_far()
+    }
+
+    /// Whoever is waiting to dial `target` again does so at once.
+    pub fn dial_now(&mut self, target: Address) {
+        let dials =
+            self.events.extract_if(.., |_, event| matches!(event, Event::Dial(_, to) if *to == target));
+        dials.collect::<Vec<_>>().into_iter().for_each(|(_, event)| self.schedule(self.now, event));
     }
 
     pub fn schedule(&mut self, at: Duration, event: Event) {
@@ -174,7 +193,7 @@ impl World {
         }
     }
 
-    fn begin(&mut self) {
+    pub fn begin(&mut self) {
         let scenario = self.scenario.clone();
         if self.trace {
             println!("{:#?}", scenario.setting);
@@ -261,7 +280,16 @@ impl World {
             self.note(bytes);
         }
         let mut node = self.host(me.address).node.take().expect("events are for live processes");
+        let conduct = self.host(me.address).conduct.clone();
         let mut context = Context::new(self, me);
+        if let Some(Input::Message(link, bytes)) = &input
+            && context.is_under_load()
+        {
+            let from = context.peer(*link);
+            context.meter().note_message(from, me.address, bytes);
+        }
+        let input =
+            input.filter(|input| conduct == Conduct::Honest || !conduct.intercepts(&mut context, input));
         let handled = input.map_or(Ok(()), |input| node.handle(&mut context, input));
         match handled.and_then(|()| node.act(&mut context)) {
             Ok(deadline) => {

@@ -41,7 +41,7 @@ impl World {
             Fault::LinksBreak(address) => {
                 self.links.of(address).into_iter().for_each(|link| self.break_link(link))
             }
-            Fault::Withholds(address, lasts) => self.host(address).withholds_until = self.now + lasts,
+            Fault::Behaves(address, conduct) => self.host(address).conduct = conduct,
             Fault::Heal => self.heal(),
         }
     }

@@ -10,6 +10,7 @@ use tallyline_protocol::ValidatorIndex;
 
 use crate::host::Address;
 use crate::links::Cut;
+use crate::nodes::Conduct;
 
 /// Each `Duration` is how long the fault lasts.
 #[derive(Clone, Debug)]
@@ -30,8 +31,7 @@ pub(crate) enum Fault {
     Skew(Address, i64),
     Cut(Cut),
     LinksBreak(Address),
-    /// A validator sends no votes, or a gateway no outcomes. Otherwise it behaves.
-    Withholds(Address, Duration),
+    Behaves(Address, Conduct),
     /// Every fault ends, and the rogue leaves. Liars go on lying.
     Heal,
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tallyline_validator::rules::Pace;
+use tallyline_validator::rules::{Pace, Quotas};
 
-use super::{Costs, Gateway, Load, Machine, Phase, Trouble, Validator};
+use super::{Conduct, Costs, Gateway, Load, Machine, Phase, Trouble, Validator};
 use crate::dice::ms;
 
 /// The payments a second that the network is built for.
@@ -23,22 +23,26 @@ const fn us(microseconds: f64) -> Duration {
     Duration::from_nanos((1000.0 * microseconds) as u64)
 }
 
-/// How many validators and gateways stand for the 150 and the 16 that were measured.
+/// How many validators and gateways stand for the 150 and the 16 that were measured, and the [`Load::scale`].
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "the type's comment says it")]
 pub struct Size {
     pub validators: usize,
     pub gateways: usize,
+    pub scale: u32,
 }
 
 impl Size {
-    /// One for one.
-    pub const FULL: Self = Self { validators: 150, gateways: 16 };
+    /// Every validator and every gateway.
+    pub const FULL: Self = Self { validators: 150, gateways: 16, scale: 16 };
 
     /// Validators on shared machines at three sites. Most machines lose 3 to 9% of their time, one in five 15%, and
     /// one in 25 a third.
     pub fn reference(self, phases: impl Into<Vec<Phase>>) -> Load {
+        let machines = self.validators.div_ceil(2);
         let validator = |index: usize| Validator {
+            machine: index / 2,
+            witness_machine: (index / 2 + 3 * (1 + index % 2)) % machines,
             round_trip: ms([20, 40, 80][index / 2 % 3]),
             witness_round_trip: ms(1),
             cores: 3.0,
@@ -57,27 +61,31 @@ impl Size {
         let gateway = Gateway {
             weight: 1,
             cores: 3.0 * gateways_each,
+            payers_cores: 2.0 * gateways_each,
             machine: Machine { bytes_per_s, stolen_percent: 5, longest_stall: ms(20) },
         };
-        // A simulated gateway has so few payments that it cuts a third as many bundles as a real one.
-        let bundles_each = 3.0 * gateways_each;
+        // With fewer payments than a real gateway, a simulated one cuts down to a third as many bundles.
+        let bundles_each = gateways_each * (f64::from(self.scale) / gateways_each).clamp(1.0, 3.0);
         Load {
             seed: 1,
-            scale: 16,
+            scale: self.scale,
             validators: (0..self.validators).map(validator).collect(),
-            machines: (0..self.validators.div_ceil(2) as u64).map(machine).collect(),
+            machines: (0..machines as u64).map(machine).collect(),
             gateways: vec![gateway; self.gateways],
             costs: Costs {
                 payment: us(11.6),
                 known_payment: us(4.6),
                 bundle: us(20.0 * bundles_each),
                 vote: us(7.0 * bundles_each * validators_each),
+                job: us(100.0),
             },
             longest_sync: ms(13),
             seal_interval: ms(15),
+            batch_interval: Quotas::default().batch_interval,
             recent_payments: Pace::default().recent_payments,
             stranger_payments_per_s: None,
             phases: phases.into(),
+            is_even: false,
             busy_payer_percent: 0,
             troubles: Vec::new(),
             drain: s(5),
@@ -104,11 +112,14 @@ impl Size {
             ("leap-frozen", self.leap(Trouble::Frozen(faulty()))),
             ("leap-killed", self.leap(Trouble::Killed(faulty()))),
             ("leap-cut", self.leap(Trouble::Cut { validators: faulty(), gateways })),
-            ("never-vote", steady(10, PEAK).with(s(2)..s(15), Trouble::NeverVote(faulty()))),
-            ("never-deliver", steady(10, PEAK).with(s(2)..s(15), Trouble::NeverDeliver(vec![0]))),
+            ("never-vote", steady(10, PEAK).with(s(2)..s(15), Trouble::Lie(faulty(), Conduct::Withholds))),
+            (
+                "never-deliver",
+                steady(10, PEAK).with(s(2)..s(15), Trouble::GatewaysLie(vec![0], Conduct::Withholds)),
+            ),
             ("gateways-150", self.many_gateways()),
             ("twice-capacity", self.reference([Phase::new(s(20), 2 * CAPACITY), Phase::new(s(5), PEAK)])),
-            ("one-machine", one_machine()),
+            ("one-machine", one_machine(self.scale)),
         ];
         let offered = [50, 75, 100, 125, 150, 200, 300].map(|percent| {
             (format!("offered-{percent}"), Load { drain: s(0), ..steady(12, CAPACITY / 100 * percent) })
@@ -136,26 +147,32 @@ impl Size {
 
     /// The largest has some 40 times the traffic of the smallest. Each has a part of a machine.
     fn many_gateways(self) -> Load {
-        let load = Self { gateways: 16, ..self }.reference([Phase::new(s(6), PEAK)]);
+        let load = Self { gateways: 16, scale: 1, ..self }.reference([Phase::new(s(6), PEAK)]);
         let whole = load.gateways[0].machine;
         let gateway = |rank: u32| {
             let weight = 4000 / (rank + 4);
             let bytes_per_s = whole.bytes_per_s * u64::from(weight + 60) / 1000;
-            Gateway { weight, cores: 0.5, machine: Machine { bytes_per_s, ..whole } }
+            Gateway { weight, cores: 0.5, payers_cores: 0.5, machine: Machine { bytes_per_s, ..whole } }
         };
-        let costs = Costs { bundle: load.costs.bundle / 3, vote: load.costs.vote / 3, ..load.costs };
-        Load { gateways: (0..150).map(gateway).collect(), costs, ..load }
+        Load { gateways: (0..150).map(gateway).collect(), scale: self.scale, ..load }
     }
 }
 
 /// 11 validators and 16 gateways share 32 cores, and six of the validators are down for 8 s.
-fn one_machine() -> Load {
+fn one_machine(scale: u32) -> Load {
     let phase = Phase { twice_percent: 10, ..Phase::new(s(35), 80_000) };
+    let validator = Validator {
+        machine: 0,
+        witness_machine: 0,
+        round_trip: ms(1),
+        witness_round_trip: ms(1),
+        cores: 1.4,
+    };
     let load = Load {
-        validators: vec![Validator { round_trip: ms(1), witness_round_trip: ms(1), cores: 1.4 }; 11],
-        machines: vec![STEADY; 6],
-        gateways: vec![Gateway { weight: 1, cores: 0.5, machine: STEADY }; 16],
-        ..Size::FULL.reference([phase])
+        validators: vec![validator; 11],
+        machines: vec![STEADY],
+        gateways: vec![Gateway { weight: 1, cores: 0.5, payers_cores: 0.25, machine: STEADY }; 16],
+        ..Size { scale, ..Size::FULL }.reference([phase])
     };
     load.with(s(4)..s(12), Trouble::Killed((0..6).collect()))
 }

@@ -14,6 +14,7 @@ pub struct Figures {
     payments: Vec<Timing>,
     /// By the second, in simulated payments.
     work: Vec<Work>,
+    pub(super) usage_percent: Vec<[u32; 5]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +37,10 @@ pub struct Work {
     pub shed: u64,
     /// Sent to a gateway, first copies included.
     pub sent: u64,
+    /// Those of them that did not go to their payer's own gateway.
+    pub sent_elsewhere: u64,
     /// Refused by a gateway as busy.
     pub busy: u64,
-    /// The votes in the receipts that payers checked. These are not scaled.
-    pub votes: u64,
 }
 
 impl Figures {
@@ -48,7 +49,7 @@ impl Figures {
 
     pub(super) fn new(load: &Load) -> Self {
         let (scale, validators) = (load.scale.into(), load.validators.len() as u64);
-        Self { scale, validators, payments: Vec::new(), work: Vec::new() }
+        Self { scale, validators, payments: Vec::new(), work: Vec::new(), usage_percent: Vec::new() }
     }
 
     /// How many payments were due in a span.
@@ -77,7 +78,7 @@ impl Figures {
     /// The same figures for the payers of some gateways alone. The work is still that of all.
     pub fn of_payers(&self, gateways: impl RangeBounds<u16>) -> Self {
         let payments = self.payments.iter().filter(|payment| gateways.contains(&payment.gateway));
-        Self { payments: payments.copied().collect(), work: self.work.clone(), ..*self }
+        Self { payments: payments.copied().collect(), ..self.clone() }
     }
 
     /// The work done in these seconds.
@@ -90,8 +91,8 @@ impl Figures {
             duplicates: sum(|work| work.duplicates) * self.scale / self.validators,
             shed: sum(|work| work.shed) * self.scale / self.validators,
             sent: sum(|work| work.sent) * self.scale,
+            sent_elsewhere: sum(|work| work.sent_elsewhere) * self.scale,
             busy: sum(|work| work.busy) * self.scale,
-            votes: sum(|work| work.votes),
         }
     }
 
@@ -133,20 +134,20 @@ impl Timing {
 /// A line for each second.
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            out,
-            "  s     due confirmed   p50   p99   max |  useful no quorum duplicate    shed |    sent    busy   votes"
-        )?;
+        writeln!(out, "{:39} | {:33} | {:15} | % busy: cores, link", "", "checks at a validator", "payers")?;
+        write!(out, "  s     due confirmed   p50   p99   max |  useful no quorum duplicate  shed | ")?;
+        writeln!(out, "   sent    busy | valid. gateway payer")?;
         for second in 0..self.work.len() {
             let span = 1000 * second as u32..1000 * (second as u32 + 1);
             let (due, confirmed) = (self.due(span.clone()), self.confirmed(span.clone()));
             let [p50, p99, max] = [50, 99, 100].map(|percent| shown(self.latency_ms(percent, span.clone())));
-            let Work { useful, short, duplicates, shed, sent, busy, votes } = self.work(second..=second);
+            let Work { useful, short, duplicates, shed, sent, busy, .. } = self.work(second..=second);
             write!(out, "{second:>3} {due:>7} {confirmed:>9} {p50:>5} {p99:>5} {max:>5} | ")?;
-            writeln!(
-                out,
-                "{useful:>7} {short:>9} {duplicates:>9} {shed:>7} | {sent:>7} {busy:>7} {votes:>7}"
-            )?;
+            write!(out, "{useful:>7} {short:>9} {duplicates:>9} {shed:>5} | {sent:>7} {busy:>7} |")?;
+            for percent in self.usage_percent.get(second).copied().unwrap_or_default() {
+                write!(out, " {percent:>3}")?;
+            }
+            writeln!(out)?;
         }
         write!(out, "{}", self.summary())
     }

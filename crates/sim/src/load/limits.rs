@@ -18,6 +18,7 @@ impl Load {
     pub(crate) fn quotas(&self) -> Quotas {
         let real = Quotas::default();
         Quotas {
+            batch_interval: self.batch_interval,
             waiting_payments: self.scaled(real.waiting_payments),
             checked_payments: self.scaled(real.checked_payments),
             stranger_payments_per_s: self.stranger_payments_per_s.unwrap_or_default() / self.scale,

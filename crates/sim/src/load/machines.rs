@@ -3,23 +3,30 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Load, START};
+use super::{Load, START, Validator};
 use crate::dice::{Dice, ms};
 use crate::host::Address;
 
 /// From a gateway to any payer.
 const TO_PAYERS: Duration = Duration::from_micros(250);
-/// What each fleet of payers has for checking receipts.
-const FLEET_CORES: f64 = 2.0;
-/// Machines this far apart in the list are at the same site.
-const SITES: usize = 3;
-
 pub(crate) struct Machines {
     /// The validators' machines, and then the gateways'.
     machines: Vec<Machine>,
-    /// The validators' processors, the gateways', and then the fleets'.
-    processors: Vec<Processor>,
+    /// When each processor will have done all its work: the validators', the gateways', and then the fleets'.
+    free_at: Vec<Duration>,
     load: Load,
+    /// By the second and by [`Resource`]: for how long work was asked of it, over all the machines.
+    asked: Vec<[Duration; 5]>,
+}
+
+/// What can be the bottleneck.
+#[derive(Clone, Copy)]
+enum Resource {
+    ValidatorCores,
+    ValidatorLinks,
+    GatewayCores,
+    GatewayLinks,
+    PayerCores,
 }
 
 struct Machine {
@@ -30,17 +37,11 @@ struct Machine {
     outbound: Duration,
 }
 
-struct Processor {
-    cores: f64,
-    free_at: Duration,
-}
-
 /// In order, and apart.
 struct Stalls(Vec<Range<Duration>>);
 
 impl Machines {
     pub fn new(load: &Load, dice: &mut Dice) -> Self {
-        assert_eq!(load.machines.len(), load.validators.len().div_ceil(2), "two validators to a machine");
         let end = START + load.length() + load.drain;
         let machine = |of: &super::Machine| Machine {
             bytes_per_s: of.bytes_per_s,
@@ -48,9 +49,6 @@ impl Machines {
             inbound: Duration::ZERO,
             outbound: Duration::ZERO,
         };
-        let cores = (load.validators.iter().map(|validator| validator.cores))
-            .chain(load.gateways.iter().map(|gateway| gateway.cores))
-            .chain(load.gateways.iter().map(|_| FLEET_CORES));
         Self {
             machines: load
                 .machines
@@ -58,9 +56,14 @@ impl Machines {
                 .chain(load.gateways.iter().map(|it| &it.machine))
                 .map(machine)
                 .collect(),
-            processors: cores.map(|cores| Processor { cores, free_at: Duration::ZERO }).collect(),
+            free_at: vec![Duration::ZERO; load.validators.len() + 2 * load.gateways.len()],
             load: load.clone(),
+            asked: Vec::new(),
         }
+    }
+
+    pub fn validator(&mut self, validator: usize) -> &mut Validator {
+        &mut self.load.validators[validator]
     }
 
     /// The first moment from `at` on in which the machine of `address` is running.
@@ -70,16 +73,22 @@ impl Machines {
 
     /// Queues `work`, which is given for one core, and returns when it is done.
     pub fn compute(&mut self, address: Address, now: Duration, work: Duration) -> Duration {
-        let (machine, processor) = (self.machine_of(address), self.processor_of(address));
-        let Processor { cores, free_at } = &mut self.processors[processor];
-        *free_at = self.machines[machine].stalls.finish(now.max(*free_at), work.div_f64(*cores));
+        let (machine, (processor, cores)) = (self.machine_of(address), self.processor_of(address));
+        let resource = match address {
+            Address::Validator(_) => Resource::ValidatorCores,
+            Address::Gateway(_) => Resource::GatewayCores,
+            _ => Resource::PayerCores,
+        };
+        self.ask(resource, now, work.div_f64(cores));
+        let free_at = &mut self.free_at[processor];
+        *free_at = self.machines[machine].stalls.finish(now.max(*free_at), work.div_f64(cores));
         *free_at
     }
 
     /// A killed process leaves no work behind.
     pub fn forget_work(&mut self, address: Address) {
-        let processor = self.processor_of(address);
-        self.processors[processor].free_at = Duration::ZERO;
+        let (processor, _) = self.processor_of(address);
+        self.free_at[processor] = Duration::ZERO;
     }
 
     /// When a message arrives that carries this many bytes of simulated payments. One that carries none does not
@@ -89,6 +98,12 @@ impl Machines {
         if payment_bytes > 0 {
             let bytes = payment_bytes as u64 * u64::from(self.load.scale);
             let (sender, receiver) = (self.machine_of(from), self.machine_of(to));
+            if to.keeper_of().is_some() {
+                self.ask(Resource::ValidatorLinks, now, self.machines[receiver].time_for(bytes));
+            }
+            if let Address::Gateway(_) = from {
+                self.ask(Resource::GatewayLinks, now, self.machines[sender].time_for(bytes));
+            }
             let sender = &mut self.machines[sender];
             sender.outbound = sender.pass(now.max(sender.outbound), bytes);
             sent = sender.outbound;
@@ -101,6 +116,7 @@ impl Machines {
 
     pub fn distance(&self, from: Address, to: Address) -> Duration {
         match (from, to) {
+            (Address::Wallet, _) | (_, Address::Wallet) => Duration::ZERO,
             (Address::Witness(index), _) | (_, Address::Witness(index)) => {
                 self.load.validators[index.as_usize()].witness_round_trip / 2
             }
@@ -111,22 +127,45 @@ impl Machines {
         }
     }
 
+    /// For each second, what was asked of the average validator's cores and inbound link, of a gateway's cores and
+    /// outbound link, and of a fleet's cores, in hundredths of what they can do.
+    pub fn usage_percent(&self) -> Vec<[u32; 5]> {
+        let Load { validators, machines, gateways, .. } = &self.load;
+        let counts = [validators.len(), machines.len(), gateways.len(), gateways.len(), gateways.len()];
+        let percent = |asked: &[Duration; 5]| {
+            std::array::from_fn(|at| (asked[at].as_millis() as usize / 10 / counts[at]) as u32)
+        };
+        self.asked.iter().map(percent).collect()
+    }
+
+    fn ask(&mut self, resource: Resource, now: Duration, time: Duration) {
+        let second = now.saturating_sub(START).as_secs() as usize;
+        if second >= self.asked.len() {
+            self.asked.resize(second + 1, Default::default());
+        }
+        self.asked[second][resource as usize] += time;
+    }
+
     fn machine_of(&self, address: Address) -> usize {
         let machines = self.load.machines.len();
         match address {
-            Address::Validator(index) => index.as_usize() / 2,
-            Address::Witness(index) => (index.as_usize() / 2 + SITES * (1 + index.as_usize() % 2)) % machines,
+            Address::Validator(index) => self.load.validators[index.as_usize()].machine,
+            Address::Witness(index) => self.load.validators[index.as_usize()].witness_machine,
+            // A bench plays the wallet, beside the first gateway.
+            Address::Wallet => machines,
             Address::Gateway(number) | Address::Fleet(number) => machines + number,
             _ => unreachable!("{address:?} takes no part in a run under load"),
         }
     }
 
-    fn processor_of(&self, address: Address) -> usize {
+    fn processor_of(&self, address: Address) -> (usize, f64) {
         let (validators, gateways) = (self.load.validators.len(), self.load.gateways.len());
         match address {
-            Address::Validator(index) => index.as_usize(),
-            Address::Gateway(number) => validators + number,
-            Address::Fleet(number) => validators + gateways + number,
+            Address::Validator(index) => (index.as_usize(), self.load.validators[index.as_usize()].cores),
+            Address::Gateway(number) => (validators + number, self.load.gateways[number].cores),
+            Address::Fleet(number) => {
+                (validators + gateways + number, self.load.gateways[number].payers_cores)
+            }
             _ => unreachable!("{address:?} has no work worth counting"),
         }
     }
@@ -134,7 +173,11 @@ impl Machines {
 
 impl Machine {
     fn pass(&self, start: Duration, bytes: u64) -> Duration {
-        self.stalls.finish(start, Duration::from_nanos(bytes * 1_000_000_000 / self.bytes_per_s))
+        self.stalls.finish(start, self.time_for(bytes))
+    }
+
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_nanos(bytes * 1_000_000_000 / self.bytes_per_s)
     }
 }
 

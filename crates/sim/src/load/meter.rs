@@ -6,8 +6,12 @@ use std::time::Duration;
 
 use tallyline_protocol::{Body, Bundle, BundleRoot, Network, PaymentId, ValidBundle, ValidatorIndex};
 
+use tallyline_protocol::wire::{self, ToValidator};
+use tallyline_relay::Measure;
+
 use super::figures::{Figures, Work};
 use super::{Load, START};
+use crate::host::Address;
 
 /// A validator knows this many real payments to be valid, as [`tallyline_protocol::KnownValid`] does.
 const KNOWN_PAYMENTS: u64 = 1 << 18;
@@ -18,6 +22,10 @@ pub(crate) struct Meter {
     load: Load,
     network: Arc<Network>,
     figures: Figures,
+    /// How many payments each validator has had from gateways.
+    pub received: Vec<usize>,
+    /// What gateways have reported.
+    pub measures: Vec<Measure>,
     numbers: HashMap<PaymentId, usize>,
     open: usize,
     bundles: HashMap<BundleRoot, Checked>,
@@ -46,6 +54,8 @@ impl Meter {
     pub fn new(load: &Load, network: Arc<Network>) -> Self {
         Self {
             figures: Figures::new(load),
+            received: vec![0; load.validators.len()],
+            measures: Vec::new(),
             numbers: HashMap::new(),
             open: 0,
             bundles: HashMap::new(),
@@ -56,11 +66,9 @@ impl Meter {
     }
 
     /// Numbers a new payment.
-    pub fn due(&mut self, id: PaymentId, gateway: usize, at: Duration) -> usize {
-        let number = self.figures.note_due(gateway, at - START);
-        self.numbers.insert(id, number);
+    pub fn due(&mut self, gateway: usize, at: Duration) -> usize {
         self.open += 1;
-        number
+        self.figures.note_due(gateway, at - START)
     }
 
     /// A payer has stopped working on a payment, with a receipt or without.
@@ -68,6 +76,14 @@ impl Meter {
         self.open -= 1;
         if is_confirmed {
             self.figures.note_confirmed(number, now - START);
+        }
+    }
+
+    pub fn note_message(&mut self, from: Address, to: Address, bytes: &[u8]) {
+        if let (Address::Gateway(_), Address::Validator(index)) = (from, to)
+            && let Ok(ToValidator::Submit(_, body)) = wire::decode(bytes)
+        {
+            self.received[index.as_usize()] += body.claimed_count();
         }
     }
 
@@ -93,7 +109,11 @@ impl Meter {
             let bundle = Bundle::decode_as(&self.network, root, body.clone())
                 .and_then(|bundle| Arc::new(bundle).verify(&self.network))
                 .expect("honest gateways send valid bundles");
-            let numbers = bundle.ids().iter().map(|id| self.numbers[id]).collect();
+            let number = |id: &PaymentId| {
+                let next = self.numbers.len();
+                *self.numbers.entry(*id).or_insert(next)
+            };
+            let numbers = bundle.ids().iter().map(number).collect();
             Checked { bundle, numbers, checkers: vec![false; self.histories.len()], first_checks: Vec::new() }
         });
         let history = &mut self.histories[validator.as_usize()];
@@ -113,7 +133,8 @@ impl Meter {
         self.bundles.get(root).map(|checked| checked.bundle.body().clone())
     }
 
-    pub fn finish(mut self) -> Figures {
+    pub fn finish(mut self, usage_percent: Vec<[u32; 5]>) -> Figures {
+        self.figures.usage_percent = usage_percent;
         for checked in self.bundles.values() {
             let checkers = checked.checkers.iter().filter(|&&has_checked| has_checked).count();
             for &(second, count) in &checked.first_checks {

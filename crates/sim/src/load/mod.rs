@@ -7,6 +7,7 @@
 //! it costs that many times the work and the bytes, and the limits that can be set are that many times smaller.
 //! Every rate and count here is in real payments. `journal/simulated-load.md` says what this hides.
 
+mod bench;
 mod cases;
 mod figures;
 mod limits;
@@ -16,6 +17,7 @@ pub(crate) mod meter;
 use std::ops::Range;
 use std::time::Duration;
 
+pub use bench::{Bench, Reply};
 pub use cases::{CAPACITY, PEAK, STEADY, Size};
 pub use figures::{Figures, Work};
 
@@ -23,6 +25,7 @@ use crate::dice::ms;
 use crate::fault::Fault;
 use crate::host::Address;
 use crate::links::Cut;
+pub use crate::nodes::Conduct;
 use crate::world::World;
 use crate::{Scenario, Violation};
 
@@ -36,9 +39,9 @@ pub struct Load {
     pub seed: u64,
     /// How many real payments each simulated one stands for.
     pub scale: u32,
-    /// The validators. Each two share a machine, and have their witnesses on another.
+    /// The validators.
     pub validators: Vec<Validator>,
-    /// The validators' machines.
+    /// The machines of the validators and their witnesses.
     pub machines: Vec<Machine>,
     /// The gateways. Each has a machine to itself, and a fleet of payers who try it first.
     pub gateways: Vec<Gateway>,
@@ -48,12 +51,16 @@ pub struct Load {
     pub longest_sync: Duration,
     /// The least time between a validator's seals. Each takes the simulator as long as several votes.
     pub seal_interval: Duration,
+    /// The least time between a validator's batches of signatures.
+    pub batch_interval: Duration,
     /// How many payments a validator keeps the votes of.
     pub recent_payments: usize,
     /// If set, the validators do not know the gateways, and allow them this many payments a second in all.
     pub stranger_payments_per_s: Option<u32>,
     /// The traffic, one phase after another.
     pub phases: Vec<Phase>,
+    /// Whether payments come at even intervals, and not at random.
+    pub is_even: bool,
     /// The share of all payments that one payer makes.
     pub busy_payer_percent: u64,
     /// What goes wrong, and from when to when.
@@ -65,6 +72,10 @@ pub struct Load {
 /// Where a validator is, and how fast.
 #[derive(Clone, Copy, Debug)]
 pub struct Validator {
+    /// Which of [`Load::machines`] it is on.
+    pub machine: usize,
+    /// And its witness.
+    pub witness_machine: usize,
     /// To every gateway.
     pub round_trip: Duration,
     /// To its witness.
@@ -91,12 +102,14 @@ pub struct Gateway {
     pub weight: u32,
     /// The cores that check signatures.
     pub cores: f64,
+    /// The cores on which its payers check receipts.
+    pub payers_cores: f64,
     /// Its machine.
     pub machine: Machine,
 }
 
 /// Time on one core.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
     /// Checking, stamping and saving one real payment at a validator, or checking and packing it at a gateway.
     pub payment: Duration,
@@ -106,6 +119,8 @@ pub struct Costs {
     pub bundle: Duration,
     /// Checking one vote, at a gateway or a payer.
     pub vote: Duration,
+    /// What a gateway's job takes on top of its work, with no core busy.
+    pub job: Duration,
 }
 
 /// A time of even traffic.
@@ -135,14 +150,14 @@ pub enum Trouble {
         /// The gateways.
         gateways: Vec<usize>,
     },
-    /// These validators take bundles as usual, and never answer one.
-    NeverVote(Vec<usize>),
+    /// These validators misbehave.
+    Lie(Vec<usize>, Conduct),
     /// These gateways stand still.
     GatewaysFrozen(Vec<usize>),
     /// These gateways lose all that they hold.
     GatewaysKilled(Vec<usize>),
-    /// These gateways take payments as usual, and never send a receipt or a failure.
-    NeverDeliver(Vec<usize>),
+    /// These gateways misbehave.
+    GatewaysLie(Vec<usize>, Conduct),
 }
 
 impl Phase {
@@ -180,10 +195,16 @@ impl Load {
                 Trouble::Frozen(numbers) => each(numbers, Address::validator, Fault::Pause),
                 Trouble::WitnessesFrozen(numbers) => each(numbers, Address::witness, Fault::Pause),
                 Trouble::Killed(numbers) => each(numbers, Address::validator, Fault::Kill),
-                Trouble::NeverVote(numbers) => each(numbers, Address::validator, Fault::Withholds),
+                Trouble::Lie(numbers, conduct) | Trouble::GatewaysLie(numbers, conduct) => {
+                    let address =
+                        if let Trouble::Lie(..) = trouble { Address::validator } else { Address::Gateway };
+                    for address in numbers.iter().copied().map(address) {
+                        faults.push((at, Fault::Behaves(address, conduct.clone())));
+                        faults.push((until, Fault::Behaves(address, Conduct::Honest)));
+                    }
+                }
                 Trouble::GatewaysFrozen(numbers) => each(numbers, Address::Gateway, Fault::Pause),
                 Trouble::GatewaysKilled(numbers) => each(numbers, Address::Gateway, Fault::Kill),
-                Trouble::NeverDeliver(numbers) => each(numbers, Address::Gateway, Fault::Withholds),
                 Trouble::Cut { validators, gateways } => {
                     let here: Vec<_> = validators.iter().copied().map(Address::validator).collect();
                     let there: Vec<_> = gateways.iter().copied().map(Address::Gateway).collect();

@@ -1,4 +1,4 @@
-//! The payers who try one gateway first, behind one courier. Their payments come at random, whatever the answers.
+//! The payers who try one gateway first, behind one courier. Their payments are due whatever the answers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -40,9 +40,11 @@ impl Fleet {
         let share = f64::from(load.gateways[number].weight) / f64::from(weights * load.scale);
         let (mut due, mut start) = (Vec::new(), START);
         for phase in &load.phases {
-            for _ in 0..(f64::from(phase.payments_per_s) * phase.lasts.as_secs_f64() * share).round() as u64 {
+            let count = (f64::from(phase.payments_per_s) * phase.lasts.as_secs_f64() * share).round() as u32;
+            for place in 0..count {
                 let dice = context.dice();
-                due.push((start + dice.up_to(phase.lasts), dice.percent(phase.twice_percent)));
+                let after = if load.is_even { phase.lasts * place / count } else { dice.up_to(phase.lasts) };
+                due.push((start + after, dice.percent(phase.twice_percent)));
             }
             start += phase.lasts;
         }
@@ -79,7 +81,7 @@ impl Fleet {
     fn pay(&mut self, context: &mut Context, due: Duration, twice: bool) {
         let payment = self.sign(context);
         let id = payment.id(&context.scenario.network);
-        let tag = context.meter().due(id, self.number, due) as u64;
+        let tag = context.meter().due(self.number, due) as u64;
         self.open.insert(tag);
         self.courier.handle_submission(context.steady(), id, Submission { payment, tag, via: None });
         if twice {
@@ -90,11 +92,10 @@ impl Fleet {
     }
 
     fn receive(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
-        let (now, mut votes) = (context.now, 0);
+        let mut votes = 0;
         if let FromGateway::Receipts(batch) = &reply {
             votes = batch.certificates.iter().map(|certificate| certificate.votes.len() as u32).sum();
         }
-        context.meter().work(now).votes += u64::from(votes);
         let checked_at = context.compute(context.scenario.load().costs.vote * votes);
         self.replies.push_back((checked_at, route, reply));
     }
@@ -136,7 +137,9 @@ impl Node for Fleet {
         }
         self.courier.handle_timeout(context.steady());
         while let Some((route, payments)) = self.courier.poll_send() {
-            context.meter().work(now).sent += payments.len() as u64;
+            let (work, count) = (context.meter().work(now), payments.len() as u64);
+            work.sent += count;
+            work.sent_elsewhere += if route == self.number { 0 } else { count };
             self.gateways.send(context, route, &ToGateway::Submit(payments));
         }
         for delivery in self.courier.poll_deliveries() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromGateway, FromValidator, ToGateway};
+use tallyline_protocol::wire::{FromValidator, ToGateway};
 use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
 use tallyline_relay::{Client, Dispatcher, Job, Options, Origin, Output};
 
@@ -50,7 +50,8 @@ impl Gateway {
 fn done_at(context: &mut Context, job: &Job) -> Duration {
     let Some(load) = &context.scenario.load else { return context.now + context.dice().spell(ms(10)) };
     let (payments, votes) = job.size();
-    context.compute(load.costs.payment * load.scale * payments as u32 + load.costs.vote * votes as u32)
+    let (costs, scale) = (load.costs, load.scale);
+    context.compute(costs.payment * scale * payments as u32 + costs.vote * votes as u32) + costs.job
 }
 
 impl Node for Gateway {
@@ -88,9 +89,8 @@ impl Node for Gateway {
                         context.send_payments(link, bytes.clone(), bytes.len());
                     }
                 }
-                Output::Reply(_, FromGateway::Receipts(_) | FromGateway::Failed(_))
-                    if context.withholds() => {}
                 Output::Reply(session, reply) => context.send(LinkId(session), &reply),
+                Output::Measure(measure) if context.is_under_load() => context.meter().measures.push(measure),
                 Output::Measure(_) => {}
             }
         }

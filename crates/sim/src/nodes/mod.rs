@@ -1,5 +1,6 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
+mod conduct;
 mod dialer;
 mod fleet;
 mod gateway;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use conduct::Conduct;
 use serde::de::DeserializeOwned;
 use tallyline_chain::Chain;
 use tallyline_protocol::wire;

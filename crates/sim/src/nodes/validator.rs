@@ -1,6 +1,6 @@
 //! An honest validator. The judge is shown everything that it signs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,7 +34,7 @@ pub(super) struct Validator {
     stamper: Option<Stamper>,
     intake: Intake,
     known: KnownValid,
-    checking: Option<Checking>,
+    checking: VecDeque<Checking>,
     at_the_door: Vec<(LinkId, Greeting)>,
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
@@ -42,7 +42,7 @@ pub(super) struct Validator {
     keeps_house_at: Duration,
 }
 
-/// A batch that has all the validator's cores.
+/// Bundles whose signatures are being checked.
 struct Checking {
     done_at: Duration,
     batch: Vec<Submission>,
@@ -88,7 +88,7 @@ impl Node for Validator {
         }
         let batch_at = self.intake.deadline().filter(|_| self.can_check());
         let uptimes = [self.stamper().deadline(), batch_at].into_iter().flatten();
-        let checked_at = self.checking.as_ref().map(|checking| checking.done_at);
+        let checked_at = self.checking.front().map(|checking| checking.done_at);
         Ok(uptimes.map(|uptime| context.started_at() + uptime).chain(self.sync_ends).chain(checked_at).min())
     }
 
@@ -109,7 +109,7 @@ impl Validator {
             stamper: None,
             intake: Intake::new(context.scenario.load.as_ref().map_or_else(Quotas::default, Load::quotas)),
             known: KnownValid::default(),
-            checking: None,
+            checking: VecDeque::new(),
             at_the_door: Vec::new(),
             clients: BTreeMap::new(),
             sync_ends: None,
@@ -288,9 +288,7 @@ impl Validator {
                 release.answers.iter().for_each(|(_, answer)| judge.answered(answer));
             }
             for (client, answer) in release.answers {
-                if !context.withholds() {
-                    context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
-                }
+                context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
             }
             let sequence = release.entry.sequence();
             for (&link, client) in
@@ -332,7 +330,7 @@ impl Validator {
         while self.can_check()
             && let Some(batch) = self.intake.poll_batch(uptime(context))
         {
-            self.checking = Some(self.check(context, batch));
+            self.check(context, batch);
             self.take_verdicts(context);
         }
         while let Some(shed) = self.intake.poll_shed() {
@@ -346,27 +344,30 @@ impl Validator {
 
     fn can_check(&mut self) -> bool {
         let checked = self.stamper().waiting_payments();
-        self.checking.is_none() && self.intake.may_check(checked)
+        self.checking.is_empty() && self.intake.may_check(checked)
     }
 
-    fn check(&self, context: &mut Context, batch: Vec<Submission>) -> Checking {
+    /// Under load, bundles are done one by one. A whole batch of scaled payments would take far longer than a real one.
+    fn check(&mut self, context: &mut Context, batch: Vec<Submission>) {
         let now = context.now;
         if !context.is_under_load() {
             let verdicts = check_batch(&self.identity.network, &self.known, &batch);
-            return Checking { done_at: now, batch, verdicts };
+            return self.checking.push_back(Checking { done_at: now, batch, verdicts });
         }
-        let check =
-            |sent: &Submission| context.meter().check(self.identity.index, sent.root, &sent.body, now);
-        let (verdicts, costs): (_, Vec<_>) =
-            batch.iter().map(check).map(|(bundle, cost)| (Ok(bundle), cost)).unzip();
-        Checking { done_at: context.compute(costs.iter().sum()), batch, verdicts }
+        for sent in batch {
+            let (bundle, cost) = context.meter().check(self.identity.index, sent.root, &sent.body, now);
+            let done_at = context.compute(cost);
+            self.checking.push_back(Checking { done_at, batch: vec![sent], verdicts: vec![Ok(bundle)] });
+        }
     }
 
     fn take_verdicts(&mut self, context: &mut Context) {
-        let Some(Checking { batch, verdicts, .. }) = self.checking.take_if(|it| it.done_at <= context.now)
-        else {
-            return;
-        };
+        while let Some(checked) = self.checking.pop_front_if(|checking| checking.done_at <= context.now) {
+            self.handle_checked(context, checked);
+        }
+    }
+
+    fn handle_checked(&mut self, context: &mut Context, Checking { batch, verdicts, .. }: Checking) {
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),

@@ -1,0 +1,5 @@
+//! What payers see under load. `examples/load.rs` has the runs that are too long for a test.
+
+mod crowding;
+mod networks;
+mod stalls;

@@ -1,0 +1,145 @@
+//! What a stall costs, and what validators cost that cannot keep up. Most can check twice as fast as payments come.
+
+use tallyline_sim::load::{Figures, Load, PEAK, Trouble};
+
+use crate::networks::{cores_for, ms, run, small, stuttering};
+
+const START_MS: u32 = 1000;
+
+fn six(payments_per_s: u32, for_ms: u32) -> Load {
+    small(6, 4, 20, payments_per_s, for_ms)
+}
+
+fn stall(trouble: Trouble, for_ms: u32, then_ms: u32) -> Load {
+    six(PEAK, START_MS + for_ms + then_ms).with(ms(START_MS)..ms(START_MS + for_ms), trouble)
+}
+
+/// One validator can be done without, but the first few can check only so many hundredths of the load. It cannot be
+/// scaled down like the rest: a slow validator would take 85 ms and more over a single batch.
+fn uneven(slow_percent: &[u32], for_ms: u32) -> Load {
+    let mut load = small(11, 16, 1, PEAK, START_MS + for_ms);
+    for (validator, percent) in load.validators.iter_mut().zip(slow_percent) {
+        validator.cores = cores_for(PEAK * percent / 100);
+    }
+    load
+}
+
+/// Validators could check far more, but allow all the gateways only 800 payments a second.
+fn with_quota(gateways: usize, payments_per_s: u32, for_ms: u32) -> Load {
+    let mut load =
+        Load { stranger_payments_per_s: Some(800), ..small(6, gateways, 1, payments_per_s, for_ms) };
+    load.validators.iter_mut().for_each(|validator| validator.cores = cores_for(12_000));
+    load
+}
+
+fn copies(figures: &Figures) -> u64 {
+    figures.work(..).sent - figures.due(..)
+}
+
+#[track_caller]
+fn costs_its_own_length(trouble: Trouble, for_ms: u32) {
+    let figures = run(stall(trouble, for_ms, for_ms + 1000));
+    assert!(figures.latency_ms(100, ..) <= u64::from(for_ms) + 300);
+    assert!(figures.latency_ms(100, START_MS + 2 * for_ms + 300..) <= 150);
+    assert_eq!(figures.work(..).busy, 0);
+    assert!(copies(&figures) < figures.due(..) / 50);
+}
+
+#[test]
+fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
+    [300, 1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen(vec![0]), for_ms));
+}
+
+#[test]
+fn so_does_its_witness() {
+    [1000, 2000]
+        .into_iter()
+        .for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen(vec![0]), for_ms));
+}
+
+#[test]
+fn a_gateway_that_is_frozen_or_cut_off_from_its_quorum_is_soon_passed_by() {
+    for trouble in [Trouble::GatewaysFrozen(vec![0]), Trouble::Cut { validators: vec![0], gateways: vec![0] }]
+    {
+        let figures = run(stall(trouble, 2000, 2000));
+        assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 400);
+    }
+}
+
+#[test]
+fn new_payments_do_not_wait_for_the_backlog_of_a_long_outage() {
+    for for_ms in [3000, 10_000] {
+        let figures = run(stall(Trouble::Frozen(vec![0]), for_ms, 8000));
+        assert!(figures.latency_ms(100, START_MS + for_ms + 4000..) < 1000);
+    }
+}
+
+#[test]
+fn a_lasting_overload_is_shed_and_confirms_at_capacity() {
+    let figures = run(six(360_000, 6000));
+    assert!(figures.work(..).busy > 0);
+    assert!(figures.confirmed(2000..6000) >= 4 * 220_000);
+}
+
+/// Retries come a few at a time, and a validator charges for each bundle as for 16 payments.
+#[test]
+fn gateways_that_exceed_a_quota_confirm_at_its_rate_until_the_backlog_is_gone() {
+    for (gateways, least_percent) in [(2, 90), (4, 90), (16, 75)] {
+        let figures = run(with_quota(gateways, 1600, 20_000));
+        assert!(figures.work(..).busy > 0);
+        for span_ms in [5000..20_000, 20_000..35_000] {
+            assert!(figures.confirmed(span_ms) >= 15 * 800 * least_percent / 100);
+        }
+    }
+}
+
+#[test]
+fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
+    assert!(run(with_quota(4, 400, 35_000)).latency_ms(100, 20_000..) < 300);
+}
+
+#[test]
+fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
+    assert!(run(with_quota(2, 400, 10_000)).latency_ms(100, ..) < 1000);
+}
+
+#[test]
+fn so_do_four() {
+    assert!(run(with_quota(4, 400, 10_000)).latency_ms(100, ..) < 1000);
+}
+
+#[test]
+fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
+    for slow_percent in [&[75, 75, 75][..], &[40, 90, 95, 95]] {
+        let figures = run(uneven(slow_percent, 1000));
+        assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+        assert_eq!(figures.work(..).busy, 0);
+    }
+}
+
+#[test]
+fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
+    let figures = run(stuttering(uneven(&[120; 4], 3000), 2, 60));
+    assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+    assert!(copies(&figures) < figures.due(..) / 100);
+}
+
+#[test]
+fn a_gateway_that_freezes_among_stuttering_machines_is_still_passed_by() {
+    let load = stuttering(stall(Trouble::GatewaysFrozen(vec![0]), 3000, 1000), 1, 200);
+    assert!(run(load).latency_ms(100, ..) < 1000);
+}
+
+#[test]
+fn a_distant_witness_costs_little_more_than_its_distance() {
+    let mut load = six(PEAK, 3000);
+    load.validators[..2].iter_mut().for_each(|validator| validator.witness_round_trip += ms(100));
+    assert!(run(load).latency_ms(99, START_MS..) < 200);
+}
+
+/// Validators forget a vote after some 3 s here, and the overload outlasts that.
+#[test]
+fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
+    let load = Load { recent_payments: 960_000, ..six(280_000, 11_000) };
+    assert!(run(load.with(ms(4000)..ms(80_000), Trouble::GatewaysKilled(vec![0]))).work(..).busy > 0);
+}

@@ -1,0 +1,42 @@
+//! One of 150 gateways at the peak: 800 payments a second, however they come.
+
+use crate::world::{World, scramble};
+
+const SECONDS: u64 = 8;
+/// The round trip to a quorum, with the relay's own work.
+const ANSWER_MS: u64 = 81;
+const LONGEST_WAIT_MS: u64 = 75;
+
+/// Feeds a gateway so many payments in each millisecond. Returns its bundles a second, and the median wait for one.
+fn feed(mut arriving: impl FnMut(u64) -> usize) -> (f64, u64) {
+    let (mut world, mut count) = (World::among(6, 150), 0);
+    for at_ms in 0..SECONDS * 1000 {
+        let payments = arriving(at_ms);
+        world.stream(payments, 1);
+        count += payments;
+    }
+    world.expect_confirmed(count, ANSWER_MS + LONGEST_WAIT_MS);
+    let mut waits: Vec<_> = world.replies.iter().map(|reply| reply.after_ms - ANSWER_MS).collect();
+    waits.sort_unstable();
+    let (per_s, median_ms) = (world.bundles().len() as f64 / SECONDS as f64, waits[count / 2]);
+    println!("{per_s} bundles a second, and a median wait of {median_ms} ms");
+    (per_s, median_ms)
+}
+
+#[test]
+fn payments_at_random_share_the_networks_budget() {
+    let (per_s, _) =
+        feed(|at_ms| (0..8).filter(|slot| scramble(8 * at_ms + slot).is_multiple_of(10)).count());
+    assert!(per_s <= 15.0);
+}
+
+/// A courier sends 64 payments in a row to one gateway, and then 64 to the next. Wallets that pay alone fall between.
+#[test]
+fn a_couriers_run_makes_one_bundle_and_does_not_wait() {
+    for (per_ms, every_ms) in [(8, 77), (8, 85), (64, 80)] {
+        let in_run = |at_ms| if at_ms % every_ms < 64 / per_ms { per_ms as usize } else { 0 };
+        let (per_s, median_ms) =
+            feed(|at_ms| in_run(at_ms) + usize::from(scramble(at_ms).is_multiple_of(125)));
+        assert!(per_s <= 15.0 && median_ms <= 10);
+    }
+}

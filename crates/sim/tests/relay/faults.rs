@@ -1,0 +1,141 @@
+//! Validators that are away, slow or lying.
+
+use tallyline_protocol::wire::{Failure, Refusal};
+use tallyline_protocol::{Offset, Range, ValidatorIndex};
+use tallyline_relay::Measure;
+use tallyline_sim::load::Conduct;
+
+use crate::world::{World, ms};
+
+#[test]
+fn the_nearest_29_of_150_cannot_delay_a_payment() {
+    use Conduct::*;
+    for conduct in [Silent, Slanders, FalseSignatures, Excludes, Invents, Refuses(Refusal::Overlaps)] {
+        let mut world = World::new(150);
+        world.corrupt_nearest(29, &conduct);
+        world.stream(8, 97);
+        world.expect_confirmed(776, 90);
+    }
+}
+
+#[test]
+fn a_false_signature_spoils_one_batch() {
+    let mut world = World::new(150);
+    world.corrupt_nearest(29, &Conduct::FalseSignatures);
+    world.stream(8, 300);
+    world.expect_confirmed(2400, 106);
+    assert_eq!(world.count(Measure::Distrusted(ValidatorIndex(0))), 1);
+    assert!(world.checked_votes() <= 120 * world.bundles().len() + 30);
+}
+
+#[test]
+fn a_frozen_validator_is_not_sent_the_backlog_and_is_used_again_when_it_wakes() {
+    let mut world = World::new(6);
+    world.corrupt_nearest(1, &Conduct::Silent);
+    world.stream(1, 5000);
+    assert!(world.received(0) < 800, "{}", world.received(0));
+
+    world.corrupt_nearest(1, &Conduct::Honest);
+    world.stream(1, 1200);
+    world.set_conduct(1, Conduct::Silent);
+    world.stream(1, 500);
+    world.expect_confirmed(6700, 110);
+    assert!(world.received(0) < 2600);
+}
+
+#[test]
+fn payments_wait_for_a_quorum_and_only_unfinished_bundles_go_to_those_who_return() {
+    let mut world = World::new(11);
+    world.disconnect([0]);
+    world.stream(1, 100);
+    world.run(200);
+    world.disconnect([1, 2]);
+    world.stream(1, 50);
+    world.run(2000);
+    assert_eq!(world.replies.len(), 100);
+
+    world.connect(0..3);
+    world.run(100);
+    assert_eq!(world.confirmed().count(), 150);
+    assert_eq!(world.received(0), 50);
+}
+
+#[test]
+fn what_a_broken_link_swallowed_is_sent_again() {
+    let mut world = World::new(6);
+    world.corrupt_nearest(6, &Conduct::Silent);
+    world.stream(1, 1);
+    world.run(100);
+    world.corrupt_nearest(6, &Conduct::Honest);
+    world.disconnect(0..6);
+    world.connect(0..6);
+    world.expect_confirmed(1, 200);
+}
+
+#[test]
+fn answers_lost_on_a_live_link_are_asked_for_again() {
+    let mut world = World::new(6);
+    world.corrupt_nearest(2, &Conduct::Silent);
+    world.stream(1, 100);
+    world.run(100);
+    world.corrupt_nearest(2, &Conduct::Honest);
+    world.expect_confirmed(100, 1300);
+}
+
+#[test]
+fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
+    let mut world = World::new(6);
+    world.set_conduct(0, Conduct::Silent);
+    world.stall(1, ms(1500));
+    world.set_cost_us([1], 100);
+    world.stream(1, 400);
+    world.expect_confirmed(400, 1600);
+    assert!(world.received(1) < 450, "{}", world.received(1));
+}
+
+#[test]
+fn a_payment_that_timed_out_keeps_its_votes_for_the_retry() {
+    let mut world = World::new(6);
+    world.corrupt_nearest(2, &Conduct::Silent);
+    let payments = world.payments(2);
+    world.submit(1, &payments);
+    world.settle();
+    assert_eq!(world.failures(), [Failure::NoQuorum, Failure::NoQuorum]);
+
+    world.replies.clear();
+    world.corrupt_nearest(2, &Conduct::Honest);
+    world.submit(1, &payments[..1]);
+    world.expect_confirmed(1, 81);
+    assert_eq!((world.receipts[0].0.parts.len(), world.count(Measure::Fetched)), (2, 0));
+}
+
+#[test]
+fn a_wallet_hears_of_holes_at_once_when_those_who_have_them_are_needed() {
+    let holes = vec![Range { start: Offset(1), end: Offset(2) }];
+    let mut world = World::new(150);
+    world.corrupt_nearest(31, &Conduct::Refuses(Refusal::TooManyHoles(holes.clone())));
+    world.corrupt_nearest(29, &Conduct::Honest);
+    world.stream(1, 1);
+    world.expect_confirmed(1, 81);
+
+    world.disconnect((0..29).map(|away| 3 * away));
+    world.stream(1, 1);
+    world.run(100);
+    assert_eq!(world.failures(), [Failure::TooManyHoles(holes)]);
+}
+
+#[test]
+fn liars_cannot_turn_a_passing_refusal_into_a_final_one() {
+    let hole = Range { start: Offset(1), end: Offset(2) };
+    for (refusal, failure) in [
+        (Refusal::Early, Failure::Early),
+        (Refusal::TooManyHoles(vec![hole]), Failure::TooManyHoles(vec![hole])),
+    ] {
+        let mut world = World::new(150);
+        world.corrupt_nearest(150, &Conduct::Refuses(refusal));
+        world.corrupt_nearest(29, &Conduct::Refuses(Refusal::Overlaps));
+        world.stream(1, 1);
+        world.settle();
+        assert_eq!(world.failures(), [failure]);
+    }
+}

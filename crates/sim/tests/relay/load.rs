@@ -1,0 +1,114 @@
+//! More work than there is room for.
+
+use tallyline_protocol::wire::Failure;
+use tallyline_sim::load::Conduct;
+
+use crate::world::{World, ms};
+
+/// How many payments may wait at a gateway.
+const QUEUE: usize = 32_768;
+
+fn slowest_ms(world: &World, session: u64) -> u64 {
+    let replies = world.replies.iter().filter(|reply| reply.session == session);
+    replies.map(|reply| reply.failure.as_ref().map_or(reply.after_ms, |_| u64::MAX)).max().unwrap()
+}
+
+#[test]
+fn a_burst_after_silence_is_not_shed() {
+    let mut world = World::with(6, 1, ms(6));
+    let burst = world.payments(10_000);
+    world.submit(1, &burst);
+    world.expect_confirmed(10_000, 200);
+}
+
+#[test]
+fn overloaded_validators_keep_confirming_at_capacity_and_a_modest_client_is_not_shed() {
+    let mut world = World::new(6);
+    world.set_cost_us(0..6, 200);
+    let mut step = |steps| {
+        for _ in 0..steps {
+            let modest = world.payments(1);
+            world.submit(2, &modest);
+            world.stream(10, 20);
+        }
+        std::mem::take(&mut world.replies)
+    };
+    step(150);
+    let replies = step(100);
+    let (confirmed, shed): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.failure.is_none());
+    assert!(confirmed.len() >= 9500, "{} of the 10,000 that the validators can do", confirmed.len());
+    assert!(confirmed.iter().all(|reply| reply.after_ms < 1000));
+    assert!(shed.iter().all(|reply| reply.failure == Some(Failure::Busy) && reply.after_ms <= 160));
+    assert!(shed.iter().all(|reply| reply.session == 1));
+}
+
+#[test]
+fn without_a_quorum_little_is_sent_and_service_resumes_at_once() {
+    let mut world = World::new(6);
+    world.corrupt_nearest(2, &Conduct::Slanders);
+    world.stream(3, 3000);
+    assert!(world.received(5) < 1700, "{}", world.received(5));
+
+    world.corrupt_nearest(2, &Conduct::Honest);
+    world.stream(3, 500);
+    world.replies.clear();
+    world.stream(3, 200);
+    world.settle();
+    assert!(slowest_ms(&world, 1) <= 110);
+}
+
+#[test]
+fn a_full_queue_sheds_the_busiest_client_first() {
+    let mut world = World::new(6);
+    let (flood, modest) = (world.payments(QUEUE + 200), world.payments(10));
+    world.submit(1, &flood);
+    world.submit(1, &flood[QUEUE..]);
+    world.submit(2, &modest);
+    world.settle();
+    assert!(world.failures().len() >= 200 && world.failures().iter().all(|it| *it == Failure::Busy));
+    assert!(slowest_ms(&world, 2) <= 110);
+}
+
+#[test]
+fn a_forger_is_throttled_and_kept_out_of_honest_batches() {
+    let mut world = World::new(6);
+    let mut forged = world.payments(100);
+    for round in 0..300 {
+        forged.iter_mut().for_each(|payment| payment.terms.issued_at.0 += 1);
+        world.submit(2, &forged);
+        world.stream(4, 1);
+        assert!(104 * (round + 1) - world.replies.len() < 10_000, "round {round}");
+    }
+    world.settle();
+    assert!(slowest_ms(&world, 1) <= 110);
+    let checked = world.failures().iter().filter(|failure| matches!(failure, Failure::Invalid(_))).count();
+    assert!((500..3000).contains(&checked), "{checked} of 30,000 forgeries were checked");
+}
+
+#[test]
+fn a_client_with_the_odd_forgery_is_still_served() {
+    let mut world = World::new(6);
+    for _ in 0..200 {
+        let mut payments = world.payments(20);
+        payments[0].signature.0[0] ^= 1;
+        world.submit(1, &payments);
+        world.run(2);
+    }
+    world.settle();
+    assert_eq!(world.confirmed().filter(|reply| reply.after_ms <= 120).count(), 3800);
+}
+
+#[test]
+fn contested_payments_cannot_fill_the_relay() {
+    let mut world = World::new(11);
+    world.set_conduct(10, Conduct::Silent);
+    for payer in 1_000_000..1_000_100 {
+        let [first, second] = [1, 2].map(|payee| world.sample().payment(payer, payee, 0, 5));
+        world.stamp_elsewhere(&[first], [0, 1]);
+        world.submit(2, &[second]);
+        world.stream(3, 16);
+    }
+    world.settle();
+    assert!(slowest_ms(&world, 1) <= 110);
+    assert_eq!(world.failures(), vec![Failure::NoQuorum; 100]);
+}
