@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{
-    self, Failure, FromGateway, Greeting, MAX_FRAME_BYTES, ToGateway, ToValidator,
+    self, Attempt, Failure, FromGateway, Greeting, MAX_FRAME_BYTES, ToGateway, ToValidator,
 };
 use tallyline_protocol::{Bundle, Payment, PaymentId, Receipt};
 use tallyline_relay::Measure;
@@ -107,7 +107,7 @@ impl Bench {
         for payment in payments {
             self.submitted.insert((session, payment.id(&self.sample().network)), (self.world.now, *payment));
         }
-        self.send(self.sessions[&session], &ToGateway::Submit(payments.to_vec()));
+        self.send(self.sessions[&session], &ToGateway::Submit(Attempt::First, payments.to_vec()));
     }
 
     /// Some other gateway gets a bundle to these validators, and no further.
@@ -199,6 +199,7 @@ impl Bench {
 
     fn receive(&mut self, at: Duration, session: u64, reply: FromGateway) {
         let outcomes: Vec<_> = match reply {
+            FromGateway::Alive => return,
             FromGateway::Failed(failed) => failed.into_iter().map(|(id, why)| (id, Some(why))).collect(),
             FromGateway::Receipts(batch) => {
                 let network = &self.world.scenario.network;

@@ -24,7 +24,7 @@ struct Timing {
     confirmed_ms: Option<u32>,
 }
 
-/// Counts of payments. The first four are for the average validator, and the rest for all payers together.
+/// Counts of payments. The first three are for the average validator, and the rest for all payers together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
     /// Checked for the first time, in a bundle that a quorum checked.
@@ -33,8 +33,6 @@ pub struct Work {
     pub short: u64,
     /// Checked again.
     pub duplicates: u64,
-    /// Received, and dropped unchecked.
-    pub shed: u64,
     /// Sent to a gateway, first copies included.
     pub sent: u64,
     /// Those of them that did not go to their payer's own gateway.
@@ -89,7 +87,6 @@ impl Figures {
             useful: sum(|work| work.useful) * self.scale / self.validators,
             short: sum(|work| work.short) * self.scale / self.validators,
             duplicates: sum(|work| work.duplicates) * self.scale / self.validators,
-            shed: sum(|work| work.shed) * self.scale / self.validators,
             sent: sum(|work| work.sent) * self.scale,
             sent_elsewhere: sum(|work| work.sent_elsewhere) * self.scale,
             busy: sum(|work| work.busy) * self.scale,
@@ -134,16 +131,16 @@ impl Timing {
 /// A line for each second.
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(out, "{:39} | {:33} | {:15} | % busy: cores, link", "", "checks at a validator", "payers")?;
-        write!(out, "  s     due confirmed   p50   p99   max |  useful no quorum duplicate  shed | ")?;
+        writeln!(out, "{:39} | {:27} | {:15} | % busy: cores, link", "", "checks at a validator", "payers")?;
+        write!(out, "  s     due confirmed   p50   p99   max |  useful no quorum duplicate | ")?;
         writeln!(out, "   sent    busy | valid. gateway payer")?;
         for second in 0..self.work.len() {
             let span = 1000 * second as u32..1000 * (second as u32 + 1);
             let (due, confirmed) = (self.due(span.clone()), self.confirmed(span.clone()));
             let [p50, p99, max] = [50, 99, 100].map(|percent| shown(self.latency_ms(percent, span.clone())));
-            let Work { useful, short, duplicates, shed, sent, busy, .. } = self.work(second..=second);
+            let Work { useful, short, duplicates, sent, busy, .. } = self.work(second..=second);
             write!(out, "{second:>3} {due:>7} {confirmed:>9} {p50:>5} {p99:>5} {max:>5} | ")?;
-            write!(out, "{useful:>7} {short:>9} {duplicates:>9} {shed:>5} | {sent:>7} {busy:>7} |")?;
+            write!(out, "{useful:>7} {short:>9} {duplicates:>9} | {sent:>7} {busy:>7} |")?;
             for percent in self.usage_percent.get(second).copied().unwrap_or_default() {
                 write!(out, " {percent:>3}")?;
             }

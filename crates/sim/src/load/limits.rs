@@ -1,6 +1,5 @@
 //! The production settings, with each limit that counts payments made smaller by the scale.
 
-use tallyline_relay::Options;
 use tallyline_validator::rules::{Pace, Quotas};
 
 use super::Load;
@@ -19,19 +18,8 @@ impl Load {
         let real = Quotas::default();
         Quotas {
             batch_interval: self.batch_interval,
-            waiting_payments: self.scaled(real.waiting_payments),
             checked_payments: self.scaled(real.checked_payments),
             stranger_payments_per_s: self.stranger_payments_per_s.unwrap_or_default() / self.scale,
-            ..real
-        }
-    }
-
-    pub(crate) fn relay_options(&self) -> Options {
-        let real = Options::default();
-        Options {
-            max_waiting: self.scaled(real.max_waiting),
-            max_in_flight: self.scaled(real.max_in_flight),
-            ..real
         }
     }
 

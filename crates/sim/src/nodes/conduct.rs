@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallyline_protocol::wire::{self, Answer, FromValidator, Refusal, Rejection, ToValidator};
+use tallyline_protocol::wire::{self, Answer, FromGateway, FromValidator, Refusal, ToValidator};
 use tallyline_protocol::{Body, BundleError, BundleRoot, Exclusions, Stamp};
 
 use super::{Input, decode};
@@ -19,7 +19,7 @@ pub enum Conduct {
     Honest,
     /// It drops every bundle or payment unread.
     Silent,
-    /// It does all the work, and keeps its votes or receipts to itself.
+    /// It does all the work, and keeps its votes to itself. A gateway sends signs of life in place of receipts.
     Withholds,
     /// It holds back all that it says for this long.
     Late(Duration),
@@ -60,7 +60,10 @@ impl Conduct {
             (Address::Validator(_), Address::Gateway(_)) => {
                 wire::encode(&self.distort_reply(decode(&bytes))?)
             }
-            (Address::Gateway(_), Address::Fleet(_)) => (*self != Self::Withholds).then_some(bytes)?,
+            (Address::Gateway(_), Address::Fleet(_)) => match self {
+                Self::Withholds => wire::encode(&FromGateway::Alive),
+                _ => bytes,
+            },
             _ => return Some((bytes, Duration::ZERO)),
         };
         Some((bytes, if let Self::Late(delay) = *self { delay } else { Duration::ZERO }))
@@ -78,7 +81,7 @@ impl Conduct {
         let (vote, refusals) = match self {
             Self::Silent => return true,
             Self::Slanders => {
-                context.send(link, &FromValidator::Rejected(bundle, Rejection::Bad(BundleError::Malformed)));
+                context.send(link, &FromValidator::Rejected(bundle, BundleError::Malformed));
                 return true;
             }
             Self::Refuses(refusal) => {

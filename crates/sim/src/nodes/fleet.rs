@@ -83,11 +83,11 @@ impl Fleet {
         let id = payment.id(&context.scenario.network);
         let tag = context.meter().due(self.number, due) as u64;
         self.open.insert(tag);
-        self.courier.handle_submission(context.steady(), id, Submission { payment, tag, via: None });
+        self.courier.handle_submission(context.steady(), id, Submission { tag, ..payment.into() });
         if twice {
             let routes = context.scenario.setting.gateways;
             let via = Some((self.number + 1 + context.dice().index(routes - 1)) % routes);
-            self.courier.handle_submission(context.steady(), id, Submission { payment, tag, via });
+            self.courier.handle_submission(context.steady(), id, Submission { tag, via, ..payment.into() });
         }
     }
 
@@ -104,12 +104,13 @@ impl Fleet {
         let now = context.now;
         match reply {
             FromGateway::Failed(failures) => {
-                let busy = failures.iter().filter(|(_, failure)| matches!(failure, Failure::Busy));
+                let busy = failures.iter().filter(|(_, failure)| matches!(failure, Failure::Busy { .. }));
                 context.meter().work(now).busy += busy.count() as u64;
                 self.courier.handle_failures(context.steady(), route, failures)
             }
+            FromGateway::Alive => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
-                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
+                Ok(batch) => self.courier.handle_receipts(route, &Arc::new(batch)),
                 Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),
             },
         }
@@ -136,11 +137,11 @@ impl Node for Fleet {
             self.pay(context, due, twice);
         }
         self.courier.handle_timeout(context.steady());
-        while let Some((route, payments)) = self.courier.poll_send() {
+        while let Some((route, attempt, payments)) = self.courier.poll_send() {
             let (work, count) = (context.meter().work(now), payments.len() as u64);
             work.sent += count;
             work.sent_elsewhere += if route == self.number { 0 } else { count };
-            self.gateways.send(context, route, &ToGateway::Submit(payments));
+            self.gateways.send(context, route, &ToGateway::Submit(attempt, payments));
         }
         for delivery in self.courier.poll_deliveries() {
             if delivery.outcome.is_final() && self.open.remove(&delivery.tag) {

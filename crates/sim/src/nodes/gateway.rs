@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromValidator, ToGateway};
+use tallyline_protocol::wire::{FromGateway, FromValidator, SIGN_OF_LIFE_AFTER, ToGateway};
 use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
-use tallyline_relay::{Client, Dispatcher, Job, Options, Origin, Output};
+use tallyline_relay::{Client, Dispatcher, Job, Origin, Output};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -19,25 +19,26 @@ pub(super) struct Gateway {
     validators: Dialer,
     newest_votes: BTreeMap<usize, (BundleRoot, Vote)>,
     jobs: Vec<(Duration, Job)>,
+    /// When each link that has had no word since a submission gets a sign of life.
+    signs_of_life: BTreeMap<LinkId, Duration>,
 }
 
 impl Gateway {
     pub fn start(context: &mut Context) -> Self {
-        let options = match &context.scenario.load {
-            Some(load) => load.relay_options(),
-            None => Options { full_payments: context.dice().pick(&[1, 3, 512]), ..Options::default() },
-        };
         Self {
-            relay: Dispatcher::new(context.scenario.network.clone(), options),
+            relay: Dispatcher::new(context.scenario.network.clone()),
             validators: Dialer::to_validators(context),
             newest_votes: BTreeMap::new(),
             jobs: Vec::new(),
+            signs_of_life: BTreeMap::new(),
         }
     }
 
     fn handle_validator(&mut self, context: &Context, peer: usize, message: FromValidator) {
         match &message {
-            FromValidator::Welcome { .. } => return self.relay.handle_connected(ValidatorIndex(peer as u16)),
+            FromValidator::Welcome { .. } => {
+                return self.relay.handle_connected(context.steady(), ValidatorIndex(peer as u16));
+            }
             FromValidator::Answer(answer) => {
                 self.newest_votes.extend(answer.vote.clone().map(|vote| (peer, (answer.bundle, vote))));
             }
@@ -58,13 +59,15 @@ impl Node for Gateway {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
         match self.validators.handle(context, input) {
             News::Up(peer) => self.validators.greet(context, peer, self.newest_votes.get(&peer).cloned()),
-            News::Down(peer) => self.relay.handle_disconnected(ValidatorIndex(peer as u16)),
+            News::Down(peer) => self.relay.handle_disconnected(context.steady(), ValidatorIndex(peer as u16)),
             News::From(peer, bytes) => self.handle_validator(context, peer, decode(&bytes)),
             News::Other(link, bytes) => {
-                let ToGateway::Submit(payments) = decode(&bytes);
+                let ToGateway::Submit(attempt, payments) = decode(&bytes);
+                self.signs_of_life.entry(link).or_insert(context.now + SIGN_OF_LIFE_AFTER);
                 self.relay.handle_submit(
                     context.steady(),
                     Client { session: link.0, origin: Origin(link.0) },
+                    attempt,
                     payments,
                 );
             }
@@ -89,12 +92,23 @@ impl Node for Gateway {
                         context.send_payments(link, bytes.clone(), bytes.len());
                     }
                 }
-                Output::Reply(session, reply) => context.send(LinkId(session), &reply),
+                Output::Reply(session, reply) => {
+                    self.signs_of_life.remove(&LinkId(session));
+                    context.send(LinkId(session), &reply);
+                }
                 Output::Measure(measure) if context.is_under_load() => context.meter().measures.push(measure),
                 Output::Measure(_) => {}
             }
         }
+        let due = self.signs_of_life.extract_if(.., |_, at| *at <= context.now).collect::<Vec<_>>();
+        due.into_iter().for_each(|(link, _)| context.send(link, &FromGateway::Alive));
         let timeout = self.relay.poll_timeout().map(|at| at.since(Sample::EPOCH));
-        Ok(self.jobs.iter().map(|(due, _)| *due).chain(timeout).min())
+        Ok(self
+            .jobs
+            .iter()
+            .map(|(due, _)| *due)
+            .chain(self.signs_of_life.values().copied())
+            .chain(timeout)
+            .min())
     }
 }

@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Rejection, Start, ToValidator};
+use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleRoot, Record, SealHash, Sequence, Signature, Stamp, Timestamp, ValidatorIndex, VoteProof,
+    Body, BundleError, BundleRoot, Record, SealHash, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
+    VoteProof,
 };
 
 use super::{Exit, Input, Node, decode};
@@ -98,7 +99,7 @@ impl Liar {
             Some(1) => vote.validator.0 ^= 1,
             Some(2) => vote = record.vote(0),
             Some(3) => earlier.extend(self.bodies.keys().map(|&other| (other, vote.clone()))),
-            Some(_) => return context.send(link, &FromValidator::Rejected(root, Rejection::Busy)),
+            Some(_) => return context.send(link, &FromValidator::Rejected(root, BundleError::Malformed)),
         }
         let answer = Answer { bundle: root, vote: Some(vote), earlier, refusals };
         context.send(link, &FromValidator::Answer(Box::new(answer)));

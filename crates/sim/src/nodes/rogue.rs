@@ -60,8 +60,12 @@ impl Rogue {
             self.scatter(context, payment);
         }
         if context.dice().percent(30) {
-            let lies =
-                [Failure::Overlaps, Failure::Busy, Failure::Early, Failure::Invalid(Invalid::Unfunded)];
+            let lies = [
+                Failure::Overlaps,
+                Failure::Busy { retry_after_ms: u16::MAX },
+                Failure::Early,
+                Failure::Invalid(Invalid::Unfunded),
+            ];
             let lie = (payment.id(&context.scenario.network), context.dice().pick(&lies));
             context.send(link, &FromGateway::Failed(vec![lie]));
         }
@@ -96,7 +100,7 @@ impl Node for Rogue {
                 }
             }
             News::Other(link, bytes) => {
-                let ToGateway::Submit(payments) = decode(&bytes);
+                let ToGateway::Submit(_, payments) = decode(&bytes);
                 payments.into_iter().for_each(|payment| self.handle_wallet(context, link, payment));
             }
             News::Down(_) | News::Nothing => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
-use tallyline_protocol::wire::{self, FromValidator, Greeting, Rejection, Start, ToValidator};
+use tallyline_protocol::wire::{self, FromValidator, Greeting, Start, ToValidator};
 use tallyline_protocol::{
     Body, BundleError, BundleRoot, KnownValid, Sequence, Utterance, ValidBundle, ValidatorIndex,
 };
@@ -58,6 +58,7 @@ impl Node for Validator {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
         if let Input::Closed(link) = input {
             self.clients.remove(&link);
+            self.intake.handle_left(Client(link.0), sender_of(context, link));
             self.at_the_door.retain(|(waiting, _)| *waiting != link);
         }
         match self.witness.handle(context, input) {
@@ -83,7 +84,6 @@ impl Node for Validator {
         self.seal(context)?;
         if self.keeps_house_at <= context.now {
             self.keeps_house_at = context.now + HOUSEKEEPING;
-            self.intake.handle_time(uptime(context));
             self.prune(context)?;
         }
         let batch_at = self.intake.deadline().filter(|_| self.can_check());
@@ -233,8 +233,7 @@ impl Validator {
                 context.judge_of_logs().into_iter().for_each(|judge| judge.submitted(root, &body));
                 let (client, sender) = (Client(link.0), sender_of(context, link));
                 let address = u128::from(client.0).to_be_bytes().into();
-                self.intake
-                    .handle_submission(Submission { client, sender, address, root, body }, uptime(context));
+                self.intake.handle_submission(Submission { client, sender, address, root, body });
             }
             ToValidator::Follow(start) => {
                 let from = self.find(start)?;
@@ -333,13 +332,6 @@ impl Validator {
             self.check(context, batch);
             self.take_verdicts(context);
         }
-        while let Some(shed) = self.intake.poll_shed() {
-            if context.is_under_load() {
-                let now = context.now;
-                context.meter().work(now).shed += shed.body.claimed_count() as u64;
-            }
-            context.send(LinkId(shed.client.0), &FromValidator::Rejected(shed.root, Rejection::Busy));
-        }
     }
 
     fn can_check(&mut self) -> bool {
@@ -373,7 +365,7 @@ impl Validator {
                 Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
                 Err(error) => {
                     self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
-                    let refusal = FromValidator::Rejected(sent.root, Rejection::Bad(error));
+                    let refusal = FromValidator::Rejected(sent.root, error);
                     context.send(LinkId(sent.client.0), &refusal);
                 }
             }

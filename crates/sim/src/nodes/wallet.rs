@@ -51,8 +51,9 @@ impl Wallet {
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
         match reply {
             FromGateway::Failed(failures) => self.courier.handle_failures(context.steady(), route, failures),
+            FromGateway::Alive => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
-                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
+                Ok(batch) => self.courier.handle_receipts(route, &Arc::new(batch)),
                 Err(error) => {
                     let is_rogue = route == context.scenario.setting.gateways;
                     let detail = || format!("honest gateway {route} sent a bad receipt: {error}");
@@ -69,7 +70,8 @@ impl Wallet {
         // Some go by two routes at once.
         for _ in 0..context.dice().pick(&[1, 1, 1, 2]) {
             let via = Some(context.dice().index(self.routes));
-            let submission = Submission { payment: planned.payment, tag: index as u64, via };
+            let submission =
+                Submission { payment: planned.payment, tag: index as u64, via, age: Duration::ZERO };
             self.courier.handle_submission(context.steady(), planned.id, submission);
         }
     }
@@ -138,8 +140,8 @@ impl Node for Wallet {
             self.submit(context, index);
         }
         self.courier.handle_timeout(context.steady());
-        while let Some((route, payments)) = self.courier.poll_send() {
-            self.peers.send(context, route, &ToGateway::Submit(payments));
+        while let Some((route, attempt, payments)) = self.courier.poll_send() {
+            self.peers.send(context, route, &ToGateway::Submit(attempt, payments));
         }
         self.courier
             .poll_deliveries()

@@ -38,7 +38,9 @@ fn overloaded_validators_keep_confirming_at_capacity_and_a_modest_client_is_not_
     let (confirmed, shed): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.failure.is_none());
     assert!(confirmed.len() >= 9500, "{} of the 10,000 that the validators can do", confirmed.len());
     assert!(confirmed.iter().all(|reply| reply.after_ms < 1000));
-    assert!(shed.iter().all(|reply| reply.failure == Some(Failure::Busy) && reply.after_ms <= 160));
+    assert!(
+        shed.iter().all(|reply| matches!(reply.failure, Some(Failure::Busy { .. })) && reply.after_ms <= 160)
+    );
     assert!(shed.iter().all(|reply| reply.session == 1));
 }
 
@@ -65,7 +67,9 @@ fn a_full_queue_sheds_the_busiest_client_first() {
     world.submit(1, &flood[QUEUE..]);
     world.submit(2, &modest);
     world.settle();
-    assert!(world.failures().len() >= 200 && world.failures().iter().all(|it| *it == Failure::Busy));
+    assert!(
+        world.failures().len() >= 200 && world.failures().iter().all(|it| matches!(it, Failure::Busy { .. }))
+    );
     assert!(slowest_ms(&world, 2) <= 110);
 }
 
