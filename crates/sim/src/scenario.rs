@@ -78,7 +78,7 @@ impl Scenario {
     }
 
     pub(crate) fn under(load: Load) -> Self {
-        let sample = Sample::new(load.seed, load.validators.len()).with_gateways(load.gateways.len() as u64);
+        let sample = Sample::new(load.seed, load.validators.len()).with_gateways(load.listed_gateways as u64);
         Self {
             setting: Setting::under(&load),
             network: Arc::new(sample.network.clone()),

@@ -67,10 +67,10 @@ impl Node for Mailbox {
 }
 
 impl Bench {
-    /// Starts the validators and the first gateway, and waits until their links are up.
+    /// Starts the validators and gateways, and waits until their links are up.
     pub fn new(load: Load) -> Self {
         let mut scenario = Scenario::under(load);
-        (scenario.setting.gateways, scenario.setting.clients) = (1, Vec::new());
+        scenario.setting.clients.clear();
         let (mut world, mail) = (World::new(scenario, false), Mail::default());
         world.begin();
         world.host(Address::Wallet).node = Some(Box::new(Mailbox(mail.clone())));

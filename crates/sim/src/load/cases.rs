@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyline_protocol::wire::Refusal;
 use tallyline_validator::rules::{Pace, Quotas};
 
 use super::{Conduct, Costs, Gateway, Load, Machine, Phase, Trouble, Validator};
@@ -72,11 +73,14 @@ impl Size {
             validators: (0..self.validators).map(validator).collect(),
             machines: (0..machines as u64).map(machine).collect(),
             gateways: vec![gateway; self.gateways],
+            listed_gateways: Self::FULL.gateways,
             costs: Costs {
                 payment: us(11.6),
                 known_payment: us(4.6),
                 bundle: us(20.0 * bundles_each),
                 vote: us(7.0 * bundles_each * validators_each),
+                request: us(1.0),
+                receipt: us(1.0),
                 job: us(100.0),
             },
             longest_sync: ms(13),
@@ -86,6 +90,7 @@ impl Size {
             stranger_payments_per_s: None,
             phases: phases.into(),
             is_even: false,
+            wallets_are_alone: false,
             busy_payer_percent: 0,
             troubles: Vec::new(),
             drain: s(5),
@@ -101,30 +106,79 @@ impl Size {
 
     /// Every named run.
     pub fn cases(self) -> Vec<(String, Load)> {
-        let steady = |seconds, payments_per_s| self.reference([Phase::new(s(seconds), payments_per_s)]);
+        let named =
+            self.targets().into_iter().chain(self.attacks()).map(|(name, load)| (name.to_owned(), load));
+        let offered = [50, 75, 100, 125, 150, 200, 300].map(|percent| {
+            (format!("offered-{percent}"), Load { drain: s(0), ..self.steady(10, CAPACITY / 100 * percent) })
+        });
+        named.chain(offered).collect()
+    }
+
+    /// One rate throughout.
+    pub fn steady(self, seconds: u64, payments_per_s: u32) -> Load {
+        self.reference([Phase::new(s(seconds), payments_per_s)])
+    }
+
+    /// The runs that have been made on real machines.
+    fn targets(self) -> Vec<(&'static str, Load)> {
         let (faulty, gateways) = (|| self.nearest(), (0..self.gateways).collect());
-        let named = [
-            ("reference", steady(10, PEAK)),
-            ("frozen", steady(15, PEAK).with(s(3)..s(12), Trouble::Frozen(faulty()))),
-            ("frozen-150k", steady(15, 150_000).with(s(3)..s(12), Trouble::Frozen(faulty()))),
+        vec![
+            ("reference", self.steady(10, PEAK)),
+            ("frozen", self.steady(15, PEAK).with(s(3)..s(12), Trouble::Frozen(faulty()))),
+            ("frozen-150k", self.steady(15, 150_000).with(s(3)..s(12), Trouble::Frozen(faulty()))),
             ("outage", self.outage([Phase::new(s(25), PEAK)])),
             ("outage-rebound", self.outage_with_rebound()),
             ("leap-frozen", self.leap(Trouble::Frozen(faulty()))),
             ("leap-killed", self.leap(Trouble::Killed(faulty()))),
             ("leap-cut", self.leap(Trouble::Cut { validators: faulty(), gateways })),
-            ("never-vote", steady(10, PEAK).with(s(2)..s(15), Trouble::Lie(faulty(), Conduct::Withholds))),
-            (
-                "never-deliver",
-                steady(10, PEAK).with(s(2)..s(15), Trouble::GatewaysLie(vec![0], Conduct::Withholds)),
-            ),
-            ("gateways-150", self.many_gateways()),
+            ("gateways-150", self.with_many_gateways(self.steady(6, PEAK))),
+            ("wallets", by_http(self.steady(6, PEAK))),
+            ("wallets-outage", by_http(self.outage_with_rebound())),
             ("twice-capacity", self.reference([Phase::new(s(20), 2 * CAPACITY), Phase::new(s(5), PEAK)])),
             ("one-machine", one_machine(self.scale)),
-        ];
-        let offered = [50, 75, 100, 125, 150, 200, 300].map(|percent| {
-            (format!("offered-{percent}"), Load { drain: s(0), ..steady(12, CAPACITY / 100 * percent) })
-        });
-        named.into_iter().map(|(name, load)| (name.to_owned(), load)).chain(offered).collect()
+        ]
+    }
+
+    /// Other traffic, other faults, and lies.
+    fn attacks(self) -> Vec<(&'static str, Load)> {
+        let (peak, all_along) = (|| self.steady(8, PEAK), s(2)..s(20));
+        let lie = |conduct| Trouble::Lie(self.nearest(), conduct);
+        let gateway_lies = |conduct| Trouble::GatewaysLie(vec![0], conduct);
+        let every_second = |load: Load, lasts, trouble: Trouble| {
+            (2..8).fold(load, |load, at| load.with(s(at)..s(at) + lasts, trouble.clone()))
+        };
+        let overload = || Load { drain: s(0), ..self.steady(10, 2 * CAPACITY) };
+        let burst = || self.reference([(2000, PEAK), (200, 20 * PEAK), (9000, PEAK)].map(phase));
+        let (mut distant, mut weak, mut greedy) = (peak(), peak(), overload());
+        distant.validators.iter_mut().for_each(|validator| validator.round_trip += ms(300));
+        weak.validators
+            .iter_mut()
+            .rev()
+            .take(self.nearest().len())
+            .for_each(|validator| validator.cores = 1.2);
+        greedy.gateways[0].weight = 3 * self.gateways as u32;
+        greedy.gateways[0].machine = STEADY;
+        let third = Trouble::Frozen((0..self.validators / 3).collect());
+        vec![
+            ("never-vote", peak().with(all_along.clone(), lie(Conduct::Withholds))),
+            ("never-deliver", peak().with(all_along.clone(), gateway_lies(Conduct::Withholds))),
+            ("late-gateway", peak().with(all_along.clone(), gateway_lies(Conduct::Late(ms(450))))),
+            ("fickle-liars", every_second(peak(), ms(500), lie(Conduct::Withholds))),
+            ("fickle-liars-weak", every_second(weak, ms(300), lie(Conduct::Withholds))),
+            ("refusing-liars-overload", overload().with(all_along, lie(Conduct::Refuses(Refusal::Overlaps)))),
+            ("stop-and-go", every_second(self.steady(12, PEAK), ms(400), third)),
+            ("distant", distant),
+            ("greedy-gateway", greedy),
+            ("burst", burst()),
+            ("burst-150", self.with_many_gateways(burst())),
+            ("overload-150", self.with_many_gateways(overload())),
+            (
+                "waves",
+                self.reference(
+                    [(2500, PEAK / 4), (1000, 3 * PEAK)].repeat(4).into_iter().map(phase).collect::<Vec<_>>(),
+                ),
+            ),
+        ]
     }
 
     /// Half the validators are down for 10 s.
@@ -145,16 +199,32 @@ impl Size {
         Load { busy_payer_percent: 5, ..self.reference(phases) }.with(s(3)..s(13), trouble)
     }
 
-    /// The largest has some 40 times the traffic of the smallest. Each has a part of a machine.
-    fn many_gateways(self) -> Load {
-        let load = Self { gateways: 16, scale: 1, ..self }.reference([Phase::new(s(6), PEAK)]);
-        let whole = load.gateways[0].machine;
-        let gateway = |rank: u32| {
-            let weight = 4000 / (rank + 4);
-            let bytes_per_s = whole.bytes_per_s * u64::from(weight + 60) / 1000;
-            Gateway { weight, cores: 0.5, payers_cores: 0.5, machine: Machine { bytes_per_s, ..whole } }
+    /// 150 gateways, of which the largest has some 40 times the traffic of the smallest. Each has a part of a machine.
+    fn with_many_gateways(self, load: Load) -> Load {
+        let (whole, each) = (load.gateways[0], Self::FULL.gateways / self.gateways);
+        let gateway = |rank: usize| {
+            let weight = 4000 / (rank as u32 + 4);
+            let bytes_per_s = whole.machine.bytes_per_s * u64::from(weight + 60) / 1000;
+            let (cores, payers_cores) = (whole.cores / 4.0, whole.payers_cores / 4.0);
+            Gateway { weight, cores, payers_cores, machine: Machine { bytes_per_s, ..whole.machine } }
         };
-        Load { gateways: (0..150).map(gateway).collect(), scale: self.scale, ..load }
+        let costs = Self { scale: 1, ..self }.reference([]).costs;
+        let gateways = (each / 2..150).step_by(each).map(gateway).collect();
+        Load { gateways, listed_gateways: 150, costs, ..load }
+    }
+}
+
+fn phase((lasts_ms, payments_per_s): (u64, u32)) -> Phase {
+    Phase::new(ms(lasts_ms), payments_per_s)
+}
+
+/// Every payment comes from a wallet of its own, and gateways have five cores each.
+fn by_http(mut load: Load) -> Load {
+    load.gateways.iter_mut().for_each(|gateway| gateway.cores *= 5.0 / 3.0);
+    Load {
+        wallets_are_alone: true,
+        costs: Costs { request: us(40.0), receipt: us(110.0), ..load.costs },
+        ..load
     }
 }
 

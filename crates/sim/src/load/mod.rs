@@ -45,6 +45,8 @@ pub struct Load {
     pub machines: Vec<Machine>,
     /// The gateways. Each has a machine to itself, and a fleet of payers who try it first.
     pub gateways: Vec<Gateway>,
+    /// How many gateways the network file lists, which is at least as many as run.
+    pub listed_gateways: usize,
     /// What work costs.
     pub costs: Costs,
     /// A disk takes up to this long to sync.
@@ -61,6 +63,8 @@ pub struct Load {
     pub phases: Vec<Phase>,
     /// Whether payments come at even intervals, and not at random.
     pub is_even: bool,
+    /// Whether each payment comes from a wallet of its own, by HTTP, which learns nothing from the others.
+    pub wallets_are_alone: bool,
     /// The share of all payments that one payer makes.
     pub busy_payer_percent: u64,
     /// What goes wrong, and from when to when.
@@ -119,6 +123,10 @@ pub struct Costs {
     pub bundle: Duration,
     /// Checking one vote, at a gateway or a payer.
     pub vote: Duration,
+    /// A gateway's reading of one real payment, whether or not it then sheds it.
+    pub request: Duration,
+    /// Its writing of one receipt.
+    pub receipt: Duration,
     /// What a gateway's job takes on top of its work, with no core busy.
     pub job: Duration,
 }

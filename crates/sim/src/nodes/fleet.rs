@@ -38,12 +38,17 @@ impl Fleet {
         let (load, routes) = (scenario.load(), scenario.setting.gateways);
         let weights: u32 = load.gateways.iter().map(|gateway| gateway.weight).sum();
         let share = f64::from(load.gateways[number].weight) / f64::from(weights * load.scale);
+        let lag = number as f64 / routes as f64;
         let (mut due, mut start) = (Vec::new(), START);
         for phase in &load.phases {
             let count = (f64::from(phase.payments_per_s) * phase.lasts.as_secs_f64() * share).round() as u32;
             for place in 0..count {
                 let dice = context.dice();
-                let after = if load.is_even { phase.lasts * place / count } else { dice.up_to(phase.lasts) };
+                let after = if load.is_even {
+                    phase.lasts.mul_f64((f64::from(place) + lag) / f64::from(count))
+                } else {
+                    dice.up_to(phase.lasts)
+                };
                 due.push((start + after, dice.percent(phase.twice_percent)));
             }
             start += phase.lasts;
@@ -141,6 +146,10 @@ impl Node for Fleet {
             let (work, count) = (context.meter().work(now), payments.len() as u64);
             work.sent += count;
             work.sent_elsewhere += if route == self.number { 0 } else { count };
+            if context.scenario.load().wallets_are_alone {
+                // HTTP has no signs of life, so no route is ever found silent.
+                self.courier.handle_alive(route);
+            }
             self.gateways.send(context, route, &ToGateway::Submit(attempt, payments));
         }
         for delivery in self.courier.poll_deliveries() {

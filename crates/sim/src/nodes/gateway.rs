@@ -13,6 +13,7 @@ use super::{Exit, Input, Node, decode};
 use crate::context::Context;
 use crate::dice::ms;
 use crate::links::LinkId;
+use crate::load::Costs;
 
 pub(super) struct Gateway {
     relay: Dispatcher,
@@ -48,6 +49,13 @@ impl Gateway {
     }
 }
 
+/// Work for so many payments, which holds up the jobs.
+fn charge(context: &mut Context, payments: usize, cost: fn(&Costs) -> Duration) {
+    if let Some(load) = &context.scenario.load {
+        context.compute(cost(&load.costs) * load.scale * payments as u32);
+    }
+}
+
 fn done_at(context: &mut Context, job: &Job) -> Duration {
     let Some(load) = &context.scenario.load else { return context.now + context.dice().spell(ms(10)) };
     let (payments, votes) = job.size();
@@ -63,6 +71,7 @@ impl Node for Gateway {
             News::From(peer, bytes) => self.handle_validator(context, peer, decode(&bytes)),
             News::Other(link, bytes) => {
                 let ToGateway::Submit(attempt, payments) = decode(&bytes);
+                charge(context, payments.len(), |costs| costs.request);
                 self.signs_of_life.entry(link).or_insert(context.now + SIGN_OF_LIFE_AFTER);
                 self.relay.handle_submit(
                     context.steady(),
@@ -93,6 +102,9 @@ impl Node for Gateway {
                     }
                 }
                 Output::Reply(session, reply) => {
+                    if let FromGateway::Receipts(batch) = &reply {
+                        charge(context, batch.entries.len(), |costs| costs.receipt);
+                    }
                     self.signs_of_life.remove(&LinkId(session));
                     context.send(LinkId(session), &reply);
                 }

@@ -51,9 +51,7 @@ fn a_gateway_with_four_times_what_it_can_send_delays_few() {
 
 #[test]
 fn waiting_for_a_small_gateways_bundle_is_not_crowding() {
-    let mut load = crowded([1, 0], 0);
-    load.gateways.resize(150, load.gateways[15]);
-    let figures = run(load);
+    let figures = run(Load { listed_gateways: 150, ..crowded([1, 0], 0) });
     assert_eq!((figures.work(..).sent_elsewhere, copies(&figures)), (0, 0));
 }
 

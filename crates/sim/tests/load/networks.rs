@@ -37,7 +37,8 @@ pub fn small(validators: usize, gateways: usize, scale: u32, payments_per_s: u32
             Gateway { weight: 1, cores: f64::INFINITY, payers_cores: 1.0, machine: STEADY };
             gateways
         ],
-        costs: Costs { payment: PAYMENT, known_payment: PAYMENT, bundle: ms(0), vote, job: ms(2) },
+        listed_gateways: gateways,
+        costs: Costs { payment: PAYMENT, known_payment: PAYMENT, vote, job: ms(2), ..Costs::default() },
         longest_sync: ms(0),
         is_even: true,
         seal_interval: ms(5),

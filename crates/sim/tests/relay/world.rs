@@ -41,7 +41,8 @@ impl World {
         let load = Load {
             validators: (0..validators).map(validator).collect(),
             machines: vec![STEADY],
-            gateways: vec![gateway; gateways],
+            gateways: vec![gateway],
+            listed_gateways: gateways,
             costs: Costs { payment: ms(1), known_payment: ms(1), job, ..Costs::default() },
             longest_sync: ms(0),
             seal_interval: ms(0),
