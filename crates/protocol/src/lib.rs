@@ -29,6 +29,7 @@ mod known;
 pub mod merkle;
 mod network;
 mod packed;
+mod payback;
 mod payment;
 mod range;
 mod receipt;
@@ -55,6 +56,7 @@ pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHas
 pub use known::KnownValid;
 pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
 pub use packed::{PackedReceipt, PackedVote};
+pub use payback::PayBack;
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
