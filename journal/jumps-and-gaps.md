@@ -1,5 +1,7 @@
 # Jumps and gaps
 
+Superseded by [A reader misses nothing](reader-misses-nothing.md): a reader no longer jumps.
+
 **Problem.** In a starved run of 150 validators, 29 were frozen for 30 s and kept their logs for only 10 s. One of two readers showed no gap
 for one of them, though its log declared one. That reader reported nothing of the log after second 8, yet ended with a head at second 85.
 

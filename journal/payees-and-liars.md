@@ -1,5 +1,7 @@
 # Why liars slowed payees and not payers
 
+Superseded by [A reader misses nothing](reader-misses-nothing.md): there is no early re-send, and narrowing has no budget of its own.
+
 With 150 validators at 120,000 a second and 29 liars, payers' p99 was 191 ms. Payees' was 1.3 s at one reader and 10.9 s at the other.
 
 ## What the record says

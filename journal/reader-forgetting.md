@@ -1,5 +1,7 @@
 # What a reader forgets
 
+Superseded by [A reader misses nothing](reader-misses-nothing.md): a horizon now only widens ranges.
+
 ## The problem
 
 A payment with its votes, and what it takes to prove them, is about 690 bytes: 82 MB a second at peak. A reader must

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from ..protocol.bounds import Timing
 from ..protocol.proof import Death, Endorsement
-from .history import History
+from .history import History, stated
 from .registry import STUCK, check
 
 
@@ -43,11 +43,13 @@ def a_reader_only_narrows(h: History):
         last: dict[str, Timing] = {}
         for event in events:
             before = last.get(event.get("id"))
-            if event["event"] == "confirmed" and not event.get("historical"):
+            if event["event"] == "pending" and event.get("historical"):
+                last.pop(event["id"], None)  # It has forgotten the payment, and says so.
+            elif event["event"] == "confirmed":
                 last[event["id"]] = timing = Timing.of(event)
                 if before and (timing.min < before.min or timing.max > before.max):
                     yield f"{name} widened {event['id']} from {before} to {timing}"
-            elif before and event["event"] != "confirmed" and not event.get("historical"):
+            elif before:
                 yield f"{name} said {event['event']} of {event['id']} after confirming it"
 
 
@@ -73,8 +75,8 @@ def everyone_ends_with_every_confirmed_payment(h: History):
     for id in () if h.liars else expected.keys() - h.ledger.confirmed.keys():
         yield f"{id} has a receipt, and no quorum in the logs"
     for name, events in h.readers.items():
-        held, horizon = {event["id"] for event in events if event["event"] == "confirmed"}, h.horizon(name)
-        yield from (f"{name} lacks {id}" for id, p in expected.items() if p.issued_at > horizon and id not in held)
+        held, start = {event["id"] for event in events if event["event"] == "confirmed"}, h.start(name)
+        yield from (f"{name} lacks {id}" for id in expected.keys() - held if h.answers_for(start, id))
     for lookup in h.events["lookup"]:
         payment = lookup["payment"]
         if lookup.get("last") and expected.get(payment.id) == payment and lookup["body"].get("state") != "confirmed":
@@ -113,7 +115,7 @@ def no_two_observers_order_payments_differently(h: History):
 def nothing_appears_below_past_perfect(h: History):
     """Whoever dates a payment below a reader's past-perfect time, that reader must have listed it already."""
     for name, events in h.readers.items():
-        past_perfect, horizon, when_seen = 0, h.horizon(name), {}
+        past_perfect, start, horizon, when_seen = 0, h.start(name), stated(events, "horizon"), {}
         for event in events:
             if event["event"] == "past_perfect":
                 if event["timestamp"] < past_perfect:
@@ -121,11 +123,13 @@ def nothing_appears_below_past_perfect(h: History):
                 past_perfect = event["timestamp"]
             elif "id" in event:
                 seen = when_seen.setdefault(event["id"], past_perfect)
-                if event.get("min", seen) < seen and not event.get("historical"):
+                payment = h.ledger.payments.get(event["id"])
+                is_old = event.get("historical") and (payment is None or payment.issued_at <= horizon)
+                if event.get("min", seen) < seen and not is_old:
                     yield f"{name} first saw {event['id']} after {seen}, and gives it the minimum {event['min']}"
-        for id, payment in h.confirmed.items():
+        for id in h.confirmed:
             earliest = min((timing.timestamp for _, timing in h.timings.get(id, [])), default=math.inf)
-            if payment.issued_at > horizon and earliest < when_seen.get(id, past_perfect):
+            if h.answers_for(start, id) and earliest < when_seen.get(id, past_perfect):
                 yield f"{name} reported {when_seen.get(id, past_perfect)} without listing {id}, dated {earliest}"
 
 

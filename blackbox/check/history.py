@@ -147,5 +147,14 @@ class History:
         """Whether every reader can confirm this confirmed payment without being handed its receipt."""
         return self.quorum.n - len(self.unreliable | self.ledger.against[id]) >= self.quorum.alpha
 
-    def horizon(self, reader: str) -> int:
-        return max((e["timestamp"] for e in self.readers[reader] if e["event"] == "horizon"), default=0)
+    def start(self, reader: str) -> int:
+        return stated(self.readers[reader], "start")
+
+    def answers_for(self, start: int, id: str) -> bool:
+        """Whether a reader with this start must list the payment: no honest validator had stamped it by then."""
+        return all(at > start for v, at in self.ledger.votes.get(id, {}).items() if v not in self.unreliable)
+
+
+def stated(events: list[dict], what: str) -> int:
+    """The last start or horizon that a reader has stated."""
+    return max((event["timestamp"] for event in events if event["event"] == what), default=0)

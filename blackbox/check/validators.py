@@ -124,7 +124,7 @@ def every_scheduled_crash_was_seen(h: History):
 
 @check("P6")
 def every_absence_is_declared_and_shown(h: History):
-    shown = {name: events for name, events in h.readers.items() if not h.horizon(name)}
+    shown = {name: events for name, events in h.readers.items() if not h.start(name)}
     shown |= {c["arguments"][0]: line["gaps"] for c in h.commands("audit") for line in c["lines"]}
     for validator, start, end in absences(h):
         if not covered([seal.gap for seal, _ in h.export.logs[validator] if seal.gap], start, end):

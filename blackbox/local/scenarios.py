@@ -160,7 +160,7 @@ def start_one_forgetful(rig: Rig) -> None:
 
 
 def one_forgets(rig: Rig) -> None:
-    """The others keep their logs, so a reader that comes later keeps its horizon, and has to skip in this one."""
+    """The others keep their logs, so a reader that comes later keeps its start, and reads this one from an archive."""
     time.sleep(1)
     faults.pause(rig, rig.named("validator", 1), 2.5)
     faults.kill(rig, rig.named("validator", 2), 1)

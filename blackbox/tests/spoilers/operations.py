@@ -74,18 +74,19 @@ def a_short_receipt_confirms(h):
     bring_back(h)[1]["state"] = "confirmed"
 
 
-@caught_by("a_late_reader_shows_the_gaps_above_its_horizon")
-def a_late_reader_says_skipped_of_a_log_that_is_whole(h):
+@caught_by("a_late_reader_shows_the_gaps_after_its_start")
+def a_late_reader_skips_the_gaps(h):
     for event in h.events["historian"][0]["events"]:
         event["event"] = event["event"].replace("gap", "skipped")
 
 
-@caught_by("a_reader_says_what_it_skipped")
-def a_reader_skips_in_silence(h):
+@caught_by("a_late_reader_starts_where_it_was_asked_to")
+def a_reader_starts_late_for_one_pruned_log(h):
     h.events["pruned"].append({"validator": 1, "first": len(h.export.logs[1]) - 1})
+    h.events["historian"][0]["events"].append({"event": "start", "timestamp": h.events["historian"][0]["horizon"]})
 
 
-@caught_by("a_reader_says_what_it_skipped")
+@caught_by("a_late_reader_starts_where_it_was_asked_to")
 def a_reader_raises_its_horizon_for_nothing(h):
     h.events["historian"][0]["events"].append({"event": "horizon", "timestamp": 2**60})
 

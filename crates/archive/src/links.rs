@@ -1,4 +1,4 @@
-//! Serving heads, records and bodies on links. A client that does not read holds up only its own answers.
+//! Serving heads, records, bodies and receipts on links. A client that does not read holds up only its own answers.
 
 use std::time::Duration;
 
@@ -10,12 +10,14 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::desk::{Desk, Lane};
+use crate::query::missed::Receipts;
 
-/// The longest request is a list of roots.
+/// The longest request is a list of roots, or of as many ids.
 pub(crate) const MAX_REQUEST_BYTES: usize = 16 + MAX_BODY_REQUESTS * size_of::<BundleRoot>();
 /// One that never reads holds a read of bodies, so this many can hold about a gigabyte.
 pub(crate) const MAX_STRANGERS: usize = 512;
 const BODIES_PER_READ: usize = 8;
+const IDS_PER_READ: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +67,19 @@ async fn answer(request: ToArchive, desk: &Desk, answers: &mut Sender) -> Result
         ToArchive::Records(validator, from) => FromArchive::Records(
             desk.read(Lane::Bulk, move |held| held.records(validator, from, usize::MAX)).await?,
         ),
+        ToArchive::RecordsSince(validator, time) => FromArchive::Records(
+            desk.read(Lane::Bulk, move |held| {
+                held.records(validator, held.sequence_before(validator, time)?, usize::MAX)
+            })
+            .await?,
+        ),
+        ToArchive::Receipts(ids) => {
+            let mut receipts = Receipts::default();
+            for ids in ids.chunks(IDS_PER_READ) {
+                desk.read(Lane::Bulk, |held| receipts.add(held, ids)).await?;
+            }
+            receipts.into_answer()
+        }
         ToArchive::Bodies(roots) => return send_bodies(&roots, desk, answers).await,
     };
     Ok(answers.send(&answer).await?)

@@ -71,14 +71,24 @@ impl Sample {
 
     /// The same network, with so many gateways listed.
     pub fn with_gateways(self, count: u64) -> Self {
-        let gateway = |index| ServiceInfo {
-            name: format!("gateway-{index}"),
-            link_key: key(self.seed, "gateway-link", index).public(),
-            address: format!("gateway-{index}.invalid:7000"),
-            http: format!("http://gateway-{index}.invalid"),
-        };
-        let file = NetworkFile { gateways: (0..count).map(gateway).collect(), ..self.network.file().clone() };
+        let file = NetworkFile { gateways: self.services("gateway", count), ..self.network.file().clone() };
         Self { network: Network::new(file).expect("gateways do not make a network invalid"), ..self }
+    }
+
+    /// The same network, with so many archives listed.
+    pub fn with_archives(self, count: u64) -> Self {
+        let file = NetworkFile { archives: self.services("archive", count), ..self.network.file().clone() };
+        Self { network: Network::new(file).expect("archives do not make a network invalid"), ..self }
+    }
+
+    fn services(&self, role: &str, count: u64) -> Vec<ServiceInfo> {
+        let service = |index| ServiceInfo {
+            name: format!("{role}-{index}"),
+            link_key: key(self.seed, &format!("{role}-link"), index).public(),
+            address: format!("{role}-{index}.invalid:7000"),
+            http: format!("http://{role}-{index}.invalid"),
+        };
+        (0..count).map(service).collect()
     }
 
     /// The secret key of a numbered wallet.

@@ -2,25 +2,38 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::wire::ToValidator;
-use tallyline_protocol::{Network, Timestamp};
+use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, Timestamp};
 
-use crate::{Followed, Follower, Options, View};
+use crate::follow::{Followed, Follower};
+use crate::options::Options;
+use crate::view::View;
 
 /// A follower that feeds a view, with no I/O. Give the links' input to [`Self::follower`], call
-/// [`Self::handle_timeout`], then drain [`Follower::poll_transmit`] and [`View::poll_event`].
+/// [`Self::handle_timeout`], then drain [`Follower::poll_transmit`], [`Follower::poll_archive_transmit`] and
+/// [`View::poll_event`].
 #[derive(Debug)]
 pub struct Core {
     /// The side that faces the validators.
     pub follower: Follower,
     /// The side that faces the user.
     pub view: View,
+    /// The time of the last turn.
+    now: Timestamp,
 }
 
 impl Core {
     /// A reader that has seen nothing yet.
     pub fn new(network: Arc<Network>, options: &Options, now: Timestamp) -> Self {
-        Self { follower: Follower::new(network.clone(), options, now), view: View::new(network, options) }
+        Self {
+            follower: Follower::new(network.clone(), options, now),
+            view: View::new(network, options),
+            now,
+        }
+    }
+
+    /// Counts a receipt's votes, if it holds. They move no head. Events follow at the next turn.
+    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Result<Confirmation, ProofError> {
+        self.view.handle_receipt(receipt, self.now)
     }
 
     /// Does all the work that is due. Call it after each batch of input, and every [`Follower::TICK`].
@@ -36,6 +49,7 @@ impl Core {
 
     /// The second and longer half of a turn.
     pub(crate) fn feed_view(&mut self, now: Timestamp, mut keep: impl FnMut(&Followed)) {
+        self.now = now;
         while let Some(followed) = self.follower.poll_followed() {
             keep(&followed);
             self.view.handle_followed(followed, now);
@@ -46,13 +60,12 @@ impl Core {
         while let Some(root) = self.view.poll_released() {
             self.follower.release(&root);
         }
+        self.follower.set_waits_for_quorum(self.view.is_crowded());
         while let Some((bundle, validators)) = self.view.poll_resend() {
-            for validator in validators {
-                // The vote may well be in the part of its log that is still to be read.
-                if !self.follower.progress(validator).behind {
-                    self.follower.send(validator, ToValidator::Submit(bundle.root(), bundle.body().clone()));
-                }
-            }
+            validators.iter().for_each(|validator| self.follower.submit(validator, &bundle));
+        }
+        if let Some(ids) = self.view.poll_inquiry(now) {
+            self.follower.ask_for_receipts(ids);
         }
     }
 }

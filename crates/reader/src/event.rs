@@ -1,21 +1,28 @@
 //! What a reader reports.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, Evidence, Gap, Payment, PaymentId, Sway, Timestamp, ValidatorIndex};
-
-use crate::Death;
+use tallyline_protocol::{
+    Bundle, DeathProof, Evidence, Gap, Payment, PaymentId, Sway, Timestamp, ValidatorIndex,
+};
 
 /// One change in a reader's view. The order of events is part of their meaning.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A valid payment above the horizon has its first vote. It comes before any [`Event::PastPerfect`]
-    /// above the payment's minimum, and before the payment's other events except [`Event::Dead`].
-    Pending(Seen),
-    /// A payment has a quorum. It comes once, unless the payment is forgotten and then proved again, which
-    /// is always historical: whatever credits payments must deduplicate from permanent state.
+    /// The reader began in mid-log, and its promises are about the payments first stamped after this time. It may come
+    /// again with a later time while the logs are being opened, but never one after the reader was started.
+    Start(Timestamp),
+    /// A valid payment has a vote. This comes before any [`Event::PastPerfect`] above a timestamp that the payment can
+    /// get, however old it is, and before the payment's other events except [`Event::Dead`].
+    Pending {
+        /// The payment.
+        seen: Seen,
+        /// See [`Timing::historical`].
+        historical: bool,
+    },
+    /// A payment has a quorum. It comes again only if the payment is forgotten, and listed again as historical: whatever
+    /// credits payments must deduplicate from permanent state.
     Confirmed(Seen, Timing),
     /// A confirmed payment's range has narrowed. A busy reader reports this late or never: the wider range stays true.
     Narrowed(Seen, Timing),
@@ -23,22 +30,23 @@ pub enum Event {
     /// proof: if some of them lied, it may still be confirmed.
     Contested(Seen),
     /// A payment can never be confirmed.
-    Dead(Seen, Box<Death>),
-    /// A payment was forgotten with its votes while still undecided. Ask an archive what became of it.
-    Abandoned(Seen),
-    /// No payment above the horizon that is not yet reported will ever have a timestamp below this.
+    Dead(Seen, Death),
+    /// No payment that is not yet listed will ever have a timestamp below this.
     PastPerfect(Timestamp),
-    /// From now on, a newly seen payment issued at or before this time is historical. It starts at zero.
+    /// From now on, a newly seen payment issued at or before this time is historical.
     Horizon(Timestamp),
-    /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late. One from
-    /// a skipped stretch comes later still, and out of order.
+    /// A validator declared that it was away. Adjacent gaps are joined, so this may come one seal late.
     Gap(ValidatorIndex, Gap),
-    /// The reader has jumped over the part of a log between these times, because it was pruned or its bodies could
-    /// not be had. The validator may have voted there, or declared gaps. Those are reported if an archive has the seals.
-    Skipped(ValidatorIndex, Range<Timestamp>),
     /// Verified evidence. Each kind is reported once for each validator.
     Evidence(Box<Evidence>),
 }
+
+/// All that it takes to prove a payment dead.
+///
+/// The proof has a Merkle path for every vote, which is the work of a thousand confirmations. Cheats can cause deaths
+/// at will, so it is made only when asked for, and on the asker's thread.
+#[derive(Clone)]
+pub struct Death(pub(crate) Arc<dyn Fn() -> DeathProof + Send + Sync>);
 
 /// A valid payment, in one of the bundles that carried it. Cloning it is cheap.
 #[derive(Clone)]
@@ -54,9 +62,22 @@ pub struct Timing {
     pub timestamp: Timestamp,
     /// Where every honest reader's timestamp lies.
     pub sway: Sway,
-    /// Whether the reader may have missed votes. If so, the range is what a receipt alone would give, and
-    /// past-perfect times say nothing about the payment.
+    /// Whether the reader may have missed or forgotten votes. If so, the range is what a receipt alone would give, and
+    /// the payment may have been reported before.
     pub historical: bool,
+}
+
+impl Death {
+    /// The payment, and one vote for a rival from each validator that is known to have cast one.
+    pub fn proof(&self) -> DeathProof {
+        self.0()
+    }
+}
+
+impl fmt::Debug for Death {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Death")
+    }
 }
 
 impl Seen {
@@ -81,10 +102,10 @@ impl Event {
     /// The payment that the event is about, if it is about one.
     pub fn seen(&self) -> Option<&Seen> {
         match self {
-            Self::Pending(seen) | Self::Contested(seen) | Self::Abandoned(seen) => Some(seen),
+            Self::Pending { seen, .. } | Self::Contested(seen) => Some(seen),
             Self::Confirmed(seen, _) | Self::Narrowed(seen, _) | Self::Dead(seen, _) => Some(seen),
             Self::PastPerfect(_) | Self::Horizon(_) | Self::Evidence(_) => None,
-            Self::Gap(..) | Self::Skipped(..) => None,
+            Self::Start(_) | Self::Gap(..) => None,
         }
     }
 }

@@ -34,13 +34,13 @@ mod refill;
 mod shell;
 mod view;
 
-pub use event::{Event, Seen, Timing};
+pub use event::{Death, Event, Seen, Timing};
 pub use follow::{Followed, Follower, Progress};
 pub use haste::Haste;
 pub use line::Line;
 pub use options::{Begin, Options};
 pub use refill::{Refill, Refills};
 pub use shell::{ArchiveSeals, Links, Reader};
-pub use view::{Death, Recollection, State, Status, View};
+pub use view::{Status, View};
 
 pub use self::core::Core;

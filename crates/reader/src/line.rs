@@ -3,15 +3,20 @@
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, Timestamp, ValidatorIndex};
 
-use crate::Event;
+use crate::event::Event;
 
 /// The stable, serialisable form of an [`Event`]. A narrowed range is another `confirmed` line.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant is documented on `Event`")]
 pub enum Line {
+    Start {
+        timestamp: Timestamp,
+    },
     Pending {
         id: PaymentId,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        historical: bool,
     },
     Confirmed {
         id: PaymentId,
@@ -27,9 +32,6 @@ pub enum Line {
     Dead {
         id: PaymentId,
     },
-    Abandoned {
-        id: PaymentId,
-    },
     PastPerfect {
         timestamp: Timestamp,
     },
@@ -37,11 +39,6 @@ pub enum Line {
         timestamp: Timestamp,
     },
     Gap {
-        validator: ValidatorIndex,
-        from: Timestamp,
-        to: Timestamp,
-    },
-    Skipped {
         validator: ValidatorIndex,
         from: Timestamp,
         to: Timestamp,
@@ -56,7 +53,8 @@ pub enum Line {
 impl From<&Event> for Line {
     fn from(event: &Event) -> Self {
         match *event {
-            Event::Pending(ref seen) => Self::Pending { id: seen.id() },
+            Event::Start(timestamp) => Self::Start { timestamp },
+            Event::Pending { ref seen, historical } => Self::Pending { id: seen.id(), historical },
             Event::Confirmed(ref seen, timing) | Event::Narrowed(ref seen, timing) => Self::Confirmed {
                 id: seen.id(),
                 timestamp: timing.timestamp,
@@ -66,13 +64,9 @@ impl From<&Event> for Line {
             },
             Event::Contested(ref seen) => Self::Contested { id: seen.id() },
             Event::Dead(ref seen, _) => Self::Dead { id: seen.id() },
-            Event::Abandoned(ref seen) => Self::Abandoned { id: seen.id() },
             Event::PastPerfect(timestamp) => Self::PastPerfect { timestamp },
             Event::Horizon(timestamp) => Self::Horizon { timestamp },
             Event::Gap(validator, gap) => Self::Gap { validator, from: gap.from, to: gap.to },
-            Event::Skipped(validator, ref times) => {
-                Self::Skipped { validator, from: times.start, to: times.end }
-            }
             Event::Evidence(ref evidence) => {
                 Self::Evidence { validator: evidence.accused(), kind: evidence.kind().to_owned() }
             }

@@ -7,14 +7,14 @@ use tallyline_protocol::{Seal, SecretKey, Timestamp};
 /// Where in the logs a reader starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Begin {
-    /// At the oldest seals that validators retain. If they have pruned nothing, the horizon is zero.
+    /// At the oldest seals that most validators retain. If they have pruned nothing, there is no horizon.
     #[default]
     Oldest,
-    /// Early enough to have this horizon, which means reading from 30 s before it.
+    /// Early enough to have this horizon, which means reading from 30 s before it, if most validators retain that much.
     Horizon(Timestamp),
-    /// At the newest seals. There is nothing to catch up on, but the first 30 s are historical.
+    /// Now. There is nothing to catch up on, but the first 30 s are historical.
     Newest,
-    /// After these seals, one for each validator. `None`, or a missing entry, is that log's oldest seal.
+    /// After these seals, one for each validator. `None`, or a missing entry, is the beginning of that log.
     After(Vec<Option<Seal>>),
 }
 
@@ -25,26 +25,20 @@ pub struct Options {
     pub begin: Begin,
     /// The link key to show to validators, who serve known archives before strangers.
     pub identity: Option<SecretKey>,
-    /// Whether to jump over a part of a log that is pruned or whose bodies cannot be had. The view then
-    /// stops using that validator's head until the horizon has passed the hole. An archive must not jump.
+    /// Whether to jump over a part of a log that is pruned or whose bodies cannot be had, and lose its votes. This is for
+    /// the operator of an archive whose history is gone everywhere. A [`crate::View`] makes no more use of such a log's head.
     pub skip_holes: bool,
     /// The bytes a second fetched from each validator for bundles that no more than β validators stamped.
     /// Those that a quorum cannot do without share 32 times as much.
     pub lone_bytes_per_s: u64,
-    /// How long a confirmed or dead payment is remembered, memory permitting.
+    /// How long a confirmed or dead payment is remembered, memory permitting. Its id is kept twice as long.
     pub retention: Duration,
-    /// How long any other payment is remembered, memory permitting.
+    /// How long any other payment's votes are remembered, memory permitting.
     pub pending_retention: Duration,
     /// Roughly the most memory that remembered payments and votes may take.
     pub memory_bytes: usize,
-    /// How long a bundle may wait for β + 1 stamps before the reader checks its signatures itself.
-    pub check_after: Duration,
-    /// How long new votes gather before narrower ranges, deaths and conflicting votes are looked for.
-    pub review_after: Duration,
-    /// How long a payment stays pending after its review before it is first re-sent.
-    pub resend_after: Duration,
-    /// The most payments re-sent in a second. Zero turns re-sending off.
-    pub resend_per_s: u64,
+    /// Whether to send stuck payments to the validators again.
+    pub resend: bool,
 }
 
 impl Default for Options {
@@ -52,15 +46,12 @@ impl Default for Options {
         Self {
             begin: Begin::Oldest,
             identity: None,
-            skip_holes: true,
+            skip_holes: false,
             lone_bytes_per_s: 256 << 10,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
-            memory_bytes: 672 << 20,
-            check_after: Duration::from_millis(100),
-            review_after: Duration::from_millis(250),
-            resend_after: Duration::from_secs(1),
-            resend_per_s: 2000,
+            memory_bytes: 900 << 20,
+            resend: true,
         }
     }
 }

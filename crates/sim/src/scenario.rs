@@ -64,7 +64,7 @@ impl Scenario {
     pub fn new(seed: u64, validators: Option<u16>) -> Self {
         let mut dice = Dice::new(seed);
         let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
-        let sample = Sample::new(seed, validators.unwrap_or(usual).into());
+        let sample = Sample::new(seed, validators.unwrap_or(usual).into()).with_archives(1);
         let setting = Setting::new(&mut dice, &sample.network, seed % 16 == 15);
         Self {
             payments: traffic::plan(&mut dice, &sample, &setting),

@@ -5,6 +5,7 @@ mod history;
 mod inquiry;
 mod judgement;
 mod log;
+pub(crate) mod missed;
 mod proof;
 
 pub(crate) use inquiry::Inquiry;

@@ -41,9 +41,12 @@ impl Inquiry<'_> {
 
     /// The receipt of a confirmed payment, with the shortest votes that make a quorum.
     pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
-        let receipt =
-            Receipt(self.endorsement(dossier.payment, dossier.counted(self.quorum), self.quorum.size())?);
-        Ok(Base64(ProofFile::Receipt(receipt).encode(&self.holdings.network)))
+        Ok(Base64(ProofFile::Receipt(self.plain_receipt(dossier)?).encode(&self.holdings.network)))
+    }
+
+    /// The same, before it is made a file.
+    pub fn plain_receipt(&mut self, dossier: &Dossier) -> Result<Receipt> {
+        Ok(Receipt(self.endorsement(dossier.payment, dossier.counted(self.quorum), self.quorum.size())?))
     }
 
     /// The same in about half the bytes, unless it needs a vote that came in a receipt and has no record here.

@@ -20,7 +20,8 @@ pub const THREADS: usize = 2;
   tallyline follow --network net/network.toml --from now --payee tl1qqqj2q7x…
   tallyline follow --network net/network.toml --from now --summary --evidence evidence/
 
-Runs until Ctrl-C. A payment issued at or before the stated horizon is marked historical: it is final
+Runs until Ctrl-C. It lists every payment that is first stamped after the stated start, and gets from an
+archive whatever the validators no longer have. A payment issued at or before the stated horizon is marked historical: it is final
 all the same, but its range is what a receipt alone gives, and it may have been reported before.")]
 pub struct Args {
     /// The network file
@@ -43,7 +44,7 @@ pub struct Args {
     #[arg(long)]
     no_resend: bool,
     /// About the most memory to spend on remembering payments, which decides how far back the horizon is
-    #[arg(long, default_value_t = 672, value_parser = clap::value_parser!(u32).range(16..))]
+    #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(16..))]
     memory_mib: u32,
     /// Print JSON lines
     #[arg(long)]
@@ -89,12 +90,11 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
-    let defaults = Options::default();
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
-        resend_per_s: if args.no_resend { 0 } else { defaults.resend_per_s },
-        ..defaults
+        resend: !args.no_resend,
+        ..Options::default()
     };
     let mut reader = Reader::start(network.clone(), options);
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
@@ -133,20 +133,17 @@ impl Args {
             return print_json(&Line::from(event), out);
         }
         match event {
-            Event::Pending(seen) => writeln!(out, "pending    {}", describe(seen)),
+            Event::Start(timestamp) => writeln!(out, "start      {timestamp}"),
+            Event::Pending { seen, .. } => writeln!(out, "pending    {}", describe(seen)),
             Event::Confirmed(seen, timing) => {
                 writeln!(out, "confirmed  {}  {}", describe(seen), when(timing))
             }
             Event::Narrowed(seen, timing) => writeln!(out, "narrowed   {}  {}", seen.id(), when(timing)),
             Event::Contested(seen) => writeln!(out, "contested  {}", describe(seen)),
             Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(seen)),
-            Event::Abandoned(seen) => writeln!(out, "abandoned  {}  ask an archive", describe(seen)),
             Event::Horizon(timestamp) => writeln!(out, "horizon    {timestamp}"),
             Event::Gap(validator, gap) => {
                 writeln!(out, "gap        validator {validator} was away from {} to {}", gap.from, gap.to)
-            }
-            Event::Skipped(validator, times) => {
-                writeln!(out, "skipped    validator {validator}'s log from {} to {}", times.start, times.end)
             }
             Event::Evidence(evidence) => {
                 writeln!(out, "EVIDENCE   validator {}: {}", evidence.accused(), evidence.kind())
@@ -172,7 +169,7 @@ fn when(timing: &Timing) -> String {
 impl Summary {
     fn count(&mut self, event: &Event) {
         match event {
-            Event::Pending(_) => self.pending += 1,
+            Event::Pending { .. } => self.pending += 1,
             Event::Confirmed(..) => self.confirmed += 1,
             Event::Dead(..) => self.dead += 1,
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,

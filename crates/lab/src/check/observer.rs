@@ -44,6 +44,8 @@ pub struct Knew {
     /// For a reader, the past-perfect time it had reported before it first listed the payment.
     /// For the fleet, when it first held a receipt.
     pub first_seen: u64,
+    /// If a reader's first word of it was marked historical, the horizon that it had stated by then.
+    pub historical_below: Option<u64>,
 }
 
 pub struct Observer {
@@ -52,8 +54,12 @@ pub struct Observer {
     pub sent: Vec<(Id, Claim)>,
     pub payments: HashMap<Id, Knew>,
     pub past_perfect: u64,
-    /// Each horizon, ascending, and the past-perfect time that had been reported before it.
-    pub horizons: Vec<(u64, u64)>,
+    /// A reader answers for the payments that are first stamped after this.
+    pub start: u64,
+    /// The horizon that it has stated, if any.
+    horizon: Option<u64>,
+    /// For each payment that it has listed again, what it has said since.
+    relisted: HashMap<Id, Option<Timing>>,
     pub gaps: BTreeMap<u16, BTreeSet<(u64, u64)>>,
     pub heads: BTreeMap<u16, u64>,
     pub accused: BTreeSet<u16>,
@@ -99,7 +105,9 @@ impl Observer {
             sent: Vec::new(),
             payments: HashMap::default(),
             past_perfect: 0,
-            horizons: Vec::new(),
+            start: 0,
+            horizon: None,
+            relisted: HashMap::default(),
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
             accused: BTreeSet::new(),
@@ -132,15 +140,12 @@ impl Observer {
         match &*line.event {
             "sent" => self.sent.push((id()?, claim(line)?)),
             "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line.at_us.unwrap_or(u64::MAX)),
-            "pending" => self.handle_pending(id()?),
-            // A reader that has forgotten a payment may prove it again, knowing less than it did.
-            "confirmed" if line.historical && !self.horizons.is_empty() => {
-                _ = self.note(id()?, Timing::of(line)?)
-            }
+            "pending" => self.handle_pending(id()?, line.historical),
             "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
             "dead" => self.knew(id()?).dead = true,
             "past_perfect" => self.handle_past_perfect(timestamp()?),
-            "horizon" => self.handle_horizon(timestamp()?),
+            "horizon" => self.horizon = self.horizon.max(Some(timestamp()?)),
+            "start" => self.start = self.start.max(timestamp()?),
             "gap" => self.handle_gap(validator()?, field(line.from, "from")?, field(line.to, "to")?),
             "evidence" => drop(self.accused.insert(validator()?)),
             "head" => drop(self.heads.insert(validator()?, timestamp()?)),
@@ -157,7 +162,12 @@ impl Observer {
 
     fn knew(&mut self, id: Id) -> &mut Knew {
         let first_seen = if self.role == Role::Reader { self.past_perfect } else { u64::MAX };
-        self.payments.entry(id).or_insert(Knew { timing: None, dead: false, first_seen })
+        self.payments.entry(id).or_insert(Knew {
+            timing: None,
+            dead: false,
+            first_seen,
+            historical_below: None,
+        })
     }
 
     /// Two receipts may hold different votes, so the second need not be narrower. It must still agree.
@@ -166,8 +176,15 @@ impl Observer {
         self.note(id, timing);
     }
 
-    fn handle_pending(&mut self, id: Id) {
-        if self.knew(id).timing.is_some() {
+    /// A reader that has forgotten a payment may list it again, knowing less than it did, if it says so.
+    fn handle_pending(&mut self, id: Id, historical: bool) {
+        let (is_new, horizon) = (!self.payments.contains_key(&id), self.horizon);
+        let knew = self.knew(id);
+        if historical && is_new {
+            knew.historical_below = Some(horizon.unwrap_or(0));
+        } else if historical {
+            self.relisted.insert(id, None);
+        } else if knew.timing.is_some() {
             let name = &self.name;
             self.findings.add(Promise::P1, format_args!("{name} confirmed {id}, then called it pending"));
         }
@@ -175,6 +192,7 @@ impl Observer {
 
     fn handle_confirmed(&mut self, id: Id, timing: Timing) {
         let known = self.note(id, timing);
+        let known = self.relisted.get_mut(&id).map_or(known, |since| since.replace(timing));
         if let Some(known) = known.filter(|known| timing.min < known.min || timing.max > known.max) {
             let name = &self.name;
             self.findings.add(Promise::P1, format_args!("{name} widened {id} from {known} to {timing}"));
@@ -201,13 +219,6 @@ impl Observer {
         self.past_perfect = before.max(timestamp);
     }
 
-    fn handle_horizon(&mut self, timestamp: u64) {
-        if timestamp > self.horizons.last().map_or(0, |last| last.0) {
-            self.horizons.push((timestamp, self.past_perfect));
-        }
-    }
-
-    /// A `skipped` line is no gap, and excuses none: a reader recalls those from an archive, perhaps out of order.
     fn handle_gap(&mut self, validator: u16, from: u64, to: u64) {
         self.gaps.entry(validator).or_default().insert((from, to));
     }

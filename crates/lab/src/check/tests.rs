@@ -117,12 +117,31 @@ fn p3_a_payment_below_a_past_perfect_time() {
 }
 
 #[test]
-fn p3_a_horizon_excuses_only_what_is_reported_after_it() {
-    let (horizon, closed) =
-        (r#"{"event":"horizon","timestamp":1000000}"#, r#"{"event":"past_perfect","timestamp":2000000}"#);
-    assert_eq!(broken("", &[horizon, closed].join("\n")), []);
-    assert_eq!(broken("", &[closed, horizon].join("\n")), [P3]);
-    assert_eq!(broken("", &[&horizon.replace("1000000", "999999"), closed].join("\n")), [P3]);
+fn p3_a_horizon_excuses_nothing_and_a_start_only_what_was_due_before_it() {
+    let closed = r#"{"event":"past_perfect","timestamp":2000000}"#;
+    let (horizon, start) =
+        (r#"{"event":"horizon","timestamp":1000000}"#, r#"{"event":"start","timestamp":1000000}"#);
+    assert_eq!(broken("", &[horizon, closed].join("\n")), [P3]);
+    assert_eq!(broken("", &[start, closed].join("\n")), []);
+    assert_eq!(broken("", &[&start.replace("1000000", "999999"), closed].join("\n")), [P3]);
+}
+
+#[test]
+fn p3_a_historical_payment_has_a_wider_range_but_no_timestamp_below_a_past_perfect_time() {
+    let horizon = r#"{"event":"horizon","timestamp":1000000}"#;
+    let listed = r#"{"event":"pending","id":"ff","historical":true}"#;
+    assert_eq!(after(&[horizon, listed, &confirmed("ff", 1_000_600, 1_000_499, 1_000_700)]), []);
+    assert_eq!(after(&[horizon, listed, &confirmed("ff", 1_000_499, 1_000_400, 1_000_700)]), [P3]);
+}
+
+#[test]
+fn p1_a_range_widens_only_after_the_payment_is_listed_again_as_historical() {
+    let (narrow, wide) =
+        (confirmed("ff", 1_000_600, 1_000_550, 1_000_700), confirmed("ff", 1_000_600, 1_000_500, 1_000_700));
+    let again = r#"{"event":"pending","id":"ff","historical":true}"#;
+    assert_eq!(after(&[&narrow, again, &wide]), []);
+    assert_eq!(after(&[&narrow, &wide.replace('}', r#","historical":true}"#)]), [P1]);
+    assert_eq!(after(&[&narrow, again, &narrow, &wide]), [P1]);
 }
 
 #[test]
@@ -179,7 +198,7 @@ fn the_writer_writes_the_published_format() {
     let folder = tempfile::tempdir().unwrap();
     let (id, timestamp, validator) = (PaymentId([0xab; 32]), Timestamp(7), ValidatorIndex(3));
     let events = [
-        Event::Read(tallyline_reader::Line::Pending { id }),
+        Event::Read(tallyline_reader::Line::Pending { id, historical: false }),
         Event::Sent {
             id,
             payer: 1,

@@ -73,15 +73,17 @@ impl Judge {
     fn past_perfection(&mut self, id: &Id, claim: Option<&Claim>, timing: Timing, (reader, knew): View) {
         let own = knew.and_then(|knew| knew.timing);
         let closed = knew.map_or(reader.past_perfect, |knew| knew.first_seen);
-        // What a reader reported after its horizon had passed the payment promised nothing about it.
-        let due_us = claim.map_or(0, |claim| claim.due_us);
-        let passing = reader.horizons.get(reader.horizons.partition_point(|horizon| horizon.0 < due_us));
-        let (closed, lowest) = match passing.filter(|horizon| horizon.1 <= closed) {
-            Some(&(_, closed)) => (closed, timing.earliest),
-            None => (closed, own.map_or(timing.earliest, |own| own.min.min(timing.earliest))),
-        };
-        let began_later = passing.is_some_and(|horizon| horizon.1 == 0);
-        if own.is_none() && !began_later {
+        let due_us = claim.map(|claim| claim.due_us);
+        // No payment is stamped before it is due. Of one that no fleet here sent, only the ranges say when it was.
+        if reader.start > 0 && due_us.unwrap_or(timing.min) <= reader.start {
+            return;
+        }
+        // A horizon widens a reader's own range, and excuses nothing else.
+        let is_below_horizon =
+            knew.and_then(|knew| knew.historical_below).is_some_and(|it| due_us <= Some(it));
+        let lowest =
+            own.filter(|_| !is_below_horizon).map_or(timing.earliest, |own| own.min.min(timing.earliest));
+        if own.is_none() {
             self.unconverged += 1;
             self.unconverged_rivals += u64::from(claim.is_some_and(|claim| claim.kind == Kind::DoubleSpend));
         }

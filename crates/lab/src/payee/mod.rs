@@ -72,7 +72,6 @@ pub struct Payee {
     holdings: HashMap<PaymentId, Holding>,
     /// How far each log had been taken at the last poll. The view can be a turn behind the newest heads.
     polled_heads: Arc<[Timestamp]>,
-    horizon: Timestamp,
     watched: Watched,
 }
 
@@ -102,7 +101,6 @@ impl Payee {
             sighted: HashSet::default(),
             unpolled: VecDeque::new(),
             holdings: HashMap::default(),
-            horizon: Timestamp::ZERO,
             watched: Watched::default(),
         }
     }
@@ -199,8 +197,8 @@ impl Payee {
         receipt.0.votes().any(|vote| may_be_hidden(vote.validator))
             && match now.as_ref().or(self.holdings.get(&id)) {
                 Some(holding) => holding.lacks_only_hidden_votes(receipt, &goal.liars),
-                // It was forgotten before it was polled. If it was never seen, the check of P3 finds that.
-                None => self.sighted.contains(&id) || receipt.payment().terms.issued_at <= self.horizon,
+                // It was forgotten before it was polled.
+                None => self.sighted.contains(&id),
             }
     }
 
@@ -218,13 +216,9 @@ impl Payee {
         });
         let heads = heads.await;
         // The heads may be ahead of the events taken so far, among which are their gaps.
-        let (give_up_at, mut is_recalling) = (clock::now() + STUCK_AFTER, true);
-        while is_recalling && clock::now() < give_up_at {
-            is_recalling = self.reader.ask(|core| core.view.is_recalling()).await;
-            let drained_at = clock::now() + Duration::from_millis(200);
-            while clock::now() < drained_at {
-                self.turn().await;
-            }
+        let drained_at = clock::now() + Duration::from_millis(200);
+        while clock::now() < drained_at {
+            self.turn().await;
         }
         self.record_voters(clock::now() + POLL_AFTER).await;
         for head in heads {
@@ -238,12 +232,13 @@ impl Payee {
 
     fn handle(&mut self, now: Timestamp, event: Event) {
         match &event {
-            Event::Pending(seen) if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) => {
+            Event::Pending { seen, .. }
+                if Kind::of(&seen.payment().terms.reference) == Some(Kind::DoubleSpend) =>
+            {
                 self.sighted.insert(seen.id());
                 self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
             Event::Confirmed(seen, timing) => self.count(now, seen, timing.historical),
-            Event::Horizon(horizon) => self.horizon = *horizon,
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
             Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
             Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),

@@ -3,9 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Body;
-use crate::hash::BundleRoot;
+use crate::hash::{BundleRoot, PaymentId};
+use crate::receipt::Receipt;
 use crate::seal::{Record, Seal};
-use crate::units::{Sequence, ValidatorIndex};
+use crate::units::{Sequence, Timestamp, ValidatorIndex};
+
+/// The most payments that one [`ToArchive::Receipts`] may name.
+pub const MAX_RECEIPT_REQUESTS: usize = 1024;
 
 /// From a starting validator, a reader, an auditor or another archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +22,10 @@ pub enum ToArchive {
     Records(ValidatorIndex, Sequence),
     /// Asks for one [`FromArchive::Body`] for each of at most [`super::MAX_BODY_REQUESTS`] bundles.
     Bodies(Vec<BundleRoot>),
+    /// Like [`Self::Records`], from the last one made before this time, or the first of the log if there is none.
+    RecordsSince(ValidatorIndex, Timestamp),
+    /// Asks for one [`FromArchive::Receipts`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
+    Receipts(Vec<PaymentId>),
 }
 
 /// From an archive, which may lie.
@@ -31,4 +39,7 @@ pub enum FromArchive {
     Records(Vec<Record>),
     /// A bundle's body, if the archive holds it.
     Body(BundleRoot, Option<Body>),
+    /// Receipts for some of the payments asked for, and for at least one if any is confirmed; and the bundles that their
+    /// votes are on, as far as they fit. A payment in one of those bundles gets no receipt of its own.
+    Receipts(Vec<Receipt>, Vec<Body>),
 }

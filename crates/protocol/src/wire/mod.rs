@@ -7,7 +7,7 @@ mod archive;
 mod gateway;
 mod validator;
 
-pub use archive::{FromArchive, ToArchive};
+pub use archive::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
 use bytes::Bytes;
 pub use gateway::{Attempt, Failure, FromGateway, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway};
 use serde::{Deserialize, Serialize};

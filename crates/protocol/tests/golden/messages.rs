@@ -106,12 +106,15 @@ fn messages() {
             ToArchive::Heads,
             ToArchive::Records(ValidatorIndex(3), Sequence(300)),
             ToArchive::Bodies(vec![bundle.root()]),
+            ToArchive::RecordsSince(ValidatorIndex(3), at(10)),
+            ToArchive::Receipts(bundle.ids().to_vec()),
         ]),
         cases(&[
             FromArchive::NewestSeal(Some(Box::new(record.seal))),
             FromArchive::Heads(vec![None, Some(record.seal)]),
             FromArchive::Records(vec![record.clone()]),
             FromArchive::Body(bundle.root(), None),
+            FromArchive::Receipts(vec![SAMPLE.receipt(&bundle, 0)], vec![bundle.body().clone()]),
         ]),
     ];
     pin("messages.jsonl", &all.concat());

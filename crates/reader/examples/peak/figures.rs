@@ -52,7 +52,7 @@ impl Figures {
 
     pub fn count(&mut self, event: &Event, now: Timestamp) {
         match event {
-            Event::Confirmed(seen, timing) if !timing.historical => {
+            Event::Confirmed(seen, _) => {
                 let latency = now.since(seen.payment().terms.issued_at);
                 self.last_late = if latency > LATE { now } else { self.last_late };
                 self.latencies_ms.push(millis(latency));

@@ -4,6 +4,8 @@
 //! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
 //! still in time, and the first is passed over until it has answered.
 //!
+//! An archive is asked when no stamper is likely to answer soon: they are all away, or have denied bodies that they pruned.
+//!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
 //! its own log. Honest ones overspend too, when payments that the others had already are sent to them again. So
@@ -19,7 +21,7 @@ use tallyline_protocol::{Bundle, BundleRoot, Quorum, Sequence, Timestamp, Valida
 
 use super::charges::{Charge, Charges};
 use super::held::Held;
-use super::source::Source;
+use super::source::{Peer, Source};
 
 /// How long a bundle first shown by a slow validator waits for a quicker one to show it.
 const BETTER_OFFER: Duration = Duration::from_millis(10);
@@ -27,6 +29,8 @@ const BETTER_OFFER: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// What jitter alone may add to an answer.
 const JITTER: Duration = Duration::from_millis(10);
+/// After so many tries, a denial no longer brings the next one forward.
+const PROMPT_TRIES: u32 = 3;
 const UPKEEP: Duration = Duration::from_millis(100);
 /// The reserve is this many validators' budgets: by default, twice the most that one wallet refills.
 const RESERVE: f64 = 32.0;
@@ -35,6 +39,7 @@ const RESERVE: f64 = 32.0;
 pub(super) struct Bodies {
     byzantine: usize,
     sources: Vec<Source>,
+    archives: Vec<Source>,
     /// Bounded by each chain's lookahead.
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
@@ -53,16 +58,25 @@ pub(super) struct Bodies {
 struct Wanted {
     stampers: Vec<(ValidatorIndex, Sequence)>,
     /// Whose answer is being waited for.
-    asked: Option<ValidatorIndex>,
+    asked: Option<Peer>,
     tries: u32,
     due: Timestamp,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    peer: Peer,
+    sequence: Sequence,
+    latency: Duration,
+}
+
 impl Bodies {
-    pub(super) fn new(quorum: Quorum, lone_bytes_per_s: u64) -> Self {
+    pub(super) fn new(quorum: Quorum, archives: usize, lone_bytes_per_s: u64) -> Self {
+        let validators = (0..).map(ValidatorIndex).take(quorum.validators());
         Self {
             byzantine: quorum.byzantine(),
-            sources: (0..quorum.validators()).map(|_| Source::new(lone_bytes_per_s)).collect(),
+            sources: validators.map(|at| Source::new(Peer::Validator(at), lone_bytes_per_s)).collect(),
+            archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
             held: Held::new(),
@@ -74,12 +88,27 @@ impl Bodies {
         }
     }
 
-    pub(super) fn source(&mut self, validator: ValidatorIndex) -> &mut Source {
-        &mut self.sources[validator.as_usize()]
+    pub(super) fn source(&mut self, peer: Peer) -> &mut Source {
+        match peer {
+            Peer::Validator(validator) => &mut self.sources[validator.as_usize()],
+            Peer::Archive(archive) => &mut self.archives[archive],
+        }
+    }
+
+    /// The requests that have yet to leave.
+    pub(super) fn take_requests(&mut self) -> impl Iterator<Item = (Peer, Vec<(Sequence, BundleRoot)>)> {
+        let validators = (0..).map(ValidatorIndex).map(Peer::Validator).zip(&mut self.sources);
+        let all = validators.chain((0..).map(Peer::Archive).zip(&mut self.archives));
+        all.filter(|(_, source)| !source.unsent.is_empty())
+            .map(|(peer, source)| (peer, std::mem::take(&mut source.unsent)))
     }
 
     pub(super) fn holds(&self, root: &BundleRoot) -> bool {
         self.held.contains(root)
+    }
+
+    pub(super) fn is_wanted_by(&self, root: &BundleRoot, validator: ValidatorIndex) -> bool {
+        self.wanted.get(root).is_some_and(|wanted| wanted.stampers.iter().any(|it| it.0 == validator))
     }
 
     pub(super) fn is_lone(&self, root: &BundleRoot) -> bool {
@@ -108,7 +137,7 @@ impl Bodies {
             if let Some(Charge { source, bytes, .. }) =
                 self.charges.handle_stamp(&root, validator, self.byzantine)
             {
-                self.source(source).lone_budget.refund(bytes);
+                self.sources[source.as_usize()].lone_budget.refund(bytes);
             }
             return;
         }
@@ -126,7 +155,7 @@ impl Bodies {
         // The stamp that ends a bundle's loneness lifts the budgets of the earlier stampers, who are nearer.
         let from = if wanted.stampers.len() == self.byzantine + 1 { 0 } else { wanted.stampers.len() - 1 };
         if let Some(offer) = self.best_offer(&root, from)
-            && self.sources[offer.0.as_usize()].latency() <= self.prompt()
+            && offer.latency <= self.prompt()
         {
             self.ask(root, offer, now);
         }
@@ -151,31 +180,41 @@ impl Bodies {
     /// The bundle, if this answer is the first good one. It is decoded only if it is still wanted.
     pub(super) fn handle_body(
         &mut self,
-        validator: ValidatorIndex,
+        peer: Peer,
         (root, bytes): (BundleRoot, usize),
         decode: impl FnOnce() -> Option<Arc<Bundle>>,
         now: Timestamp,
     ) -> Option<Arc<Bundle>> {
-        let source = &mut self.sources[validator.as_usize()];
-        let wanted = source.answered(&root, now).then(|| self.wanted.get_mut(&root))??;
-        let is_lone = wanted.stampers.len() <= self.byzantine;
-        if is_lone {
-            source.lone_budget.spend(bytes);
-        }
+        let wanted = self.source(peer).answered(&root, now).then(|| self.wanted.get(&root))??;
+        let payer = (wanted.stampers.len() <= self.byzantine).then(|| match peer {
+            Peer::Validator(validator) => validator,
+            Peer::Archive(_) => self.solvent_stamper(wanted).unwrap_or(wanted.stampers[0].0),
+        });
+        let stampers =
+            wanted.stampers.iter().filter(|_| payer.is_some()).map(|&(stamper, _)| stamper).collect();
+        let is_awaited = wanted.asked == Some(peer) && wanted.tries < PROMPT_TRIES;
         let Some(bundle) = decode() else {
-            source.disgrace();
-            if wanted.tries == 0 {
-                wanted.due = now;
-                self.timers.push(Reverse((now, root)));
+            self.source(peer).lone_budget.spend(payer.map_or(0, |_| bytes));
+            // An archive lacks whatever a liar has invented, which says nothing against it.
+            if matches!(peer, Peer::Validator(_)) {
+                self.source(peer).disgrace();
+            }
+            if is_awaited {
+                self.wait(root, None, now);
             }
             return None;
         };
-        if is_lone {
-            let stampers = wanted.stampers.iter().map(|&(stamper, _)| stamper).collect();
-            self.charges.insert(root, Charge { source: validator, bytes, stampers });
+        if let Some(source) = payer {
+            self.sources[source.as_usize()].lone_budget.spend(bytes);
+            self.charges.insert(root, Charge { source, bytes, stampers });
         }
         self.hold(root);
         Some(bundle)
+    }
+
+    fn solvent_stamper(&self, wanted: &Wanted) -> Option<ValidatorIndex> {
+        let mut stampers = wanted.stampers.iter().map(|&(stamper, _)| stamper);
+        stampers.find(|stamper| !self.sources[stamper.as_usize()].lone_budget.is_spent())
     }
 
     pub(super) fn is_in_debt(&self, validator: ValidatorIndex) -> bool {
@@ -186,7 +225,7 @@ impl Bodies {
         self.catching_up = catching_up;
         if now >= self.upkeep_at {
             self.upkeep_at = now + UPKEEP;
-            self.sources.iter_mut().for_each(|source| source.handle_timeout(now));
+            self.sources.iter_mut().chain(&mut self.archives).for_each(|source| source.handle_timeout(now));
             if needs_debtors {
                 self.share_reserve();
             }
@@ -210,13 +249,18 @@ impl Bodies {
         debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(share));
     }
 
-    /// Asks the quickest stamper that does not already owe the body.
+    /// Asks the quickest source that does not already owe the body.
     fn try_again(&mut self, root: BundleRoot, now: Timestamp) {
         let Wanted { asked, tries, .. } = self.wanted[&root];
         if let Some(late) = asked {
-            self.sources[late.as_usize()].kept_waiting(root);
+            self.source(late).kept_waiting(root);
         }
-        match self.best_offer(&root, 0) {
+        match self
+            .best_offer(&root, 0)
+            .into_iter()
+            .chain(self.archive_offer(&root))
+            .min_by_key(|offer| offer.latency)
+        {
             Some(offer) => self.ask(root, offer, now),
             None => self.wait(root, None, now + LONGEST_WAIT.min(BETTER_OFFER * (1 << tries.min(8)))),
         }
@@ -224,21 +268,38 @@ impl Bodies {
     }
 
     /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`.
-    fn best_offer(&self, root: &BundleRoot, skipped: usize) -> Option<(ValidatorIndex, Sequence)> {
+    fn best_offer(&self, root: &BundleRoot, skipped: usize) -> Option<Offer> {
         let stampers = &self.wanted[root].stampers;
         let lone = stampers.len() <= self.byzantine;
-        (stampers[skipped..].iter().copied())
-            .filter(|(stamper, _)| self.sources[stamper.as_usize()].can_be_asked(root, lone))
-            .min_by_key(|(stamper, _)| self.sources[stamper.as_usize()].latency())
+        let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
+            let source = &self.sources[stamper.as_usize()];
+            let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
+            source.can_be_asked(root, lone).then_some(offer)
+        });
+        offers.min_by_key(|offer| offer.latency)
     }
 
-    fn ask(&mut self, root: BundleRoot, (stamper, sequence): (ValidatorIndex, Sequence), now: Timestamp) {
-        let patience = self.patience(self.sources[stamper.as_usize()].latency(), self.wanted[&root].tries);
-        self.sources[stamper.as_usize()].ask(sequence, root, now);
-        self.wait(root, Some(stamper), now + patience);
+    /// Archives serve many readers, so each counts as slower than any validator that is answering. Those that are answering
+    /// take turns, and after each round the stampers have one.
+    fn archive_offer(&self, root: &BundleRoot) -> Option<Offer> {
+        let (wanted, count) = (&self.wanted[root], self.archives.len());
+        let (lone, turn) = (wanted.stampers.len() <= self.byzantine, wanted.tries as usize % (count + 1));
+        if turn == count || (lone && self.solvent_stamper(wanted).is_none()) {
+            return None;
+        }
+        let in_turn =
+            (turn..count).chain(0..turn).filter(|&archive| self.archives[archive].can_be_asked(root, lone));
+        let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > LONGEST_WAIT)?;
+        Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: LONGEST_WAIT })
     }
 
-    fn wait(&mut self, root: BundleRoot, asked: Option<ValidatorIndex>, due: Timestamp) {
+    fn ask(&mut self, root: BundleRoot, Offer { peer, sequence, latency }: Offer, now: Timestamp) {
+        let patience = self.patience(latency, self.wanted[&root].tries);
+        self.source(peer).ask(sequence, root, now);
+        self.wait(root, Some(peer), now + patience);
+    }
+
+    fn wait(&mut self, root: BundleRoot, asked: Option<Peer>, due: Timestamp) {
         self.wanted.entry(root).and_modify(|wanted| (wanted.asked, wanted.due) = (asked, due));
         self.timers.push(Reverse((due, root)));
     }

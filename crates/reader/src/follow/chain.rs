@@ -15,7 +15,7 @@ use tallyline_protocol::{
 };
 
 use super::bodies::Bodies;
-use super::checks::Ticket;
+use super::checks::{Origin, Ticket};
 use crate::budget::Budget;
 
 /// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
@@ -46,6 +46,12 @@ pub(super) struct Chain {
     stream: u64,
     /// The sequence number that the validator had reached when it was last greeted.
     backlog_end: Sequence,
+    /// The oldest record that the validator says it retains.
+    retained_from: Sequence,
+    /// The start, if it has been moved up. The votes of records up to then are not needed, and nor are their bodies.
+    unneeded_until: Option<Timestamp>,
+    /// Whether it has yet to answer a bundle that was submitted to it.
+    pub(super) owes_answer: bool,
     pub(super) accepted: Option<(Seal, SealHash)>,
     pub(super) taken: Option<Seal>,
     queue: VecDeque<(Arc<VerifiedRecord>, Timestamp)>,
@@ -86,6 +92,9 @@ impl Chain {
             to_accept: start,
             stream: 0,
             backlog_end: Sequence(u64::MAX),
+            retained_from: Sequence(0),
+            unneeded_until: None,
+            owes_answer: false,
             accepted: None,
             taken: None,
             queue: VecDeque::new(),
@@ -101,47 +110,98 @@ impl Chain {
         }
     }
 
-    /// Drops all that is received and not taken, and goes on from `sequence`. Returns the seals that were queued.
-    pub(super) fn jump_to(&mut self, sequence: Sequence) -> Vec<Seal> {
+    /// Drops all that is received and not taken, and goes on from `sequence`.
+    pub(super) fn jump_to(&mut self, sequence: Sequence) {
         (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
         self.stream += 1;
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
         (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
-        self.queue.drain(..).map(|(record, _)| record.seal).collect()
+        self.queue.clear();
     }
 
     /// Notes a welcome, and returns where the stream must start.
     pub(super) fn welcomed(&mut self, next: Sequence, now: Timestamp) -> Start {
         (self.link, self.backlog_end, self.heard_at, self.moved_at) = (Link::Up, next, now, now);
+        self.owes_answer = false;
         self.to_receive
     }
 
-    /// Whether a log that now starts at `first` lacks the record that is needed next.
-    pub(super) fn is_cut_off_by(&self, first: Sequence) -> bool {
-        matches!(self.to_receive, Start::At(next) if next < first)
+    pub(super) fn set_retained_from(&mut self, first: Sequence) {
+        self.retained_from = first;
+    }
+
+    /// Whether the validator has pruned the record that is needed next.
+    pub(super) fn is_pruned(&self) -> bool {
+        matches!(self.to_receive, Start::At(next) if next < self.retained_from)
+    }
+
+    pub(super) fn to_receive(&self) -> Start {
+        self.to_receive
+    }
+
+    /// Whether it is known from which record on the log is read.
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self.to_receive, Start::At(_))
+    }
+
+    /// Moves the start up, and says whether the log has yet to reach it. Whatever bodies it wanted must be withdrawn.
+    pub(super) fn move_start(&mut self, start: Timestamp) -> bool {
+        for place in [&mut self.to_receive, &mut self.to_accept] {
+            *place = if matches!(place, Start::At(_)) { *place } else { Start::Before(start) };
+        }
+        (self.unneeded_until, self.looked_at, self.stamps_ready) = (Some(start), (0, 0), 0);
+        self.accepted.is_none_or(|(seal, _)| seal.header.timestamp < start)
+    }
+
+    /// Opens the log at its first record, unless it is open.
+    pub(super) fn open_at_beginning(&mut self) {
+        if !self.is_open() {
+            (self.to_receive, self.to_accept) = (Start::At(Sequence(0)), Start::At(Sequence(0)));
+        }
+    }
+
+    fn needs_votes_of(&self, record: &Record) -> bool {
+        Some(record.seal.header.timestamp) > self.unneeded_until
+    }
+
+    /// Notes a sign that the validator's stream is alive.
+    pub(super) fn heard(&mut self, now: Timestamp) {
+        self.heard_at = now;
+    }
+
+    /// Whether a page of records from elsewhere would soon be taken.
+    pub(super) fn is_running_low(&self) -> bool {
+        self.weight < MAX_WEIGHT / 2
     }
 
     pub(super) fn has_room(&self, catching_up: bool) -> bool {
         self.weight < MAX_WEIGHT && (catching_up || !self.budget.is_spent())
     }
 
-    /// Whether `record` is the next one, and so worth checking.
-    pub(super) fn receive(&mut self, record: &Record, catching_up: bool, now: Timestamp) -> bool {
+    /// If `record` is the next one, and so worth checking, returns what it must show when it has been checked.
+    pub(super) fn receive(
+        &mut self,
+        record: &Record,
+        origin: Origin,
+        catching_up: bool,
+        now: Timestamp,
+    ) -> Option<Ticket> {
         let header = &record.seal.header;
-        let in_sequence = !matches!(self.to_receive, Start::At(next) if next != header.sequence);
-        let welcome = self.has_room(catching_up) && now >= self.shunned_until;
+        let in_sequence = match self.to_receive {
+            Start::At(next) => {
+                next == header.sequence || (next < header.sequence && !self.needs_votes_of(record))
+            }
+            _ => true,
+        };
+        let welcome =
+            self.has_room(catching_up) && (now >= self.shunned_until || origin != Origin::Validator);
         if !(in_sequence && welcome && header.validator == self.validator) {
-            return false;
+            return None;
         }
-        (self.to_receive, self.heard_at) = (Start::At(header.sequence.next()), now);
+        self.to_receive = Start::At(header.sequence.next());
         self.weight += weight(record);
         self.budget.spend(if catching_up { 0 } else { weight(record) });
-        true
-    }
-
-    /// What a record that has just been received must show when it has been checked.
-    pub(super) fn ticket(&self) -> Ticket {
-        Ticket { validator: self.validator, stream: self.stream }
+        Some(Ticket { validator: self.validator, stream: self.stream, origin })
     }
 
     /// Queues a received record, and returns what it proves against its signer, if anything.
@@ -169,8 +229,11 @@ impl Chain {
     }
 
     /// Drops a received record that failed its check, and those received after it.
-    pub(super) fn reject(&mut self, now: Timestamp) {
-        (self.to_receive, self.shunned_until) = (self.to_accept, now + SHUN);
+    pub(super) fn reject(&mut self, origin: Origin, now: Timestamp) {
+        self.to_receive = self.to_accept;
+        if origin == Origin::Validator {
+            self.shunned_until = now + SHUN;
+        }
         self.stream += 1;
         self.weight = self.queue.iter().map(|(record, _)| weight(record)).sum();
     }
@@ -181,7 +244,7 @@ impl Chain {
             && self.looked_at.1 < LOOKAHEAD_STAMPS
             && record.header().timestamp <= until
         {
-            for stamp in &record.stamps {
+            for stamp in record.stamps.iter().filter(|_| self.needs_votes_of(record)) {
                 bodies.want(stamp.bundle, self.validator, record.header().sequence, now);
             }
             self.looked_at = (self.looked_at.0 + 1, self.looked_at.1 + record.stamps.len());
@@ -192,13 +255,17 @@ impl Chain {
     pub(super) fn take(&mut self, bodies: &mut Bodies, now: Timestamp) -> Option<Arc<VerifiedRecord>> {
         self.waits_alone = false;
         let (record, _) = self.queue.front().filter(|_| self.looked_at.0 > 0)?;
+        let stamps = if self.needs_votes_of(record) { &record.stamps[..] } else { &[] };
         // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.
         for from in [self.stamps_ready].into_iter().chain((self.stamps_ready > 0).then_some(0)) {
-            if let Some(missing) = record.stamps[from..].iter().position(|stamp| !bodies.holds(&stamp.bundle))
-            {
+            if let Some(missing) = stamps[from..].iter().position(|stamp| !bodies.holds(&stamp.bundle)) {
                 self.stamps_ready = from + missing;
                 let root = record.stamps[self.stamps_ready].bundle;
-                bodies.want(root, self.validator, record.header().sequence, now);
+                if !bodies.is_wanted_by(&root, self.validator) {
+                    for stamp in &stamps[self.stamps_ready..] {
+                        bodies.want(stamp.bundle, self.validator, record.header().sequence, now);
+                    }
+                }
                 self.waits_alone = bodies.is_lone(&root);
                 return None;
             }
@@ -249,7 +316,13 @@ impl Chain {
             (None, Start::At(next)) => next,
             (None, _) => Sequence(0),
         };
-        next < self.backlog_end || self.weight >= BACKLOG_WEIGHT
+        next < self.backlog_end.max(self.retained_from) || self.weight >= BACKLOG_WEIGHT
+    }
+
+    /// The time up to which the log has been read.
+    pub(super) fn reached(&self) -> Timestamp {
+        let next = self.queue.front().map(|(record, _)| record.seal);
+        next.or(self.taken).map_or(Timestamp::ZERO, |seal| seal.header.timestamp)
     }
 
     /// How far the log has been read, for keeping the logs in step: unbounded if it is current, and `None`
@@ -263,7 +336,7 @@ impl Chain {
         if now.since(self.moved_at) >= SILENCE && !held_back {
             None
         } else if self.is_behind() && !self.waits_alone {
-            next.or(self.taken.map(|seal| seal.header.timestamp)).or(Some(Timestamp::ZERO))
+            Some(self.reached())
         } else {
             (self.link == Link::Up).then_some(Timestamp(u64::MAX))
         }

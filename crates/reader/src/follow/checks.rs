@@ -7,6 +7,14 @@ use tallyline_protocol::{Network, ProofError, Record, ValidatorIndex, VerifiedRe
 pub(super) struct Ticket {
     pub(super) validator: ValidatorIndex,
     pub(super) stream: u64,
+    pub(super) origin: Origin,
+}
+
+/// Who is to blame if a record is forged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Validator,
+    Archive(usize),
 }
 
 /// Records to be checked together, on any thread.

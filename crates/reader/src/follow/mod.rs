@@ -1,18 +1,22 @@
 //! Following every validator's log.
 //!
 //! The follower yields each log's records in sequence, and each only after every bundle that it names. So a
-//! consumer that moves a head on each record never moves it past a payment that it does not hold.
+//! consumer that moves a head on each record never moves it past a payment that it does not hold, unless the
+//! record was made before the start.
+//!
+//! It never jumps over a part of a log. What a validator does not supply comes from an archive, and until then that log waits.
 //!
 //! While the reader is behind, the logs are read in step. Otherwise the quickest validator's whole history
 //! would arrive first, and the consumer would have to keep all of it pending.
 
+mod backfill;
 mod bodies;
 mod chain;
 mod charges;
 mod checks;
 mod held;
+mod opening;
 mod source;
-mod supply;
 #[cfg(test)]
 mod tests;
 
@@ -20,17 +24,20 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Answer, FromValidator, Greeting, Start, ToValidator};
+use tallyline_protocol::wire::{Answer, FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Bundle, Evidence, MAX_ISSUED_AHEAD, Network, Record, Seal, Sequence, Timestamp, ValidatorIndex,
-    VerifiedRecord,
+    Body, Bundle, BundleRoot, Evidence, Network, PaymentId, Receipt, Record, Seal, Sequence, Timestamp,
+    ValidatorIndex, VerifiedRecord,
 };
 
+use self::backfill::{Backfill, Need};
 use self::bodies::Bodies;
 use self::chain::{Chain, Link};
-use self::checks::Ticket;
 pub(crate) use self::checks::{Checks, Verdicts};
-use crate::{Begin, Options};
+use self::checks::{Origin, Ticket};
+use self::opening::Opening;
+pub(crate) use self::source::Peer;
+use crate::options::{Begin, Options};
 
 /// How far a log is read beyond the point that a quorum has reached.
 const LEAD: Duration = Duration::from_millis(500);
@@ -38,21 +45,25 @@ const LEAD: Duration = Duration::from_millis(500);
 /// What a [`Follower`] yields.
 #[derive(Clone, Debug)]
 pub enum Followed {
+    /// Logs are read from this time on, or earlier, and not from their beginnings. It comes again if it has to be moved up.
+    Start(Timestamp),
     /// A bundle that some validator stamped. Its payments' signatures are not checked. It comes before any
     /// record that names it, and comes again only if it was released or is very old.
     Bundle(Arc<Bundle>),
     /// The next record of its validator's log. If it breaks the chain or turns time back, evidence says so.
     Record(Arc<VerifiedRecord>),
-    /// The seal of a record that is being jumped over, with [`Options::skip_holes`]. It holds, and so does any gap
-    /// that it declares, but its votes will never be yielded, so it must not move a head.
-    Passed(Box<Seal>),
     /// A broken link or a reversed time, once for each kind and validator.
     Evidence(Box<Evidence>),
     /// The validator no longer has the record that is needed next; its oldest is this one. Unless
-    /// [`Options::skip_holes`] is set, its log waits for [`Follower::resume_after`], and this repeats.
+    /// [`Options::skip_holes`] is set, its log waits for an archive, and this repeats.
     Pruned(ValidatorIndex, Sequence),
     /// A validator's answer to a bundle that was sent to it.
     Answer(ValidatorIndex, Box<Answer>),
+    /// The newest seals that an archive was shown, unchecked. A validator that shows each reader a different log
+    /// contradicts itself to none of them. Seals are chained, so comparing any one after the fork finds it.
+    Heads(Vec<Seal>),
+    /// An archive's answer to [`Follower::ask_for_receipts`], unchecked.
+    Receipts(Vec<Receipt>, Vec<Body>),
 }
 
 /// How far one validator's log has been followed.
@@ -73,7 +84,11 @@ pub struct Follower {
     network: Arc<Network>,
     skip_holes: bool,
     chains: Vec<Chain>,
+    opening: Opening,
     bodies: Bodies,
+    backfill: Backfill,
+    waits_for_quorum: bool,
+    catching_up: bool,
     unchecked: VecDeque<(Ticket, Record)>,
     /// How many batches of records the driver is checking.
     checking: usize,
@@ -90,21 +105,25 @@ impl Follower {
 
     /// A follower with no links yet. `now`, here and below, need only be steady, not right.
     pub fn new(network: Arc<Network>, options: &Options, now: Timestamp) -> Self {
-        let start = match options.begin {
-            Begin::Oldest | Begin::After(_) => Start::At(Sequence(0)),
-            Begin::Horizon(horizon) => Start::Before(horizon - MAX_ISSUED_AHEAD),
-            Begin::Newest => Start::Newest,
-        };
+        let (opening, archives) =
+            (Opening::new(&network, &options.begin, now), network.file().archives.len());
+        let start =
+            if matches!(options.begin, Begin::After(_)) { Start::At(Sequence(0)) } else { opening.request() };
+        let followed = (opening.start() > Timestamp::ZERO).then_some(Followed::Start(opening.start()));
         let mut follower = Self {
             skip_holes: options.skip_holes,
             chains: network.validators().map(|(validator, _)| Chain::new(validator, start, now)).collect(),
-            bodies: Bodies::new(network.quorum(), options.lone_bytes_per_s),
+            bodies: Bodies::new(network.quorum(), archives, options.lone_bytes_per_s),
+            opening,
+            backfill: Backfill::new(archives, network.quorum().validators()),
+            waits_for_quorum: false,
+            catching_up: true,
             unchecked: VecDeque::new(),
             checking: 0,
             until: Timestamp::ZERO,
             accused: BTreeSet::new(),
             transmits: VecDeque::new(),
-            followed: VecDeque::new(),
+            followed: followed.into_iter().collect(),
             network,
         };
         if let Begin::After(seals) = &options.begin {
@@ -127,7 +146,7 @@ impl Follower {
     /// The link to `validator` is gone.
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.chains[validator.as_usize()].link = Link::Down;
-        self.bodies.source(validator).set_link(None);
+        self.bodies.source(Peer::Validator(validator)).set_link(None);
         self.transmits.retain(|(to, _)| *to != validator);
     }
 
@@ -139,19 +158,19 @@ impl Follower {
 
     /// Takes whatever `validator` sent.
     pub fn handle_message(&mut self, validator: ValidatorIndex, message: FromValidator, now: Timestamp) {
-        let catching_up = self.is_catching_up();
         let chain = &mut self.chains[validator.as_usize()];
         match (chain.link, message) {
             (Link::Greeted(greeted_at), FromValidator::Welcome { first, next }) => {
-                self.bodies.source(validator).set_link(Some(now.since(greeted_at)));
+                self.bodies.source(Peer::Validator(validator)).set_link(Some(now.since(greeted_at)));
+                if first == Sequence(0) && self.opening.start() == Timestamp::ZERO {
+                    chain.open_at_beginning();
+                }
                 let start = chain.welcomed(next, now);
                 if !self.handle_pruned(validator, first, now) {
                     self.transmits.push_back((validator, ToValidator::Follow(start)));
                 }
             }
-            (Link::Up, FromValidator::Record(record)) if chain.receive(&record, catching_up, now) => {
-                self.unchecked.push_back((chain.ticket(), *record));
-            }
+            (Link::Up, FromValidator::Record(record)) => self.handle_record(validator, *record, now),
             (Link::Up, FromValidator::Pruned(first)) => _ = self.handle_pruned(validator, first, now),
             (Link::Up, FromValidator::Body(root, body)) => {
                 if body.is_none() {
@@ -159,21 +178,51 @@ impl Follower {
                 }
                 let bytes = body.as_ref().map_or(0, |body| body.0.len());
                 let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
-                let bundle = self.bodies.handle_body(validator, (root, bytes), decode, now);
+                let bundle = self.bodies.handle_body(Peer::Validator(validator), (root, bytes), decode, now);
                 self.followed.extend(bundle.map(Followed::Bundle));
             }
             (Link::Up, FromValidator::Answer(answer)) => {
+                chain.owes_answer = false;
                 self.followed.push_back(Followed::Answer(validator, answer));
             }
+            (Link::Up, FromValidator::Rejected(..)) => chain.owes_answer = false,
             _ => {}
         }
     }
 
-    /// Takes a body that `validator` sent, and that the driver has found to have the root it was sent under.
-    pub(crate) fn handle_bundle(&mut self, validator: ValidatorIndex, bundle: Arc<Bundle>, now: Timestamp) {
+    /// Takes a body that `peer` sent, and that the driver has found to have the root it was sent under.
+    pub(crate) fn handle_bundle(&mut self, peer: Peer, bundle: Arc<Bundle>, now: Timestamp) {
         let answer = (bundle.root(), bundle.body().0.len());
         self.followed
-            .extend(self.bodies.handle_body(validator, answer, || Some(bundle), now).map(Followed::Bundle));
+            .extend(self.bodies.handle_body(peer, answer, || Some(bundle), now).map(Followed::Bundle));
+    }
+
+    /// A link to an archive, numbered as in the network file, is up or gone. Any earlier one is taken to be gone.
+    pub fn set_archive_link(&mut self, archive: usize, is_up: bool) {
+        self.backfill.set_link(archive, is_up);
+        self.bodies.source(Peer::Archive(archive)).set_link(is_up.then_some(Duration::ZERO));
+    }
+
+    /// Takes whatever an archive sent.
+    pub fn handle_archive_message(&mut self, archive: usize, message: FromArchive, now: Timestamp) {
+        match message {
+            FromArchive::Heads(heads) if self.backfill.handle_heads(archive, &heads) => {
+                self.followed.push_back(Followed::Heads(
+                    heads.into_iter().flatten().take(self.chains.len()).collect(),
+                ));
+            }
+            FromArchive::Records(records) => self.backfill.handle_page(archive, records, now),
+            FromArchive::Body(root, body) => {
+                let bytes = body.as_ref().map_or(0, |body| body.0.len());
+                let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
+                let bundle = self.bodies.handle_body(Peer::Archive(archive), (root, bytes), decode, now);
+                self.followed.extend(bundle.map(Followed::Bundle));
+            }
+            FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
+                self.followed.push_back(Followed::Receipts(receipts, bodies));
+            }
+            FromArchive::NewestSeal(_) | FromArchive::Heads(_) | FromArchive::Receipts(..) => {}
+        }
     }
 
     /// Up to `limit` records for the driver to check. Their verdicts must come back in the order that they left.
@@ -185,10 +234,13 @@ impl Follower {
 
     pub(crate) fn handle_verdicts(&mut self, verdicts: Verdicts, now: Timestamp) {
         self.checking -= 1;
-        for (Ticket { validator, stream }, verdict) in verdicts.0 {
+        for (Ticket { validator, stream, origin }, verdict) in verdicts.0 {
             let chain = &mut self.chains[validator.as_usize()];
             let Ok(record) = verdict else {
-                chain.reject(now);
+                chain.reject(origin, now);
+                if let Origin::Archive(archive) = origin {
+                    self.backfill.handle_forgery(archive);
+                }
                 continue;
             };
             for evidence in chain.accept(stream, record, now) {
@@ -201,12 +253,13 @@ impl Follower {
 
     /// Checks what has arrived, asks for what is missing, and takes every record that is complete.
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.take_pages(now);
         self.check_records(now);
-        self.until = self.pace(now) + LEAD;
+        self.set_pace(now);
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
             if let Some(sequence) = chain.way_out(now).filter(|_| self.skip_holes && !catching_up) {
-                self.followed.extend(chain.jump_to(sequence).into_iter().map(Box::new).map(Followed::Passed));
+                chain.jump_to(sequence);
                 self.bodies.withdraw(chain.validator);
             }
             chain.look_ahead(&mut self.bodies, self.until, now);
@@ -215,7 +268,7 @@ impl Follower {
             }
         }
         // What has just been taken moves the pace, so the next bodies are fetched while the consumer is busy.
-        self.until = self.pace(now) + LEAD;
+        self.set_pace(now);
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
             chain.look_ahead(&mut self.bodies, self.until, now);
@@ -223,17 +276,39 @@ impl Follower {
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }
         self.bodies.handle_timeout(catching_up, self.needs_debtors(now), now);
-        for (validator, _) in self.network.validators() {
-            let requests = std::mem::take(&mut self.bodies.source(validator).unsent);
-            if !requests.is_empty() {
-                self.transmits.push_back((validator, ToValidator::GetBodies(requests)));
+        for (peer, requests) in self.bodies.take_requests() {
+            match peer {
+                Peer::Validator(validator) => {
+                    self.transmits.push_back((validator, ToValidator::GetBodies(requests)))
+                }
+                Peer::Archive(archive) => {
+                    let roots = requests.into_iter().map(|(_, root)| root).collect();
+                    self.backfill.transmits.push_back((archive, ToArchive::Bodies(roots)));
+                }
             }
         }
+        let need = |validator: ValidatorIndex| {
+            let chain = &self.chains[validator.as_usize()];
+            let is_late = !chain.is_open() && self.opening.is_late(validator);
+            let is_cut_off = chain.link != Link::Up || chain.is_pruned() || is_late;
+            Need { next: chain.to_receive(), has_room: chain.is_running_low(), is_cut_off }
+        };
+        self.backfill.handle_timeout(need, now);
     }
 
-    /// The next message to send.
+    /// The next message to send to a validator.
     pub fn poll_transmit(&mut self) -> Option<(ValidatorIndex, ToValidator)> {
         self.transmits.pop_front()
+    }
+
+    /// The next message to send to an archive.
+    pub fn poll_archive_transmit(&mut self) -> Option<(usize, ToArchive)> {
+        self.backfill.transmits.pop_front()
+    }
+
+    /// Asks the next archive that is connected, and owes no such answer, for receipts. There may be none.
+    pub fn ask_for_receipts(&mut self, ids: Vec<PaymentId>) {
+        self.backfill.ask_for_receipts(ids);
     }
 
     /// The next thing for the consumer.
@@ -248,6 +323,21 @@ impl Follower {
         }
     }
 
+    /// Submits a bundle to `validator`, unless it has yet to answer the last, or its vote may well be in the part of its
+    /// log that is still to be read.
+    pub fn submit(&mut self, validator: ValidatorIndex, bundle: &Bundle) {
+        let chain = &mut self.chains[validator.as_usize()];
+        if chain.link == Link::Up && !chain.is_behind() && !std::mem::replace(&mut chain.owes_answer, true) {
+            self.transmits.push_back((validator, ToValidator::Submit(bundle.root(), bundle.body().clone())));
+        }
+    }
+
+    /// Says whether the consumer is short of room for payments that lack a quorum. No log is then read far ahead of those
+    /// that a quorum needs, even if they stand still.
+    pub fn set_waits_for_quorum(&mut self, waits: bool) {
+        self.waits_for_quorum = waits;
+    }
+
     /// How far `validator`'s log has been followed.
     pub fn progress(&self, validator: ValidatorIndex) -> Progress {
         let chain = &self.chains[validator.as_usize()];
@@ -256,26 +346,86 @@ impl Follower {
 
     /// Whether logs that a quorum needs still have a backlog.
     pub fn is_catching_up(&self) -> bool {
-        self.until < Timestamp(u64::MAX)
+        self.catching_up
+    }
+
+    fn handle_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
+        let is_open = self.chains[validator.as_usize()].is_open();
+        if !is_open {
+            self.handle_offer(validator, &record);
+        }
+        let is_received = self.receive(validator, record, Origin::Validator, now);
+        // Asking again would bring the same stream, if it starts too late.
+        if is_received || (!is_open && self.opening.is_late(validator)) {
+            self.chains[validator.as_usize()].heard(now);
+        }
+        if is_received {
+            self.backfill.handle_supplied(validator);
+        }
+    }
+
+    /// If the start has to be moved up, every log that has not reached it is asked for again.
+    fn handle_offer(&mut self, validator: ValidatorIndex, record: &Record) {
+        let before = self.opening.start();
+        self.opening.handle_offer(validator, &record.seal.header);
+        if self.opening.start() == before {
+            return;
+        }
+        self.followed.push_back(Followed::Start(self.opening.start()));
+        for chain in &mut self.chains {
+            self.bodies.withdraw(chain.validator);
+            if chain.move_start(self.opening.start())
+                && chain.link == Link::Up
+                && chain.validator != validator
+            {
+                self.transmits.push_back((chain.validator, ToValidator::Follow(self.opening.request())));
+            }
+        }
+    }
+
+    fn receive(&mut self, validator: ValidatorIndex, record: Record, origin: Origin, now: Timestamp) -> bool {
+        let catching_up = self.is_catching_up();
+        let chain = &mut self.chains[validator.as_usize()];
+        let is_admitted = chain.is_open() || self.opening.admits(&record.seal.header);
+        let Some(ticket) = is_admitted.then(|| chain.receive(&record, origin, catching_up, now)).flatten()
+        else {
+            return false;
+        };
+        self.unchecked.push_back((ticket, record));
+        true
+    }
+
+    /// Takes what archives have sent, as far as there is room.
+    fn take_pages(&mut self, now: Timestamp) {
+        for validator in (0..).map(ValidatorIndex).take(self.chains.len()) {
+            while self.wants_records(validator)
+                && let Some((record, archive)) = self.backfill.poll_record(validator)
+            {
+                if self.receive(validator, record, Origin::Archive(archive), now) {
+                    self.backfill.handle_useful(validator);
+                }
+            }
+        }
     }
 
     /// Whether a log that starts at `first` has lost what is needed next.
     fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence, now: Timestamp) -> bool {
-        let cut_off = self.chains[validator.as_usize()].is_cut_off_by(first);
-        if cut_off {
+        let chain = &mut self.chains[validator.as_usize()];
+        chain.set_retained_from(first);
+        let is_pruned = chain.is_pruned();
+        if is_pruned {
             self.followed.push_back(Followed::Pruned(validator, first));
             if self.skip_holes {
-                let passed = self.jump(validator, first, now);
-                self.followed.extend(passed.into_iter().map(Box::new).map(Followed::Passed));
+                self.jump(validator, first, now);
             }
         }
-        cut_off
+        is_pruned
     }
 
-    fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) -> Vec<Seal> {
+    fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {
         self.check_records(now);
         self.bodies.withdraw(validator);
-        self.chains[validator.as_usize()].jump_to(sequence)
+        self.chains[validator.as_usize()].jump_to(sequence);
     }
 
     /// Checks what the driver has left unchecked, unless that would overtake what it is checking.
@@ -296,12 +446,58 @@ impl Follower {
         (moving + 1..=moving + debtors).contains(&self.network.quorum().size())
     }
 
-    /// The point that a quorum of logs has reached, or all that are moving if they are fewer. Up to n − α
+    /// Finds the point that a quorum of logs has reached, or all that are moving if they are fewer. Up to n − α
     /// validators can therefore dawdle without holding up the rest.
-    fn pace(&self, now: Timestamp) -> Timestamp {
-        let mut positions: Vec<_> =
-            self.chains.iter().filter_map(|chain| chain.position(self.until, now)).collect();
-        let spare = positions.len().saturating_sub(self.network.quorum().size());
-        if positions.is_empty() { Timestamp(u64::MAX) } else { *positions.select_nth_unstable(spare).1 }
+    fn set_pace(&mut self, now: Timestamp) {
+        let quorum = self.network.quorum().size();
+        let pace = |mut positions: Vec<Timestamp>| {
+            let spare = positions.len().saturating_sub(quorum);
+            if positions.is_empty() { Timestamp(u64::MAX) } else { *positions.select_nth_unstable(spare).1 }
+        };
+        let positions = || self.chains.iter().map(|chain| (chain, chain.position(self.until, now)));
+        let moving = pace(positions().filter_map(|(_, position)| position).collect());
+        let all = || pace(positions().map(|(chain, position)| position.unwrap_or(chain.reached())).collect());
+        self.until = if self.waits_for_quorum { all() } else { moving } + LEAD;
+        self.catching_up = moving < Timestamp(u64::MAX);
+    }
+}
+
+/// What a consumer with a disk tells the follower. A seal to resume after, and a body, are the consumer's word.
+impl Follower {
+    /// Goes on with a log after `seal`, which the consumer has checked and holds with all before it.
+    pub fn resume_after(&mut self, seal: Seal, now: Timestamp) {
+        let validator = seal.header.validator;
+        self.jump(validator, seal.header.sequence.next(), now);
+        let chain = &mut self.chains[validator.as_usize()];
+        (chain.accepted, chain.taken) = (Some((seal, seal.header.hash(&self.network))), Some(seal));
+    }
+
+    /// Roots that are needed and slow to come. A consumer with a disk may have them to [`Self::supply`].
+    pub fn overdue(&self) -> Vec<BundleRoot> {
+        self.bodies.overdue()
+    }
+
+    /// Takes a bundle from elsewhere, as if it had been fetched.
+    pub fn supply(&mut self, bundle: Arc<Bundle>) {
+        if self.bodies.hold(bundle.root()) {
+            self.followed.push_back(Followed::Bundle(bundle));
+        }
+    }
+
+    /// Takes a record of `validator` from elsewhere, as if it had come on its link, even if that is down.
+    pub fn supply_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
+        if self.receive(validator, record, Origin::Validator, now) {
+            self.chains[validator.as_usize()].heard(now);
+        }
+    }
+
+    /// Says that the consumer already has this bundle, so that it is neither fetched nor yielded.
+    pub fn hold(&mut self, root: BundleRoot) {
+        self.bodies.hold(root);
+    }
+
+    /// Says that the consumer has dropped this bundle, and needs it again if another record names it.
+    pub fn release(&mut self, root: &BundleRoot) {
+        self.bodies.release(root);
     }
 }

@@ -1,14 +1,17 @@
-//! One validator as a source of bodies: how quick it is, what it owes, and what it may still cost.
+//! One validator or archive as a source of bodies: how quick it is, what it owes, and what it may still cost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::{BundleRoot, Sequence, Timestamp};
+use tallyline_protocol::wire::MAX_BODY_REQUESTS;
+use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex};
 
 use crate::budget::Budget;
 
 /// The most bodies that one validator owes at a time.
 const WINDOW: usize = 64;
+/// The same for an archive, which may be the only source of a backlog.
+const ARCHIVE_WINDOW: usize = MAX_BODY_REQUESTS;
 /// The most that it owes when the request is for a lone bundle, which bounds an overdraft of its budget.
 const LONE_WINDOW: usize = 32;
 /// After this, a request is taken to be lost.
@@ -18,8 +21,16 @@ const DISGRACE: Duration = Duration::from_secs(2);
 /// One answer counts as no slower than the round trip and this, so that a stall is forgiven in seconds.
 const WORST_DELAY: Duration = Duration::from_millis(200);
 
+/// Whom a body comes from. Archives are numbered as in the network file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Peer {
+    Validator(ValidatorIndex),
+    Archive(usize),
+}
+
 #[derive(Debug)]
 pub(super) struct Source {
+    window: usize,
     /// The quickest answer on this link, or `None` without a link.
     round_trip: Option<Duration>,
     /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
@@ -33,9 +44,10 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn new(lone_bytes_per_s: u64) -> Self {
+    pub(super) fn new(peer: Peer, lone_bytes_per_s: u64) -> Self {
         let lone_budget = Budget::new(lone_bytes_per_s, 8);
         Self {
+            window: if matches!(peer, Peer::Archive(_)) { ARCHIVE_WINDOW } else { WINDOW },
             round_trip: None,
             latency: Duration::ZERO,
             lone_budget,
@@ -70,7 +82,10 @@ impl Source {
 
     pub(super) fn can_be_asked(&self, root: &BundleRoot, lone: bool) -> bool {
         let affordable = !lone || (!self.lone_budget.is_spent() && self.owed.len() < LONE_WINDOW);
-        self.round_trip.is_some() && affordable && self.owed.len() < WINDOW && !self.owed.contains_key(root)
+        self.round_trip.is_some()
+            && affordable
+            && self.owed.len() < self.window
+            && !self.owed.contains_key(root)
     }
 
     pub(super) fn ask(&mut self, sequence: Sequence, root: BundleRoot, now: Timestamp) {

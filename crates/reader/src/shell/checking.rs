@@ -6,7 +6,7 @@ use std::thread;
 
 use tallyline_protocol::{Network, Timestamp};
 
-use super::links::Arrivals;
+use super::dialer::Arrivals;
 use crate::Follower;
 use crate::follow::{Checks, Verdicts};
 

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,20 +13,25 @@ use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Bundle, Network, SecretKey, ValidatorIndex};
 use tokio::runtime::Builder;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
-
-use super::links::Arrivals;
 
 pub(super) const QUEUED_RECORDS: usize = 64;
 /// All the bodies that a validator may owe, so that none is asked for again while it waits in a socket.
 pub(super) const QUEUED_REPLIES: usize = 64;
-const OUTBOX_BYTES: usize = 1 << 20;
+pub(super) const OUTBOX_BYTES: usize = 1 << 20;
 /// A log that is silent for this long, heartbeats and all, is tried on a new connection.
-const SILENCE: Duration = Duration::from_secs(10);
+pub(super) const SILENCE: Duration = Duration::from_secs(10);
 /// The sockets are looked at no more often than this. At peak a frame comes every 30 µs, and being woken for
 /// each costs more than reading it.
 const GATHER: Duration = Duration::from_millis(1);
+
+/// What the threads that read share with the one that decides.
+#[derive(Debug, Default)]
+pub(super) struct Arrivals {
+    pub(super) signal: Notify,
+    pub(super) bytes: AtomicU64,
+}
 
 #[derive(Debug)]
 pub(super) struct Session {

@@ -4,18 +4,18 @@
 //! decodes frames and hashes bodies (`dialer`), and two check records (`checking`).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
 use tallyline_service::{Clock, SystemClock};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::checking::Checkers;
-use super::dialer::{self, Dialer, QUEUED_RECORDS, QUEUED_REPLIES, Reply, Session};
-use crate::Follower;
+use super::dialer::{self, Arrivals, Dialer, QUEUED_RECORDS, QUEUED_REPLIES, Reply, Session};
+use crate::follow::{self, Follower};
 
 /// Turns are at least this far apart, so that seals are checked in batches worth having.
 const GATHER: Duration = Duration::from_millis(2);
@@ -29,12 +29,6 @@ pub struct Links {
     last_turn: Instant,
     checkers: Checkers,
     _dialing: oneshot::Sender<()>,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Arrivals {
-    pub(super) signal: Notify,
-    pub(super) bytes: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -112,11 +106,13 @@ impl Peer {
         let closed = log.inbox.is_closed();
         for reply in std::iter::from_fn(|| requests.inbox.try_recv().ok()).take(QUEUED_REPLIES) {
             match reply {
-                Reply::Bundle(bundle) => follower.handle_bundle(validator, bundle, now),
-                Reply::Other(message @ (FromValidator::Body(..) | FromValidator::Answer(_))) => {
-                    follower.handle_message(validator, message, now);
+                Reply::Bundle(bundle) => {
+                    follower.handle_bundle(follow::Peer::Validator(validator), bundle, now)
                 }
-                Reply::Other(_) => {}
+                Reply::Other(
+                    FromValidator::Welcome { .. } | FromValidator::Record(_) | FromValidator::Pruned(_),
+                ) => {}
+                Reply::Other(message) => follower.handle_message(validator, message, now),
             }
         }
         for _ in 0..QUEUED_RECORDS {

@@ -1,11 +1,11 @@
 //! Sockets, tasks and clocks. Nothing here makes a decision of the protocol's.
 
+mod archive_links;
 mod archives;
 mod checking;
 mod dialer;
 mod links;
 mod reader;
-mod recalling;
 
 pub use archives::ArchiveSeals;
 pub use links::Links;

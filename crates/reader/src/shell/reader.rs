@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tallyline_protocol::{Confirmation, Network, ProofError, Receipt};
+use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, ValidatorSet};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::links::Arrivals;
-use super::recalling::Recalling;
-use super::{ArchiveSeals, Links};
-use crate::{Core, Event, Options};
+use super::archive_links::ArchiveLinks;
+use super::dialer::Arrivals;
+use super::links::Links;
+use crate::{Core, Event, Followed, Options};
 
 /// Batches of events that may wait for the user: a second or two.
 const QUEUED_BATCHES: usize = 512;
@@ -58,9 +58,9 @@ impl Reader {
         answered.await.expect("the task lives as long as the reader")
     }
 
-    /// See [`crate::View::handle_receipt`].
+    /// See [`Core::handle_receipt`].
     pub async fn import(&self, receipt: Receipt) -> Result<Confirmation, ProofError> {
-        self.ask(move |core| core.view.handle_receipt(&receipt)).await
+        self.ask(move |core| core.handle_receipt(&receipt)).await
     }
 }
 
@@ -71,9 +71,9 @@ async fn run(
     reports: mpsc::Sender<Vec<Event>>,
     mut asked: mpsc::Receiver<Question>,
 ) {
-    let mut seals = ArchiveSeals::start(&network, options.identity.as_ref());
-    let mut recalling = Recalling::new(network.file().archives.clone(), options.identity.clone());
+    let mut archives = ArchiveLinks::start(&network, options.identity.as_ref(), &links.arrivals);
     let mut core = Core::new(network, &options, links.now());
+    let mut warned = ValidatorSet::default();
     loop {
         // Questions are answered even while the user takes no events, since it may be waiting for the answer.
         let room = tokio::select! {
@@ -85,14 +85,20 @@ async fn run(
         };
         let Ok(room) = room else { return };
         let now = links.turn(&mut core.follower).await;
-        std::iter::from_fn(|| seals.poll()).for_each(|seal| core.view.handle_seal(seal));
+        archives.deliver(&mut core.follower, now);
         let questions = std::iter::from_fn(|| asked.try_recv().ok());
         questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
         core.follower.handle_timeout(now);
         // Requests leave before the view's work. After a long turn they would be overdue as soon as they were sent.
         links.flush(&mut core.follower);
-        core.feed_view(now, |_| {});
-        recalling.exchange(&mut core.view, now);
+        archives.flush(&mut core.follower);
+        core.feed_view(now, |followed| {
+            if let Followed::Pruned(validator, _) = followed
+                && warned.insert(*validator)
+            {
+                tracing::warn!(%validator, "a validator has pruned what is still unread; its log waits for an archive");
+            }
+        });
         let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
         if !batch.is_empty() {
             room.send(batch);

@@ -51,6 +51,14 @@ impl Crosscheck {
         }
     }
 
+    /// Whether this very seal was taken lately.
+    pub(super) fn has_taken(&self, seal: &Seal) -> bool {
+        self.logs.get(seal.header.validator.as_usize()).is_some_and(|Log { recent, .. }| {
+            let at = recent.partition_point(|(taken, _)| taken.header.sequence < seal.header.sequence);
+            recent.get(at).is_some_and(|(taken, _)| taken == seal)
+        })
+    }
+
     /// `utterance` must have been verified.
     pub(super) fn handle_utterance(&mut self, utterance: Utterance, report: &mut Report) {
         let (validator, sequence, _) = position(&utterance);

@@ -1,89 +1,106 @@
-//! Turning remembered votes into proofs that stand alone.
+//! Turning remembered votes into proofs that stand alone: receipts, proofs of death, and evidence.
 
 use std::sync::Arc;
 
-use tallyline_protocol::{DeathProof, Endorsement, Part, Payment, PaymentVote};
+use tallyline_protocol::{
+    CastVote, DeathProof, Endorsement, Evidence, FirstVotes, Part, Payment, PaymentVote, Place, Quorum,
+    Timestamp, ValidatorIndex, ValidatorSet,
+};
 
-use super::entry::{Ballot, Origin};
-use super::memory::{EntryKey, Memory};
-
-/// All that it takes to prove a payment dead.
-///
-/// The proof has a Merkle path for every vote, which is the work of a thousand confirmations. Cheats can cause deaths
-/// at will, so it is made only when asked for, and on the asker's thread.
-#[derive(Clone, Debug)]
-pub struct Death {
-    payment: Payment,
-    rivals: Vec<Backing>,
-}
+use super::index::Key;
+use super::store::Store;
+use super::tally::Cast;
+use crate::event::Death;
 
 /// A payment and votes for it.
 #[derive(Clone, Debug)]
-struct Backing {
+pub(super) struct Backing {
     payment: Payment,
-    ballots: Vec<Ballot>,
+    votes: Vec<PlacedVote>,
 }
 
-impl Death {
-    /// The payment with one vote of each validator that stamped a rival.
-    pub fn proof(&self) -> DeathProof {
-        DeathProof::new(self.payment, self.rivals.iter().map(Backing::endorsement).collect())
+#[derive(Clone, Debug)]
+struct PlacedVote {
+    place: Arc<Place>,
+    cast: Cast,
+}
+
+impl CastVote for PlacedVote {
+    fn validator(&self) -> ValidatorIndex {
+        (&self.cast).validator()
+    }
+
+    fn position(&self) -> impl Ord {
+        self.cast.sequence()
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        self.cast.timestamp
     }
 }
 
+/// `rivals` are payments that overlap the one at `key`, each with the voters that it is to speak for.
+pub(super) fn death(store: &Store, quorum: Quorum, key: Key, rivals: &[(Key, ValidatorSet)]) -> Death {
+    let rivals: Vec<_> =
+        rivals.iter().map(|&(rival, voters)| Backing::new(store, quorum, rival, voters)).collect();
+    let payment = *store.seen(key).payment();
+    Death(Arc::new(move || DeathProof::new(payment, rivals.iter().map(Backing::endorsement).collect())))
+}
+
 impl Backing {
-    fn endorsement(&self) -> Endorsement {
+    /// A valid payment with the first vote of each of `voters`.
+    pub(super) fn new(store: &Store, quorum: Quorum, key: Key, voters: ValidatorSet) -> Self {
+        let mut votes = FirstVotes::new(quorum);
+        for copy in store.places(key) {
+            let tally = &store[copy.bundle].tally;
+            let place = Arc::new(tally.place(copy.index()));
+            for cast in voters.iter().filter_map(|voter| tally.cast(copy.index(), voter)) {
+                votes.add(PlacedVote { place: place.clone(), cast: cast.clone() });
+            }
+        }
+        let votes = votes.by_validator().iter().flatten().cloned().collect();
+        Self { payment: *store.seen(key).payment(), votes }
+    }
+
+    pub(super) fn endorsement(&self) -> Endorsement {
         let mut parts: Vec<Part> = Vec::new();
-        for ballot in &self.ballots {
-            let vote = ballot.origin.vote();
-            match parts.iter_mut().find(|part| part.place == *ballot.place) {
-                Some(part) => part.votes.push(vote),
-                None => parts.push(Part { place: (*ballot.place).clone(), votes: vec![vote] }),
+        for PlacedVote { place, cast } in &self.votes {
+            match parts.iter_mut().find(|part| part.place == **place) {
+                Some(part) => part.votes.push(cast.vote()),
+                None => parts.push(Part { place: Place::clone(place), votes: vec![cast.vote()] }),
             }
         }
         Endorsement { payment: self.payment, parts }
     }
 }
 
-impl Memory {
-    /// The payment with up to `limit` of its votes.
-    pub(super) fn endorsement(&self, key: EntryKey, limit: usize) -> Endorsement {
-        let mut backing = self.backing(key);
-        backing.ballots.truncate(limit);
-        backing.endorsement()
-    }
+/// A vote on one copy of a payment, as evidence quotes it.
+pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
+    let Place { signature, path } = store[copy.bundle].tally.place(copy.index());
+    PaymentVote { payment: Payment { terms: *store.terms(copy), signature }, path, vote: cast.vote() }
+}
 
-    pub(super) fn death(&self, key: EntryKey) -> Death {
-        let rivals = self[key].rare().rivals.iter().filter(|&&rival| self.votes_at_most(rival) > 0);
-        Death {
-            payment: *self.seen(key).payment(),
-            rivals: rivals.map(|&rival| self.backing(rival)).collect(),
-        }
-    }
+/// `voter`'s votes on some copies of a payment.
+pub(super) fn casts(
+    store: &Store,
+    copies: impl Iterator<Item = Key>,
+    voter: ValidatorIndex,
+) -> impl Iterator<Item = (Key, &Cast)> {
+    copies.filter_map(move |copy| Some((copy, store[copy.bundle].tally.cast(copy.index(), voter)?)))
+}
 
-    pub(super) fn payment_vote(&self, key: EntryKey, ballot: &Ballot) -> PaymentVote {
-        let terms = self.bundle(self[key].home).payments()[self[key].index()].terms;
-        let payment = Payment { terms, signature: ballot.place.signature };
-        PaymentVote { payment, path: ballot.place.path.clone(), vote: ballot.origin.vote() }
+/// The validators, other than `ignored`, that voted on two of these copies of one payment.
+pub(super) fn double_votes(store: &Store, copies: &[Key], ignored: ValidatorSet) -> Vec<Evidence> {
+    let (mut once, mut twice) = <(ValidatorSet, ValidatorSet)>::default();
+    for voters in copies.iter().map(|copy| store[copy.bundle].tally.voters(copy.index())) {
+        (once, twice) = (once | voters, twice | (once & voters));
     }
-
-    /// Each validator's first vote. Each bundle is decoded once, and its votes share their place.
-    fn backing(&self, key: EntryKey) -> Backing {
-        let bundles: Vec<_> =
-            self[key].places().map(|(tally, index)| (tally, index, self.bundle(tally))).collect();
-        let mut ballots = self[key].rare().ballots.clone();
-        for (tally, index, bundle) in &bundles {
-            let place = Arc::new(bundle.place(*index));
-            for cast in self[*tally].casts().iter().flatten().filter(|cast| cast.covers(*index)) {
-                ballots.push(Ballot {
-                    validator: cast.validator(),
-                    place: place.clone(),
-                    origin: Origin::Log(cast.clone()),
-                });
-            }
-        }
-        ballots.sort_by_key(|ballot| (ballot.validator, ballot.origin.sequence()));
-        ballots.dedup_by_key(|ballot| ballot.validator);
-        Backing { payment: *self.seen(key).payment(), ballots }
-    }
+    let place = |copy: Key| store[copy.bundle].tally.place(copy.index());
+    let evidence = |voter| {
+        let mut casts = casts(store, copies.iter().copied(), voter);
+        let first = casts.next()?;
+        let second = casts.find(|other| !other.1.repeats(first.1) || place(other.0) != place(first.0))?;
+        Some(Evidence::DoubleVote(quote(store, first.0, first.1), quote(store, second.0, second.1)))
+    };
+    (twice - ignored).iter().filter_map(evidence).collect()
 }

@@ -11,7 +11,7 @@ use super::tally::Tally;
 /// What the votes held say: the confirmed timestamp if they are a quorum, and the range.
 pub(super) type Bounds = (Option<Timestamp>, Sway);
 
-/// For the payments whose only votes are the stamps on one bundle.
+/// For the payments whose only votes are the first stamps on one bundle.
 pub(super) struct Ranking<'a> {
     quorum: Quorum,
     tally: &'a Tally,
@@ -36,7 +36,7 @@ impl<'a> Ranking<'a> {
     pub(super) fn new(quorum: Quorum, tally: &'a Tally, heads: &[Timestamp]) -> Self {
         let (mut votes, mut stand_ins) =
             (Vec::with_capacity(heads.len()), Vec::with_capacity(2 * heads.len()));
-        for (cast, &head) in tally.casts().iter().zip(heads) {
+        for (cast, &head) in tally.first_stamps().iter().zip(heads) {
             match cast {
                 None => stand_ins.push((head, Presence::Always)),
                 Some(cast) if cast.whole => votes.push((cast.timestamp, Presence::Always)),

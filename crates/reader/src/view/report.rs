@@ -1,12 +1,12 @@
 //! The events that wait for the user.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Evidence, Gap, Network, ValidatorIndex};
+use tallyline_protocol::{Evidence, Gap, Network, Timestamp, ValidatorIndex, ValidatorSet};
 
-use crate::Event;
+use crate::event::Event;
 
 /// A gap that goes on and on is reported in pieces of this length.
 const GAP_PIECE: Duration = Duration::from_secs(10);
@@ -15,7 +15,9 @@ const GAP_PIECE: Duration = Duration::from_secs(10);
 pub(super) struct Report {
     network: Arc<Network>,
     events: VecDeque<Event>,
-    convicted: BTreeSet<(ValidatorIndex, &'static str)>,
+    convicted: BTreeMap<&'static str, ValidatorSet>,
+    past_perfect: Timestamp,
+    horizon: Option<Timestamp>,
     /// For each validator, a gap that its next seal may extend.
     gaps: Vec<Option<Gap>>,
 }
@@ -23,7 +25,8 @@ pub(super) struct Report {
 impl Report {
     pub(super) fn new(network: Arc<Network>) -> Self {
         let gaps = vec![None; network.quorum().validators()];
-        Self { network, events: VecDeque::new(), convicted: BTreeSet::new(), gaps }
+        let (events, convicted, past_perfect, horizon) = Default::default();
+        Self { network, events, convicted, past_perfect, horizon, gaps }
     }
 
     pub(super) fn push(&mut self, event: Event) {
@@ -49,16 +52,34 @@ impl Report {
         self.events.extend(ended.into_iter().chain(closed).map(|gap| Event::Gap(validator, gap)));
     }
 
-    /// Whether more evidence of this [`Evidence::kind`] would be dropped, and so is not worth building.
-    pub(super) fn has_convicted(&self, validator: ValidatorIndex, kind: &'static str) -> bool {
-        self.convicted.contains(&(validator, kind))
+    pub(super) fn past_perfect(&self) -> Timestamp {
+        self.past_perfect
+    }
+
+    pub(super) fn raise_past_perfect(&mut self, point: Timestamp) {
+        if point > self.past_perfect {
+            self.past_perfect = point;
+            self.push(Event::PastPerfect(point));
+        }
+    }
+
+    pub(super) fn raise_horizon(&mut self, horizon: Option<Timestamp>) {
+        if horizon > self.horizon {
+            self.horizon = horizon;
+            self.events.extend(horizon.map(Event::Horizon));
+        }
+    }
+
+    /// Those against whom more evidence of this [`Evidence::kind`] would be dropped, and so is not worth building.
+    pub(super) fn convicted(&self, kind: &'static str) -> ValidatorSet {
+        self.convicted.get(kind).copied().unwrap_or_default()
     }
 
     /// Reports `evidence` if it is new, and only if it convinces the same check that anyone else will run.
     pub(super) fn accuse(&mut self, evidence: Evidence) {
-        let charge = (evidence.accused(), evidence.kind());
-        if !self.convicted.contains(&charge) && evidence.verify(&self.network).is_ok() {
-            self.convicted.insert(charge);
+        let (accused, kind) = (evidence.accused(), evidence.kind());
+        if !self.convicted(kind).contains(accused) && evidence.verify(&self.network).is_ok() {
+            self.convicted.entry(kind).or_default().insert(accused);
             self.push(Event::Evidence(Box::new(evidence)));
         }
     }

@@ -1,188 +1,108 @@
-//! Re-sending stuck payments, so that readers converge when a gateway died or liars hid their votes.
+//! Sending stuck payments again, so that readers converge when a gateway died or liars hid their votes.
 //!
-//! A bundle's stuck payments are re-sent together and in their order. If all are stuck, that is the original
-//! bundle; either way, readers that agree send the same bundle, and nobody has many new bodies to fetch.
+//! A reader sends one small bundle at a time, a few times a second, and [`crate::Follower::submit`] gives a validator
+//! none until it has answered the last. What it adds to an overload therefore does not grow with the overload.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
-use foldhash::HashMap;
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Account, Bundle, Fate, Network, Range, Timestamp, ValidatorIndex, ValidatorSet};
 
-use super::View;
-use super::entry::Reply;
-use super::memory::{EntryKey, TallyKey};
-use crate::budget::Budget;
-use crate::{Haste, Refills};
+use super::index::Key;
+use super::store::Store;
+use crate::refill::Refill;
 
-/// The wait doubles this many times.
-const MAX_DOUBLINGS: u32 = 3;
-/// How many re-sent bundles are remembered, to make sense of the answers.
-const MAX_SENT: usize = 4096;
+/// Longer than a round trip, so that a validator that keeps up gets every bundle.
+const INTERVAL: Duration = Duration::from_millis(250);
+/// For each interval. A validator that alone stamps them all stays within what readers fetch for one validator.
+const BUNDLE_PAYMENTS: usize = 256;
+/// Two seconds' worth, which is how soon what found no room is offered again.
+const QUEUED_PAYMENTS: usize = 8 * BUNDLE_PAYMENTS;
 
-#[derive(Debug)]
-pub(super) struct Resending {
-    /// At most one for each remembered bundle, and those of forgotten ones until they come due.
-    timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
-    /// The same for the one chance that each has to go early, soonest first.
-    early: VecDeque<(Timestamp, BundleRoot)>,
-    pub(super) haste: Haste,
-    budget: Budget,
-    pub(super) refills: Refills,
-    sent: HashMap<BundleRoot, Vec<PaymentId>>,
-    sent_order: VecDeque<BundleRoot>,
-    pub(super) ready: VecDeque<(Bundle, Vec<ValidatorIndex>)>,
+#[derive(Debug, Default)]
+pub(super) struct Resends {
+    /// Each with the validators that are to get it.
+    queue: VecDeque<(Key, ValidatorSet)>,
+    send_at: Timestamp,
+    /// The last bundle that each validator was to get, until it answers.
+    unanswered: BTreeMap<ValidatorIndex, Arc<Bundle>>,
+    /// For each validator that refused one for them, an account and its holes.
+    holes: BTreeMap<ValidatorIndex, (Account, Vec<Range>)>,
+    filled_last: Option<ValidatorIndex>,
+    ready: VecDeque<(Arc<Bundle>, ValidatorSet)>,
 }
 
-impl Resending {
-    pub(super) fn new(quorum: Quorum, payments_per_s: u64) -> Self {
-        let (timers, early, sent, sent_order, ready) = Default::default();
-        Self {
-            timers,
-            early,
-            haste: Haste::new(quorum),
-            budget: Budget::new(payments_per_s, 1),
-            refills: Refills::default(),
-            sent,
-            sent_order,
-            ready,
-        }
+impl Resends {
+    /// Queues one bundle's stuck payments, or says that there is no room.
+    pub(super) fn add(&mut self, stuck: Vec<(Key, ValidatorSet)>) -> bool {
+        let has_room = self.queue.len() < QUEUED_PAYMENTS || stuck.is_empty();
+        self.queue.extend(stuck.into_iter().filter(|_| has_room));
+        has_room
     }
 
-    fn send(&mut self, bundle: Bundle, validators: Vec<ValidatorIndex>) {
-        self.budget.spend(bundle.ids().len());
-        if self.sent.insert(bundle.root(), bundle.ids().to_vec()).is_none() {
-            self.sent_order.push_back(bundle.root());
+    /// Votes come in the log. All that matters here is a refusal for too many holes.
+    pub(super) fn handle_answer(&mut self, validator: ValidatorIndex, answer: &Answer) {
+        let Some(sent) = self.unanswered.remove(&validator).filter(|sent| sent.root() == answer.bundle)
+        else {
+            return;
+        };
+        let holes = answer.refusals.iter().find_map(|(position, refusal)| {
+            let Refusal::TooManyHoles(holes) = refusal else { return None };
+            Some((sent.payments().get(usize::from(*position))?.terms.payer, Refill::holes(holes).to_vec()))
+        });
+        self.holes.extend(holes.map(|holes| (validator, holes)));
+    }
+
+    pub(super) fn handle_timeout(&mut self, network: &Network, store: &Store, now: Timestamp) {
+        if now < self.send_at || (self.queue.is_empty() && self.holes.is_empty()) {
+            return;
         }
-        if self.sent_order.len() > MAX_SENT
-            && let Some(oldest) = self.sent_order.pop_front()
+        self.send_at = now + INTERVAL;
+        self.fill_holes(network, store);
+        // In one order, so that readers that agree send the same bundle, and a payer's payments open few holes.
+        let (mut payments, mut to) = (BTreeMap::new(), ValidatorSet::default());
+        while payments.len() < BUNDLE_PAYMENTS
+            && let Some((key, validators)) = self.queue.pop_front()
         {
-            self.sent.remove(&oldest);
-        }
-        self.ready.push_back((bundle, validators));
-    }
-}
-
-impl View {
-    pub(super) fn plan_resend(&mut self, key: TallyKey, now: Timestamp) {
-        if self.options.resend_per_s > 0
-            && self.memory[key].resends.is_none()
-            && self.stuck(key).next().is_some()
-        {
-            self.set_resend_timer(key, 0, now);
-            let due = now + Haste::AFTER.saturating_sub(self.options.review_after);
-            self.resending.early.push_back((due, self.memory[key].root));
-        }
-    }
-
-    pub(super) fn resend(&mut self, now: Timestamp) {
-        self.resending.budget.refill(now);
-        while let Some((_, root)) = self.resending.early.pop_front_if(|(due, _)| *due <= now) {
-            if let Some(key) = self.memory.tally_of(&root).filter(|_| !self.catching_up) {
-                self.resend_early(key);
+            if store.get(key.bundle).is_some() && store.entry(key).is_waiting() {
+                payments.insert((store.terms(key).offset, store.id(key)), *store.seen(key).payment());
+                to |= validators;
             }
         }
-        while let Some(&Reverse((due, root))) = self.resending.timers.peek()
-            && due <= now
-        {
-            let key = self.memory.tally_of(&root);
-            if key.is_some() && (self.catching_up || self.resending.budget.is_spent()) {
-                return;
-            }
-            self.resending.timers.pop();
-            if let Some(key) = key
-                && let Some(resends) = self.memory[key].resends.take()
-                && self.send_to_silent(self.stuck(key).collect(), |_, _| true)
-            {
-                self.set_resend_timer(key, resends.saturating_add(1), now);
-            }
+        if !payments.is_empty() {
+            let bundle = Arc::new(Bundle::new(network, payments.into_values().collect()));
+            self.unanswered.extend(to.iter().map(|validator| (validator, bundle.clone())));
+            self.ready.push_back((bundle, to));
         }
     }
 
-    /// Notes which payments a validator need not be asked about again. Its votes come in its log.
-    pub(super) fn take_answer(&mut self, validator: ValidatorIndex, answer: &Answer, now: Timestamp) {
-        let Some(ids) = self.resending.sent.get(&answer.bundle) else { return };
-        let mut replies: Vec<_> =
-            ids.iter().map(|id| (self.memory.entry_of(id), Some(Reply::Voted))).collect();
-        for (position, refusal) in &answer.refusals {
-            let Some((key, reply)) = replies.get_mut(usize::from(*position)) else { continue };
-            *reply = (*refusal == Refusal::Overlaps).then_some(Reply::RuledOut);
-            if let (Some(key), Refusal::TooManyHoles(holes)) = (key, refusal) {
-                self.refill(validator, *key, holes, now);
-            }
-        }
-        for (key, reply) in replies {
-            let Some(key) = key.filter(|&key| self.memory[key].phase.is_waiting()) else { continue };
-            let replies = &mut self.memory[key].rare_mut().replies;
-            replies.resize(self.network.quorum().validators(), None);
-            replies[validator.as_usize()] = reply;
-            self.mark_changed(self.memory[key].home);
-        }
-    }
-
-    fn set_resend_timer(&mut self, key: TallyKey, resends: u32, now: Timestamp) {
-        let wait = self.options.resend_after * (1 << resends.min(MAX_DOUBLINGS));
-        self.memory[key].resends = Some(resends);
-        self.resending.timers.push(Reverse((now + wait, self.memory[key].root)));
-    }
-
-    fn resend_early(&mut self, key: TallyKey) {
-        let may_be_final =
-            |&resident: &_| self.resending.haste.may_be_final(self.memory.votes_at_most(resident));
-        let late: Vec<_> = self.stuck(key).filter(may_be_final).collect();
-        if !late.is_empty() && self.resending.haste.admit(late.len()) && !self.resending.budget.is_spent() {
-            self.send_to_silent(late, |view, validator| view.has_passed(validator, key));
+    /// Filling holes is the payer's job, but one whose receipt rests on hidden votes has no reason to do it. Any liar can
+    /// name holes, so one validator is served at a time, in turn.
+    fn fill_holes(&mut self, network: &Network, store: &Store) {
+        let next = self.holes.iter().find(|(other, _)| Some(**other) > self.filled_last);
+        let Some((&validator, _)) = next.or(self.holes.first_key_value()) else { return };
+        let (account, holes) = self.holes.remove(&validator).expect("it was just found");
+        self.filled_last = Some(validator);
+        let starts = holes.iter().map(|hole| hole.start).min();
+        let Some((start, end)) = starts.zip(holes.iter().map(|hole| hole.end).max()) else { return };
+        let mut found = store.claims_on(&[(account, Range { start, end })]).remove(0);
+        found.retain(|&(key, claim)| {
+            holes.iter().any(|hole| (hole.start..hole.end).contains(&claim.range.start))
+                && store.entry(key).fate == Some(Fate::Confirmed)
+        });
+        // From one end, since a payment in the middle of a hole would make two.
+        found.sort_by_key(|(_, claim)| claim.range.start);
+        let payments: Vec<_> =
+            found.iter().take(BUNDLE_PAYMENTS).map(|&(key, _)| *store.seen(key).payment()).collect();
+        if !payments.is_empty() {
+            self.ready
+                .push_back((Arc::new(Bundle::new(network, payments)), [validator].into_iter().collect()));
         }
     }
 
-    /// Whether `validator` has gone on to a bundle that was first stamped later than this one.
-    fn has_passed(&self, validator: ValidatorIndex, key: TallyKey) -> bool {
-        let last = self.resending.haste.last_stamped(validator).and_then(|root| self.memory.tally_of(&root));
-        last.is_some_and(|last| self.memory[last].stamped_at > self.memory[key].stamped_at)
-    }
-
-    /// Sends payments to those of the `chosen` validators that have not spoken. Says whether there were any.
-    fn send_to_silent(
-        &mut self,
-        payments: Vec<EntryKey>,
-        chosen: impl Fn(&Self, ValidatorIndex) -> bool,
-    ) -> bool {
-        let chosen: Vec<_> = self
-            .network
-            .validators()
-            .filter(|&(at, _)| chosen(self, at))
-            .map(|(at, _)| at.as_usize())
-            .collect();
-        let mut to_ask = vec![false; self.network.quorum().validators()];
-        let mut stuck = Vec::new();
-        for resident in payments {
-            let (votes, against) = (self.memory.votes(resident), self.memory.votes_against(resident));
-            let is_silent = |&at: &usize| {
-                votes[at].is_none() && against[at].is_none() && self.memory[resident].reply(at).is_none()
-            };
-            let silent: Vec<_> = chosen.iter().copied().filter(is_silent).collect();
-            if !silent.is_empty() {
-                silent.into_iter().for_each(|at| to_ask[at] = true);
-                stuck.push(self.memory.seen(resident));
-            }
-        }
-        if stuck.is_empty() {
-            return false;
-        }
-        let bundle = Bundle::new(&self.network, stuck.iter().map(|seen| *seen.payment()).collect());
-        let validators = (0..).map(ValidatorIndex).zip(to_ask).filter_map(|(at, ask)| ask.then_some(at));
-        self.resending.send(bundle, validators.collect());
-        true
-    }
-
-    fn stuck(&self, key: TallyKey) -> impl Iterator<Item = EntryKey> {
-        self.memory[key].open.iter().copied().filter(|&resident| {
-            // A few votes for a historical payment may be the stragglers of one confirmed and forgotten.
-            let entry = &self.memory[resident];
-            entry.phase.is_waiting()
-                && (entry.horizon.is_some()
-                    || self.memory.votes_at_most(resident) >= self.network.quorum().fatal())
-        })
+    pub(super) fn poll(&mut self) -> Option<(Arc<Bundle>, ValidatorSet)> {
+        self.ready.pop_front()
     }
 }

@@ -1,81 +1,61 @@
-//! One bundle and each validator's first stamp on it. Taking a stamp costs the same whatever the bundle's
-//! size, which is how 18 million votes a second become 280,000 pieces of work.
+//! One bundle and the stamps on it. Taking a stamp costs the same whatever the bundle's size, which is how 18 million
+//! votes a second become 280,000 pieces of work.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Exclusions, Network, Timestamp, ValidatorIndex, VerifiedRecord, Vote,
+    Bundle, CastVote, Exclusions, Place, Sequence, Timestamp, ValidatorIndex, ValidatorSet, VerifiedRecord,
+    Vote,
 };
 
-use super::memory::EntryKey;
+/// A stamp, with what it takes to prove it.
+#[derive(Clone, Debug)]
+pub(super) struct Cast {
+    origin: Origin,
+    /// Copies, so that the common case never follows the pointer.
+    pub(super) timestamp: Timestamp,
+    pub(super) whole: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Origin {
+    Log(Arc<VerifiedRecord>, u16),
+    Receipt(Arc<Vote>),
+}
 
 #[derive(Debug)]
 pub(super) struct Tally {
-    pub(super) root: BundleRoot,
-    pub(super) body: Body,
-    /// Held until it is packed (see `packing`). After that it is decoded on demand, and shared for as long as
-    /// any event holds it.
-    unpacked: Option<Arc<Bundle>>,
-    lent: Mutex<Weak<Bundle>>,
-    pub(super) was_spared: bool,
-    /// By validator.
-    casts: Box<[Option<Cast>]>,
-    pub(super) stampers: usize,
-    /// One bit for each validator that has a cast.
+    pub(super) bundle: Arc<Bundle>,
+    /// A receipt may show a place in a bundle that the reader does not have. `bundle` then has only that payment.
+    shown_place: Option<Place>,
+    /// Each validator's first stamp.
+    first: Box<[Option<Cast>]>,
+    /// By position, the votes of validators that came back for a payment which they had left out.
+    later: BTreeMap<(usize, ValidatorIndex), Cast>,
+    stampers: usize,
+    /// One bit for each validator that has a stamp.
     stamped: Vec<u64>,
-    /// By position, a row like `stamped` of the casts that leave it out. Empty while none leaves out any.
+    /// By position, a row like `stamped` of those that have no vote for it. Empty while no stamp leaves out any.
     left_out_by: Vec<u64>,
     /// How many bits each of those rows has.
     left_out: Vec<u16>,
-    /// By position, the entry of each payment that is at home here: this is where it was first seen.
-    pub(super) residents: Vec<Option<EntryKey>>,
-    /// The residents that are neither confirmed nor dead, give or take the last turn.
-    pub(super) open: Vec<EntryKey>,
-    /// Whether all of those were listed when they were last looked at.
-    pub(super) all_listed: bool,
-    /// The residents that have ever had a copy in another bundle.
-    pub(super) copied: Vec<EntryKey>,
-    /// The payments that are at home elsewhere and have a copy here, with their positions.
-    pub(super) guests: Vec<(u16, EntryKey)>,
-    /// The positions whose votes must be looked at one by one: residents that have ballots, and payments that
-    /// are neither residents nor guests. A guest that was decided and then forgotten needs no more votes.
-    pub(super) watched: Vec<u16>,
-    /// The positions of invalid payments, once that is known.
-    pub(super) invalid: Option<Vec<u16>>,
-    /// The network's clock when the bundle was first stamped.
-    pub(super) stamped_at: Option<Timestamp>,
-    /// The latest `issued_at` of its payments.
-    pub(super) issued_at: Timestamp,
-    /// The memory put down to this bundle.
-    pub(super) bytes: usize,
-    pub(super) changed: bool,
-    pub(super) in_review: bool,
-    pub(super) was_reviewed: bool,
-    pub(super) awaits_narrowing: bool,
-    /// Whether any resident has ever had a rival.
-    pub(super) has_rivals: bool,
-    /// Which of the growing waits its payments are in, if they are to be re-sent.
-    pub(super) resends: Option<u32>,
-}
-
-/// One stamp of a record.
-#[derive(Clone, Debug)]
-pub(super) struct Cast {
-    pub(super) record: Arc<VerifiedRecord>,
-    /// These two are copies, so that the common case never follows the pointer.
-    pub(super) timestamp: Timestamp,
-    pub(super) whole: bool,
-    stamp: u16,
+    has_receipt_votes: bool,
 }
 
 impl Cast {
-    pub(super) fn new(record: &Arc<VerifiedRecord>, stamp: usize) -> Self {
+    /// About what a vote from a receipt takes, with its Merkle path.
+    pub(super) const SHOWN_BYTES: usize = size_of::<Vote>() + 160;
+
+    pub(super) fn logged(record: &Arc<VerifiedRecord>, stamp: usize) -> Self {
         let (timestamp, whole) = (record.header().timestamp, record.stamps[stamp].exclusions.is_empty());
-        Self { record: record.clone(), timestamp, whole, stamp: stamp as u16 }
+        Self { origin: Origin::Log(record.clone(), stamp as u16), timestamp, whole }
     }
 
-    pub(super) fn validator(&self) -> ValidatorIndex {
-        self.record.header().validator
+    /// A vote from a receipt, for a tally of its whole bundle or of the receipt's payment `alone`.
+    pub(super) fn shown(vote: &Vote, alone: bool) -> Self {
+        let (timestamp, whole) = (vote.timestamp, alone || vote.exclusions.is_empty());
+        Self { origin: Origin::Receipt(Arc::new(vote.clone())), timestamp, whole }
     }
 
     pub(super) fn covers(&self, position: usize) -> bool {
@@ -83,109 +63,151 @@ impl Cast {
     }
 
     pub(super) fn vote(&self) -> Vote {
-        self.record.vote(usize::from(self.stamp))
+        match &self.origin {
+            Origin::Log(record, stamp) => record.vote(usize::from(*stamp)),
+            Origin::Receipt(vote) => Vote::clone(vote),
+        }
     }
 
     pub(super) fn exclusions(&self) -> &Exclusions {
-        &self.record.stamps[usize::from(self.stamp)].exclusions
+        match &self.origin {
+            Origin::Log(record, stamp) => &record.stamps[usize::from(*stamp)].exclusions,
+            Origin::Receipt(vote) => &vote.exclusions,
+        }
+    }
+
+    /// Whether two stamps on one bundle say the same. One vote often comes both in a receipt and in the log.
+    pub(super) fn repeats(&self, other: &Self) -> bool {
+        (self.sequence(), self.timestamp, self.exclusions())
+            == (other.sequence(), other.timestamp, other.exclusions())
+    }
+
+    pub(super) fn sequence(&self) -> Sequence {
+        match &self.origin {
+            Origin::Log(record, _) => record.header().sequence,
+            Origin::Receipt(vote) => vote.sequence,
+        }
+    }
+}
+
+impl CastVote for &Cast {
+    fn validator(&self) -> ValidatorIndex {
+        match &self.origin {
+            Origin::Log(record, _) => record.header().validator,
+            Origin::Receipt(vote) => vote.validator,
+        }
+    }
+
+    fn position(&self) -> impl Ord {
+        self.sequence()
+    }
+
+    fn timestamp(&self) -> Timestamp {
+        self.timestamp
     }
 }
 
 impl Tally {
-    pub(super) fn new(bundle: Arc<Bundle>, validators: usize) -> Self {
+    pub(super) fn new(bundle: Arc<Bundle>, shown_place: Option<Place>, validators: usize) -> Self {
         Self {
-            root: bundle.root(),
-            body: bundle.body().clone(),
-            lent: Mutex::new(Arc::downgrade(&bundle)),
-            casts: vec![None; validators].into(),
-            was_spared: false,
+            bundle,
+            shown_place,
+            first: vec![None; validators].into(),
+            later: BTreeMap::new(),
             stampers: 0,
             stamped: vec![0; validators.div_ceil(64)],
             left_out_by: Vec::new(),
             left_out: Vec::new(),
-            residents: vec![None; bundle.ids().len()],
-            open: Vec::with_capacity(bundle.ids().len()),
-            all_listed: false,
-            copied: Vec::new(),
-            guests: Vec::new(),
-            watched: Vec::new(),
-            invalid: None,
-            stamped_at: None,
-            issued_at: bundle
-                .payments()
-                .iter()
-                .map(|payment| payment.terms.issued_at)
-                .max()
-                .unwrap_or_default(),
-            bytes: 0,
-            changed: false,
-            in_review: false,
-            was_reviewed: false,
-            awaits_narrowing: false,
-            has_rivals: false,
-            resends: None,
-            unpacked: Some(bundle),
+            has_receipt_votes: false,
         }
     }
 
-    pub(super) fn bundle(&self, network: &Network) -> Arc<Bundle> {
-        self.unpacked.clone().unwrap_or_else(|| {
-            let mut lent = self.lent.lock().expect("nothing panics under this lock");
-            let decode = || Arc::new(Bundle::decode(network, self.body.clone()).expect("it decoded before"));
-            let bundle = lent.upgrade().unwrap_or_else(decode);
-            *lent = Arc::downgrade(&bundle);
-            bundle
-        })
-    }
-
-    pub(super) fn pack(&mut self) {
-        self.unpacked = None;
-    }
-
-    /// Keeps a validator's first stamp.
-    pub(super) fn insert(&mut self, validator: ValidatorIndex, cast: Cast) {
+    /// Counts a stamp. If it is a second vote for a payment, returns that payment's position and the other vote.
+    pub(super) fn add(&mut self, validator: ValidatorIndex, cast: &Cast) -> Option<(usize, Cast)> {
+        self.has_receipt_votes |= matches!(cast.origin, Origin::Receipt(_));
         let (words, word, bit) = (self.stamped.len(), validator.as_usize() / 64, 1 << (validator.0 % 64));
-        self.stamped[word] |= bit;
-        if !cast.whole {
-            let count = self.residents.len();
-            self.left_out.resize(count, 0);
-            self.left_out_by.resize(count * words, 0);
-            for position in cast.exclusions().iter().take_while(|&position| position < count) {
-                self.left_out[position] += 1;
-                self.left_out_by[position * words + word] |= bit;
+        let size = self.bundle.ids().len();
+        let Some(first) = &self.first[validator.as_usize()] else {
+            (self.stamped[word], self.stampers) = (self.stamped[word] | bit, self.stampers + 1);
+            if !cast.whole {
+                self.left_out.resize(size, 0);
+                self.left_out_by.resize(size * words, 0);
+                for position in cast.exclusions().iter().take_while(|&position| position < size) {
+                    self.left_out[position] += 1;
+                    self.left_out_by[position * words + word] |= bit;
+                }
             }
+            self.first[validator.as_usize()] = Some(cast.clone());
+            return None;
+        };
+        if cast.repeats(first) {
+            return None;
         }
-        self.stampers += 1;
-        let earlier = self.casts[validator.as_usize()].replace(cast);
-        assert!(earlier.is_none(), "later stamps are kept by payment");
+        let mut covered = (0..size).filter(|&position| cast.covers(position));
+        if first.whole && !cast.displaces(&first) {
+            return covered.next().map(|position| (position, first.clone()));
+        }
+        let mut second = None;
+        for position in covered {
+            let held = self.cast(position, validator);
+            second = second.or_else(|| Some((position, held.filter(|held| !cast.repeats(held))?.clone())));
+            match held {
+                // A receipt can show a vote before the log does, so the first held need not be the first made.
+                Some(held) if !cast.displaces(&held) => continue,
+                Some(_) => {}
+                None => {
+                    self.left_out[position] -= 1;
+                    self.left_out_by[position * words + word] &= !bit;
+                }
+            }
+            self.later.insert((position, validator), cast.clone());
+        }
+        second
     }
 
-    pub(super) fn cast(&self, validator: ValidatorIndex) -> Option<&Cast> {
-        self.casts[validator.as_usize()].as_ref()
+    /// `validator`'s first vote for the payment at `position`.
+    pub(super) fn cast(&self, position: usize, validator: ValidatorIndex) -> Option<&Cast> {
+        let first = self.first[validator.as_usize()].as_ref()?;
+        self.later.get(&(position, validator)).or(first.covers(position).then_some(first))
     }
 
-    pub(super) fn casts(&self) -> &[Option<Cast>] {
-        &self.casts
+    /// Each validator's first vote for the payment at `position`.
+    pub(super) fn casts(&self, position: usize) -> impl Iterator<Item = &Cast> {
+        self.voters(position).iter().filter_map(move |voter| self.cast(position, voter))
     }
 
-    /// How many stamps are votes for the payment at `position`.
+    pub(super) fn first_stamps(&self) -> &[Option<Cast>] {
+        &self.first
+    }
+
+    /// How many votes are not in [`Self::first_stamps`].
+    pub(super) fn later_votes(&self) -> usize {
+        self.later.len()
+    }
+
+    pub(super) fn has_receipt_votes(&self) -> bool {
+        self.has_receipt_votes
+    }
+
+    pub(super) fn stampers(&self) -> usize {
+        self.stampers
+    }
+
     pub(super) fn votes_for(&self, position: usize) -> usize {
         self.stampers - self.left_out.get(position).map_or(0, |&count| usize::from(count))
     }
 
-    /// Whose those stamps are, one bit for each validator.
-    pub(super) fn voters(&self, position: usize) -> impl Iterator<Item = u64> {
+    pub(super) fn voters(&self, position: usize) -> ValidatorSet {
+        ValidatorSet::from_words(self.voter_words(position))
+    }
+
+    pub(super) fn voter_words(&self, position: usize) -> impl Iterator<Item = u64> {
         let row = position * self.stamped.len();
         (row..).zip(&self.stamped).map(|(at, stamped)| stamped & !self.left_out_by.get(at).unwrap_or(&0))
     }
 
-    pub(super) fn is_known_valid(&self, position: usize) -> bool {
-        self.invalid.as_ref().is_some_and(|invalid| invalid.binary_search(&(position as u16)).is_err())
-    }
-
-    pub(super) fn watch(&mut self, position: u16) {
-        if let Err(at) = self.watched.binary_search(&position) {
-            self.watched.insert(at, position);
-        }
+    /// Where the payment at `position` sits in the bundle that was voted on.
+    pub(super) fn place(&self, position: usize) -> Place {
+        self.shown_place.clone().unwrap_or_else(|| self.bundle.place(position))
     }
 }

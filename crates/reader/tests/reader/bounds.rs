@@ -1,10 +1,7 @@
 //! The rules about time that are easy to get wrong, one test for each.
 
-use std::time::Duration;
-
-use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Gap, Order, SealHeader, Sway, Timestamp, ValidatorIndex};
-use tallyline_reader::{Begin, Line, Options, State};
+use tallyline_protocol::{Fate, Gap, Order, SealHeader, Sway, Timestamp, ValidatorIndex};
+use tallyline_reader::{Followed, Line};
 
 use crate::stage::{Stage, VALIDATORS, at, stamp};
 
@@ -67,7 +64,10 @@ fn past_perfect_waits_for_a_payment_that_is_not_yet_checked() {
     assert_eq!(stage.view.past_perfect(), at(1));
     stage.settle();
     let past_perfect = |seconds| Line::PastPerfect { timestamp: at(seconds) };
-    assert_eq!(stage.lines(), [past_perfect(1), Line::Pending { id: bundle.ids()[0] }, past_perfect(5)]);
+    assert_eq!(
+        stage.lines(),
+        [past_perfect(1), Line::Pending { id: bundle.ids()[0], historical: false }, past_perfect(5)]
+    );
     assert_eq!(stage.view.status(&bundle.ids()[0]).unwrap().sway, Sway { min: at(2), max: None });
 }
 
@@ -89,7 +89,7 @@ fn a_receipt_confirms_without_moving_a_head() {
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(3, 2, 0, 10), stage.sample.payment(1, 2, 0, 10)]);
     let mut receipt = stage.sample.receipt(&bundle, 1);
-    let confirmation = stage.view.handle_receipt(&receipt).unwrap();
+    let confirmation = stage.view.handle_receipt(&receipt, stage.now).unwrap();
     stage.settle();
     assert_eq!(stage.story(confirmation.id()), ["pending", "confirmed"]);
     assert_eq!(stage.timings(confirmation.id())[0].sway, confirmation.sway());
@@ -97,7 +97,7 @@ fn a_receipt_confirms_without_moving_a_head() {
     stage.view.receipt(&confirmation.id()).unwrap().verify(&stage.sample.network).unwrap();
 
     receipt.0.parts[0].votes.pop();
-    assert!(stage.view.handle_receipt(&receipt).is_err());
+    assert!(stage.view.handle_receipt(&receipt, stage.now).is_err());
 }
 
 #[test]
@@ -110,14 +110,15 @@ fn a_payment_first_seen_after_a_past_perfect_time_is_not_below_it() {
     let mut receipt = stage.sample.receipt(&bundle, 0);
     let vote = |voter| stage.sample.vote(voter, 1, at(if voter < 2 { 1 } else { 6 }), &stamp(&bundle, &[]));
     receipt.0.parts[0].votes = (0..9).map(vote).collect();
-    assert_eq!(stage.view.handle_receipt(&receipt).unwrap().sway().min, at(1));
+    assert_eq!(stage.view.handle_receipt(&receipt, stage.now).unwrap().sway().min, at(1));
     stage.settle();
     assert_eq!(stage.timings(bundle.ids()[0])[0].sway.min, at(5));
 }
 
 /// Every log has a record at `seconds` that the view never gets, then one that it does.
-fn start_mid_log(begin: Begin, seconds: impl Fn(u16) -> u64) -> Stage {
-    let mut stage = Stage::with(Sample::new(7, VALIDATORS.into()), &Options { begin, ..Options::default() });
+fn start_mid_log(start: u64, seconds: impl Fn(u16) -> u64) -> Stage {
+    let mut stage = Stage::new();
+    stage.view.handle_followed(Followed::Start(at(start)), stage.now);
     for validator in 0..VALIDATORS {
         stage.sign(validator, at(0), Vec::new());
         stage.seal([validator], at(seconds(validator)), &[]);
@@ -126,9 +127,9 @@ fn start_mid_log(begin: Begin, seconds: impl Fn(u16) -> u64) -> Stage {
 }
 
 #[test]
-fn a_reader_that_starts_mid_log_promises_nothing_at_or_below_its_horizon() {
-    let mut stage = start_mid_log(Begin::Newest, |_| 100);
-    let horizon = at(130) + Duration::from_micros(1);
+fn a_reader_that_starts_mid_log_gives_only_a_receipts_bounds_at_or_below_its_horizon() {
+    let mut stage = start_mid_log(100, |_| 100);
+    let horizon = at(130);
     assert!(stage.lines().contains(&Line::Horizon { timestamp: horizon }));
     let bundle = stage.bundle(&[stage.payment_at(1, horizon), stage.payment_at(2, at(131))]);
     stage.seal([9, 10], at(120), &[]);
@@ -137,42 +138,23 @@ fn a_reader_that_starts_mid_log_promises_nothing_at_or_below_its_horizon() {
     });
 
     let [old, new] = [0, 1].map(|index| bundle.ids()[index]);
-    assert_eq!((stage.story(old), stage.story(new)), (vec!["historical"], vec!["pending", "confirmed"]));
+    assert_eq!(
+        (stage.story(old), stage.story(new)),
+        (vec!["pending historical", "historical"], vec!["pending", "confirmed"])
+    );
     let alone = stage.view.receipt(&old).unwrap().verify(&stage.sample.network).unwrap().sway();
     assert_eq!((stage.timings(old)[0].sway, alone.min), (alone, at(110)));
     assert_eq!(stage.timings(new)[0].sway.min, at(112));
 }
 
 #[test]
-fn a_head_counts_only_if_its_log_is_known_from_more_than_30_s_before_the_horizon() {
-    for (known_from, point) in [(69, 110), (70, 105)] {
-        let mut stage =
-            start_mid_log(Begin::Horizon(at(100)), |validator| if validator < 2 { known_from } else { 1 });
+fn a_head_counts_only_if_its_log_is_known_from_the_start_on() {
+    for (known_from, point) in [(70, 110), (71, 105)] {
+        let mut stage = start_mid_log(70, |validator| if validator < 2 { known_from } else { 1 });
         stage.seal([2], at(105), &[]);
         stage.seal((0..VALIDATORS).filter(|&validator| validator != 2), at(110), &[]);
-        assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (at(100), at(point)));
+        assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (Some(at(100)), at(point)));
     }
-}
-
-/// The horizon when log 0 has begun at `start`, eight others have stamped a payment, and `rivals` have stamped its rival.
-fn horizon_after_a_dispute(start: u64, issued_at: u64, rivals: std::ops::Range<u16>) -> Timestamp {
-    let mut stage =
-        start_mid_log(Begin::Horizon(at(100)), |validator| if validator == 0 { start } else { 1 });
-    let [payment, rival] = [issued_at, 50].map(|seconds| stage.bundle(&[stage.payment_at(1, at(seconds))]));
-    stage.seal(1..9, at(95), &[stamp(&payment, &[])]);
-    stage.seal(rivals, at(96), &[stamp(&rival, &[])]);
-    stage.settle();
-    let horizon = stage.view.horizon();
-    assert!(stage.lines().contains(&Line::Horizon { timestamp: horizon }));
-    horizon
-}
-
-#[test]
-fn a_payment_that_only_a_vote_before_a_logs_late_start_could_confirm_is_not_left_above_the_horizon() {
-    assert_eq!(horizon_after_a_dispute(90, 120, 9..11), at(120));
-    assert_eq!(horizon_after_a_dispute(90, 121, 9..11), at(100), "that log cannot have stamped it so early");
-    assert_eq!(horizon_after_a_dispute(90, 120, 9..10), at(100), "a re-send can still confirm it");
-    assert_eq!(horizon_after_a_dispute(101, 120, 9..11), at(100), "a liar could choose so late a start");
 }
 
 #[test]
@@ -183,7 +165,7 @@ fn liars_cannot_move_the_horizon_by_hiding_the_start_of_their_logs() {
         stage.seal([liar], at(1_000_000), &[]);
     }
     stage.seal(2..VALIDATORS, at(5), &[]);
-    assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (Timestamp::ZERO, at(5)));
+    assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (None, at(5)));
 }
 
 #[test]
@@ -202,25 +184,12 @@ fn adjacent_gaps_are_reported_as_one() {
 }
 
 #[test]
-fn a_jump_in_a_log_is_reported() {
+fn no_head_of_a_log_with_a_hole_counts() {
     let mut stage = Stage::new();
-    for seconds in 0..6 {
-        let record = stage.sign(3, at(seconds), Vec::new());
-        if [1, 2, 5].contains(&seconds) {
-            stage.show(record);
-        }
-    }
-    stage.settle();
-    assert_eq!(stage.lines(), [Line::Skipped { validator: ValidatorIndex(3), from: at(2), to: at(5) }]);
-}
-
-#[test]
-fn a_log_that_begins_above_the_horizon_is_reported_as_skipped_up_to_there() {
-    let mut stage = start_mid_log(Begin::Horizon(at(100)), |validator| if validator == 3 { 120 } else { 1 });
-    stage.seal(0..VALIDATORS, at(121), &[]);
-    let mut lines = stage.lines();
-    lines.retain(|line| matches!(line, Line::Skipped { .. }));
-    assert_eq!(lines, [Line::Skipped { validator: ValidatorIndex(3), from: at(100), to: at(120) }]);
+    stage.seal(0..VALIDATORS, at(1), &[]);
+    (0..3).for_each(|validator| _ = stage.sign(validator, at(2), Vec::new()));
+    stage.seal(0..VALIDATORS, at(100), &[]);
+    assert_eq!(stage.view.past_perfect(), at(1));
 }
 
 #[test]
@@ -229,7 +198,7 @@ fn events_have_their_stable_json_form() {
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..VALIDATORS, Timestamp(7), &[stamp(&bundle, &[])]);
     let id = bundle.ids()[0];
-    assert!(matches!(stage.view.status(&id).unwrap().state, State::Confirmed(_)));
+    assert_eq!(stage.view.status(&id).unwrap().fate, Fate::Confirmed);
     let lines: Vec<_> = stage.lines().iter().map(|line| serde_json::to_string(line).unwrap()).collect();
     let expected = [
         format!(r#"{{"event":"pending","id":"{id}"}}"#),

@@ -1,11 +1,10 @@
 //! Payments that do not simply confirm: stuck, contested, dead and invalid ones.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, BundleRoot, Offset, PaymentId, Range, Signature, ValidatorIndex};
+use tallyline_protocol::{Offset, PaymentId, Range, Signature, Terms, ValidatorIndex};
 use tallyline_reader::{Event, Followed};
 
 use crate::stage::{Stage, at, stamp};
@@ -36,7 +35,7 @@ fn a_split_vote_is_contested_and_then_dead_with_a_proof() {
     stage.settle();
     assert_eq!((stage.story(id), stage.view.death_proof(&id)), (vec!["pending", "contested"], None));
     stage.seal([10], at(1), &[stamp(&rivals, &[])]);
-    stage.settle();
+    stage.settle_fully();
     let Some(Event::Dead(_, death)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
     else {
         panic!("{:?}", stage.story(id));
@@ -54,9 +53,9 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     stage.seal([7, 8], at(1), &[stamp(&bundle, &[1])]);
     stage.seal([8], at(1), &[stamp(&rival, &[])]);
     let stuck = vec![bundle.ids()[1]];
-    let mut sent = resends(&mut stage, 24);
+    let mut sent = resends(&mut stage, 25);
     sent.retain(|(_, ids, _)| ids != rival.ids());
-    assert_eq!(sent, [1, 3, 7, 15, 23].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
+    assert_eq!(sent, [1, 2, 4, 8, 16, 24].map(|second| (second, stuck.clone(), vec![7, 9, 10])));
 
     let resent = stage.bundle(&bundle.payments()[1..]);
     stage.seal([9, 10], at(30), &[stamp(&resent, &[])]);
@@ -64,8 +63,26 @@ fn a_stuck_payment_is_resent_with_backoff_to_those_who_have_not_spoken() {
     assert_eq!(resends(&mut stage, 30), []);
 }
 
+/// Lets a re-send go out, has each of `validators` refuse it for these holes, and returns what is sent to fill them.
+fn refuse(stage: &mut Stage, validators: &[u16], holes: &[(u64, u64)]) -> Vec<(Vec<PaymentId>, Vec<u16>)> {
+    let stuck = loop {
+        stage.turn(Duration::from_millis(250));
+        if let Some((bundle, _)) = stage.view.poll_resend() {
+            break bundle;
+        }
+    };
+    let holes: Vec<_> =
+        holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) }).collect();
+    for &validator in validators {
+        let refusals = vec![(0, Refusal::TooManyHoles(holes.clone()))];
+        let answer = Answer { bundle: stuck.root(), vote: None, earlier: vec![], refusals };
+        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
+    }
+    resends(stage, 1).into_iter().filter(|sent| sent.1 != stuck.ids()).map(|(_, ids, to)| (ids, to)).collect()
+}
+
 #[test]
-fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_but_not_without_end() {
+fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_once_for_each_resend() {
     let mut stage = Stage::new();
     let pay = |stage: &Stage, payer, offsets: std::ops::Range<u64>| -> Vec<_> {
         offsets.map(|offset| stage.sample.payment(payer, 2, offset, 1)).collect()
@@ -74,83 +91,63 @@ fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_but_no
     let stuck = stage.bundle(&pay(&stage, 1, 400..401));
     stage.seal(0..9, at(1), &[stamp(&confirmed, &[])]);
     stage.seal(0..7, at(2), &[stamp(&stuck, &[])]);
-    assert_eq!(resends(&mut stage, 2).len(), 1);
-    let mut refuse = |validator, holes: &[(u64, u64)]| {
-        let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
-        let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
-        let answer = Answer { bundle: stuck.root(), vote: None, earlier: vec![], refusals };
-        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
-        stage.view.poll_resend().map(|(bundle, to)| (bundle.ids().to_vec(), to))
-    };
-    let filling = |ids: &[PaymentId], to| Some((ids.to_vec(), vec![ValidatorIndex(to)]));
-    assert_eq!(refuse(9, &[(2, 4), (2, 3), (9, 8), (350, 500)]), filling(&confirmed.ids()[2..4], 9));
-    assert_eq!(refuse(10, &[(0, 300)]), filling(&confirmed.ids()[..256], 10));
-    refuse(10, &[(0, 300)]);
-    assert_eq!(refuse(10, &[(0, 300)]), None);
-}
-
-/// One payer has `count` confirmed payments in bundles of 1,000, and then one that is stuck and has been re-sent.
-fn stuck_after(count: u64) -> (Stage, BundleRoot) {
-    let mut stage = Stage::new();
-    let payments: Vec<_> = (0..=count).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
-    for (at_s, payments) in (1..).zip(payments.chunks(1000)) {
-        let bundle = stage.bundle(payments);
-        stage.seal(if payments.len() > 1 { 2..11 } else { 2..9 }, at(at_s), &[stamp(&bundle, &[])]);
-    }
-    let [(_, ids, _)] = &resends(&mut stage, 2)[..] else { panic!("one is stuck") };
-    assert_eq!(ids.len(), 1);
-    let stuck = Bundle::new(&stage.sample.network, payments[count as usize..].to_vec()).root();
-    (stage, stuck)
-}
-
-/// How many payments a validator is sent when it names these points as holes.
-fn refilled(stage: &mut Stage, stuck: BundleRoot, validator: u16, points: &[u64]) -> usize {
-    let holes = points.iter().map(|&at| Range { start: Offset(at), end: Offset(at + 1) }).collect();
-    let refusals = vec![(0, Refusal::TooManyHoles(holes))];
-    let answer = Answer { bundle: stuck, vote: None, earlier: vec![], refusals };
-    stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
-    stage.view.poll_resend().map_or(0, |(bundle, _)| bundle.ids().len())
+    let filling = |count, to| (confirmed.ids()[2..count].to_vec(), vec![to]);
+    assert_eq!(refuse(&mut stage, &[9], &[(2, 4), (2, 3), (9, 8), (350, 500)]), [filling(4, 9)]);
+    // A liar that asks again and again gets no more, and does not stand in an honest validator's way.
+    assert_eq!(refuse(&mut stage, &[7, 7, 7, 7, 7, 10, 7], &[(2, 300)]), [filling(258, 10), filling(258, 7)]);
 }
 
 #[test]
-fn a_liar_cannot_have_a_large_bundle_decoded_for_every_payment_that_it_may_ask_for() {
-    let (mut stage, stuck) = stuck_after(16_000);
-    let one_in_each = |round: u64| (0..16).map(|bundle| 1000 * bundle + round).collect::<Vec<_>>();
-    let decoded: usize = (0..16).map(|round| refilled(&mut stage, stuck, 0, &one_in_each(round))).sum();
-    assert!((1..10).contains(&decoded), "{decoded}");
-}
-
-#[test]
-fn refills_for_liars_do_not_make_the_reader_deaf_to_an_honest_validator() {
-    let (mut stage, stuck) = stuck_after(5000);
-    // With no turns nothing is forgotten, so two liars can do at leisure what 29 would do at once.
-    for point in 0..5000 {
-        stage.now = stage.now + Duration::from_millis(300);
-        assert_eq!(refilled(&mut stage, stuck, point as u16 % 2, &[point]), 1, "{point}");
-    }
-    assert_eq!(refilled(&mut stage, stuck, 10, &[0]), 1);
-}
-
-#[test]
-fn refusals_make_a_payment_contested_only_if_liars_alone_cannot_have_made_them() {
+fn refusals_are_not_signed_and_make_no_payment_contested() {
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
     stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
-    assert_eq!(resends(&mut stage, 2).len(), 1);
-    let mut refuse = |validator, refusal| {
-        let answer =
-            Answer { bundle: bundle.root(), vote: None, earlier: vec![], refusals: vec![(0, refusal)] };
-        stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
-        stage.settle();
-        stage.story(bundle.ids()[0])
-    };
-    for (validator, refusal) in
-        [(0, Refusal::Overlaps), (7, Refusal::Overlaps), (8, Refusal::Overlaps), (9, Refusal::Early)]
-    {
-        assert_eq!(refuse(validator, refusal), ["pending"]);
+    assert_eq!(resends(&mut stage, 1).len(), 1);
+    for validator in (7..11).map(ValidatorIndex) {
+        let answer = Answer {
+            bundle: bundle.root(),
+            vote: None,
+            earlier: vec![],
+            refusals: vec![(0, Refusal::Overlaps)],
+        };
+        stage.view.handle_followed(Followed::Answer(validator, Box::new(answer)), stage.now);
     }
-    assert_eq!(refuse(10, Refusal::Overlaps), ["pending", "contested"]);
-    assert_eq!(resends(&mut stage, 10).last().unwrap().2, [9]);
+    stage.settle_fully();
+    assert_eq!(stage.story(bundle.ids()[0]), ["pending"]);
+}
+
+#[test]
+fn a_floor_contests_but_never_kills() {
+    let mut stage = Stage::new();
+    let stuck = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    let later = Terms { floor: Offset(10), ..stage.sample.terms(1, 2, 10, 1) };
+    let later = stage.bundle(&[later.sign(&stage.sample.network, &stage.sample.wallet(1))]);
+    stage.seal(0..4, at(1), &[stamp(&stuck, &[])]);
+    stage.seal(0..11, at(2), &[stamp(&later, &[])]);
+    assert_eq!(resends(&mut stage, 10), []);
+    assert_eq!(stage.story(stuck.ids()[0]), ["pending", "contested"]);
+}
+
+/// One validator stamps thousands of small rivals. The one rival that kills must be found among them.
+#[test]
+fn no_number_of_rivals_hides_a_death_or_swells_its_proof() {
+    let mut stage = Stage::new();
+    let small: Vec<_> = (0..5000).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
+    for payments in small.chunks(1000) {
+        let bundle = stage.bundle(payments);
+        stage.seal([10], at(1), &[stamp(&bundle, &[])]);
+    }
+    let losers: Vec<_> = (10..310).map(|payee| stage.sample.payment(1, payee, 0, 6000)).collect();
+    let (losers, winner) = (stage.bundle(&losers), stage.bundle(&[stage.sample.payment(1, 3, 5500, 1)]));
+    stage.seal(0..3, at(1), &[stamp(&losers, &Vec::from_iter(1..300))]);
+    stage.seal(3..7, at(1), &[stamp(&winner, &[])]);
+    stage.settle_fully();
+    for id in losers.ids() {
+        assert_eq!(stage.story(*id).last(), Some(&"dead"));
+    }
+    let proof = stage.view.death_proof(&losers.ids()[0]).unwrap();
+    proof.verify(&stage.sample.network).unwrap();
+    assert_eq!(proof.rivals.iter().flat_map(|rival| rival.votes()).count(), 5);
 }
 
 #[test]
@@ -170,77 +167,41 @@ fn a_forged_copy_is_never_reported_and_does_not_spoil_the_real_payment() {
 }
 
 #[test]
-fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
+fn a_reader_with_a_backlog_narrows_nothing_and_resends_nothing() {
     let mut stage = Stage::new();
-    let mut payers = 0..;
-    let mut bundles = |stage: &mut Stage, count| -> Vec<_> {
-        payers
-            .by_ref()
-            .take(count)
-            .map(|payer| stage.bundle(&[stage.sample.payment(payer, 0, 0, 10)]))
-            .collect()
-    };
-    let whole = |bundles: &[Arc<Bundle>]| bundles.iter().map(|bundle| stamp(bundle, &[])).collect::<Vec<_>>();
-    let old = bundles(&mut stage, 600);
-    (0..9).for_each(|validator| stage.seal([validator], at(2 + u64::from(validator)), &whole(&old)));
-    (0..30).for_each(|_| stage.settle());
-    let told = stage.events.len();
-
-    stage.seal([9, 10], at(1), &whole(&old));
-    let stuck = bundles(&mut stage, 1);
-    stage.seal(0..7, at(20), &whole(&stuck));
-    for _ in 0..5 {
-        let new = whole(&bundles(&mut stage, 24));
-        stage.now = stage.now + Duration::from_millis(250);
-        stage.seal(0..9, at(20), &new);
-    }
-    assert_eq!(stage.view.poll_resend().map(|(bundle, _)| bundle.root()), Some(stuck[0].root()));
-    assert!(!stage.events[told..].iter().any(|event| matches!(event, Event::Narrowed(..))));
-
-    (0..30).for_each(|_| stage.settle());
-    assert!(old.iter().all(|bundle| stage.story(bundle.ids()[0]).ends_with(&["confirmed", "narrowed"])));
+    let [old, stuck] = [1, 2].map(|payer| stage.bundle(&[stage.sample.payment(payer, 0, 0, 10)]));
+    stage.view.set_catching_up(true);
+    (0..9).for_each(|validator| stage.seal([validator], at(2 + u64::from(validator)), &[stamp(&old, &[])]));
+    stage.seal([9, 10], at(1), &[stamp(&old, &[])]);
+    stage.seal(0..7, at(20), &[stamp(&stuck, &[])]);
+    assert_eq!((resends(&mut stage, 5), stage.story(old.ids()[0])), (vec![], vec!["pending", "confirmed"]));
+    stage.view.set_catching_up(false);
+    assert_eq!(resends(&mut stage, 3).len(), 1);
 }
 
 #[test]
-fn a_payment_that_is_far_from_a_quorum_waits_a_second_to_be_resent_too() {
+fn however_much_is_stuck_about_a_thousand_payments_are_resent_in_a_second_and_all_get_their_turn() {
     let mut stage = Stage::new();
-    let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
-    stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
-    assert_eq!(resends(&mut stage, 4).iter().map(|sent| sent.0).collect::<Vec<_>>(), [1, 3]);
-}
-
-/// Every 50 ms `late` validators stamp one bundle, and then validators 0 to 8 another. Returns how many payments were
-/// re-sent within a second, in each second. Those that are late get their votes after 900 ms.
-fn hurried(stage: &mut Stage, seconds: u64, late: impl Fn(u64) -> u16) -> Vec<usize> {
-    let (mut waiting, mut hurried) = (VecDeque::new(), vec![0; seconds as usize]);
-    for step in 0..20 * seconds {
-        let time = stage.now + Duration::from_millis(1);
-        let [first, second] = [0, 1].map(|payer| stage.bundle(&[stage.sample.payment(payer, 2, step, 1)]));
-        stage.seal(0..late(step), time, &[stamp(&first, &[])]);
-        waiting.push_back((first, late(step)));
-        if waiting.len() > 18
-            && let Some((overdue, voters)) = waiting.pop_front()
-        {
-            stage.seal(voters..9, time, &[stamp(&overdue, &[])]);
-        }
-        stage.seal(0..9, time, &[stamp(&second, &[])]);
-        stage.turn(Duration::from_millis(50));
-        while let Some((bundle, validators)) = stage.view.poll_resend() {
-            assert_eq!(validators, [7, 8].map(ValidatorIndex), "9 and 10 have not gone past it");
-            hurried[step as usize / 20] += bundle.ids().len();
-        }
+    let mut stuck = HashSet::new();
+    for first in (0..6400).step_by(64) {
+        let payments: Vec<_> =
+            (first..first + 64).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
+        let bundle = stage.bundle(&payments);
+        stage.seal(0..7, at(1), &[stamp(&bundle, &[])]);
+        stuck.extend(bundle.ids().iter().copied());
     }
-    hurried
-}
-
-#[test]
-fn a_payment_that_may_be_final_is_resent_early_to_those_who_have_gone_past_it() {
-    let voters = |step| [(1, 7), (21, 6), (41, 7)].iter().find(|it| it.0 == step).map_or(9, |it| it.1);
-    assert_eq!(hurried(&mut Stage::new(), 4, voters), [1, 0, 1, 0]);
-}
-
-#[test]
-fn a_crowd_of_late_payments_is_not_hurried_and_one_that_comes_long_after_it_is() {
-    let hurried = hurried(&mut Stage::new(), 32, |step| if step < 200 || step == 601 { 7 } else { 9 });
-    assert!(hurried[0] < 10 && hurried[1..].iter().sum::<usize>() == 1 && hurried[30] == 1, "{hurried:?}");
+    for _ in 0..15 {
+        let mut sent = 0;
+        for _ in 0..20 {
+            stage.turn(Duration::from_millis(50));
+            while let Some((bundle, _)) = stage.view.poll_resend() {
+                sent += bundle.ids().len();
+                bundle.ids().iter().for_each(|id| assert!(stuck.remove(id)));
+                let bundle = stage.bundle(bundle.payments());
+                stage.seal(7..9, at(2), &[stamp(&bundle, &[])]);
+            }
+        }
+        assert!(sent <= 1024, "{sent}");
+    }
+    assert_eq!(stuck.len(), 0);
 }

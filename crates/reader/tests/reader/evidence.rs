@@ -91,7 +91,7 @@ fn a_receipts_votes_are_compared_with_the_logs() {
     let Receipt(mut endorsement) = stage.sample.receipt(&bundle, 0);
     let vote = |voter| stage.sample.vote(voter, u64::from(voter == 2), at(1), &stamp(&bundle, &[]));
     endorsement.parts[0].votes = (0..9).map(vote).collect();
-    stage.view.handle_receipt(&Receipt(endorsement)).unwrap();
+    stage.view.handle_receipt(&Receipt(endorsement), stage.now).unwrap();
     stage.seal(6..9, at(1), &[stamp(&bundle, &[])]);
     stage.settle();
     assert_eq!(stage.convictions(), [(0, "unlogged_vote"), (1, "fork"), (2, "time_reversed")]);

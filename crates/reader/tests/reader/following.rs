@@ -1,189 +1,13 @@
 //! The follower against validators that are slow, lossy or lying.
 
-use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromValidator, Start, ToValidator};
-use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, Record, SealHeader, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
-};
-use tallyline_reader::{Begin, Followed, Follower, Line, Options, View};
+use tallyline_protocol::{Bundle, Sequence, Signature, ValidatorIndex};
+use tallyline_reader::{Begin, Followed, Options};
 
+use crate::rig::{Rig, Serves, live, ms};
 use crate::stage::{VALIDATORS, at, stamp};
-
-/// A follower, and validators that answer one tick after they are asked.
-struct Rig {
-    sample: Sample,
-    follower: Follower,
-    validators: Vec<Validator>,
-    bodies: HashMap<BundleRoot, Body>,
-    followed: Vec<Followed>,
-    now: Timestamp,
-    /// How much later than that their answers come.
-    delay: Duration,
-    on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
-}
-
-#[derive(Clone, Default)]
-struct Validator {
-    log: Vec<Record>,
-    first: usize,
-    /// The next record to send, once it is followed.
-    cursor: Option<usize>,
-    /// How many it sends in a tick.
-    speed: usize,
-    serves: Serves,
-    bodies_asked: usize,
-}
-
-#[derive(Clone, Copy, Default)]
-enum Serves {
-    #[default]
-    Honestly,
-    Nothing,
-    Rubbish,
-}
-
-impl Rig {
-    fn new(options: &Options) -> Self {
-        let sample = Sample::new(7, VALIDATORS.into());
-        let follower = Follower::new(Arc::new(sample.network.clone()), options, at(0));
-        let validators = vec![Validator { speed: 100, ..Validator::default() }; VALIDATORS.into()];
-        let (bodies, followed, delay, on_the_way) = Default::default();
-        Self { sample, follower, validators, bodies, followed, now: at(0), delay, on_the_way }
-    }
-
-    fn connect(&mut self) {
-        (0..VALIDATORS)
-            .for_each(|validator| self.follower.handle_connected(ValidatorIndex(validator), self.now));
-    }
-
-    fn stamp(&mut self, payer: u64) -> Stamp {
-        self.large_stamp(payer..payer + 1)
-    }
-
-    fn large_stamp(&mut self, payers: std::ops::Range<u64>) -> Stamp {
-        let payments = payers.map(|payer| self.sample.payment(payer, 0, 0, 10)).collect();
-        let bundle = Bundle::new(&self.sample.network, payments);
-        self.bodies.insert(bundle.root(), bundle.body().clone());
-        stamp(&bundle, &[])
-    }
-
-    fn seal(&mut self, validators: impl IntoIterator<Item = u16>, timestamp: Timestamp, stamps: &[Stamp]) {
-        for validator in validators {
-            let log = &mut self.validators[usize::from(validator)].log;
-            log.push(self.sample.record(validator, log.last(), timestamp, stamps.to_vec()));
-        }
-    }
-
-    /// A heartbeat that declares all the time since the validator's last seal a gap.
-    fn wake(&mut self, validator: u16, to: Timestamp) {
-        self.seal([validator], to, &[]);
-        let [.., last, new] = &mut self.validators[usize::from(validator)].log[..] else { unreachable!() };
-        let header =
-            SealHeader { gap: Some(Gap { from: last.seal.header.timestamp, to }), ..new.seal.header };
-        new.seal = header.sign(&self.sample.network, &self.sample.validators[usize::from(validator)]);
-    }
-
-    /// What a view that is fed all that was followed tells its user.
-    fn lines(&self) -> Vec<Line> {
-        let mut view = View::new(Arc::new(self.sample.network.clone()), &Options::default());
-        self.followed.iter().for_each(|followed| view.handle_followed(followed.clone(), self.now));
-        view.handle_timeout(self.now);
-        std::iter::from_fn(|| view.poll_event()).map(|event| Line::from(&event)).collect()
-    }
-
-    fn run(&mut self, length: Duration) {
-        let end = self.now + length;
-        while self.now < end {
-            self.now = self.now + Follower::TICK;
-            for (to, message) in std::iter::from_fn(|| self.follower.poll_transmit()).collect::<Vec<_>>() {
-                for answer in self.validators[to.as_usize()].answer(message, &self.bodies) {
-                    self.on_the_way.push_back((self.now + self.delay, to, answer));
-                }
-            }
-            while let Some((_, from, answer)) = self.on_the_way.pop_front_if(|(at, ..)| *at <= self.now) {
-                self.follower.handle_message(from, answer, self.now);
-            }
-            for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
-                for _ in 0..validator.speed {
-                    let Some(cursor) =
-                        validator.cursor.as_mut().filter(|_| self.follower.wants_records(from))
-                    else {
-                        break;
-                    };
-                    let Some(record) = validator.log.get(*cursor) else { break };
-                    *cursor += 1;
-                    self.follower.handle_message(
-                        from,
-                        FromValidator::Record(Box::new(record.clone())),
-                        self.now,
-                    );
-                }
-            }
-            self.follower.handle_timeout(self.now);
-            self.followed.extend(std::iter::from_fn(|| self.follower.poll_followed()));
-        }
-    }
-
-    /// The sequence numbers taken from a validator. No record may have come before its bundles.
-    fn taken(&self, validator: u16) -> Vec<u64> {
-        let (mut roots, mut taken) = (Vec::new(), Vec::new());
-        for followed in &self.followed {
-            match followed {
-                Followed::Bundle(bundle) => roots.push(bundle.root()),
-                Followed::Record(record) if record.header().validator.0 == validator => {
-                    assert!(record.stamps.iter().all(|stamp| roots.contains(&stamp.bundle)));
-                    taken.push(record.header().sequence.0);
-                }
-                _ => {}
-            }
-        }
-        taken
-    }
-
-    fn bodies_asked(&self) -> usize {
-        self.validators.iter().map(|validator| validator.bodies_asked).sum()
-    }
-}
-
-impl Validator {
-    fn answer(&mut self, message: ToValidator, bodies: &HashMap<BundleRoot, Body>) -> Vec<FromValidator> {
-        let (first, next) = (Sequence(self.first as u64), Sequence(self.log.len() as u64));
-        match message {
-            ToValidator::Greeting(_) => return vec![FromValidator::Welcome { first, next }],
-            ToValidator::Follow(Start::At(from)) if from < first => {
-                return vec![FromValidator::Pruned(first)];
-            }
-            ToValidator::Follow(Start::At(from)) => self.cursor = Some(from.0 as usize),
-            ToValidator::GetBodies(wanted) => {
-                self.bodies_asked += wanted.len();
-                let body = |(_, root): (_, BundleRoot)| match self.serves {
-                    Serves::Honestly => Some(FromValidator::Body(root, bodies.get(&root).cloned())),
-                    Serves::Nothing => None,
-                    Serves::Rubbish => Some(FromValidator::Body(root, Some(Body(vec![1, 2, 3].into())))),
-                };
-                return wanted.into_iter().filter_map(body).collect();
-            }
-            _ => {}
-        }
-        Vec::new()
-    }
-}
-
-fn ms(milliseconds: u64) -> Duration {
-    Duration::from_millis(milliseconds)
-}
-
-/// A follower that is connected and current.
-fn live(options: &Options) -> Rig {
-    let mut rig = Rig::new(options);
-    rig.connect();
-    rig.run(ms(200));
-    rig
-}
 
 #[test]
 fn each_body_is_fetched_once_and_at_first_sight() {
@@ -196,7 +20,7 @@ fn each_body_is_fetched_once_and_at_first_sight() {
     rig.run(ms(500));
     assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0], 2));
 
-    rig.follower.release(&stamps[0].bundle);
+    rig.core.follower.release(&stamps[0].bundle);
     rig.seal([10], at(2), &stamps);
     rig.run(ms(100));
     assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0, 1], 3));
@@ -218,7 +42,7 @@ fn liars_who_withhold_bodies_delay_one_bundle_and_are_then_passed_over() {
 
 #[test]
 fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
-    let mut rig = live(&Options { skip_holes: false, ..Options::default() });
+    let mut rig = live(&Options::default());
     rig.validators[0].serves = Serves::Nothing;
     let secret = rig.stamp(1);
     rig.seal([0], at(1), std::slice::from_ref(&secret));
@@ -226,8 +50,9 @@ fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
     rig.run(ms(90_000));
     assert_eq!((rig.taken(0), rig.taken(1)), (vec![], vec![0]));
 
-    assert_eq!(rig.follower.overdue(), [secret.bundle]);
-    rig.follower
+    assert_eq!(rig.core.follower.overdue(), [secret.bundle]);
+    rig.core
+        .follower
         .supply(Arc::new(Bundle::decode(&rig.sample.network, rig.bodies[&secret.bundle].clone()).unwrap()));
     rig.run(ms(10));
     assert_eq!(rig.taken(0), [0, 1]);
@@ -235,7 +60,7 @@ fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
 
 #[test]
 fn a_log_that_stays_stuck_is_skipped_if_that_is_allowed() {
-    let mut rig = live(&Options::default());
+    let mut rig = live(&Options { skip_holes: true, ..Options::default() });
     rig.validators[0].serves = Serves::Nothing;
     let secret = rig.stamp(1);
     rig.seal([0], at(1), &[secret]);
@@ -243,31 +68,6 @@ fn a_log_that_stays_stuck_is_skipped_if_that_is_allowed() {
     rig.seal([0], at(62), &[]);
     rig.run(ms(100));
     assert_eq!(rig.taken(0), [1]);
-}
-
-/// A validator freezes before it has served a body, wakes 30 s later, and has pruned the body by then.
-#[test]
-fn a_jump_shows_the_gaps_in_the_seals_that_it_passes() {
-    for has_pruned_more in [false, true] {
-        let mut rig = live(&Options::default());
-        rig.seal([0], at(1), &[]);
-        let pruned = rig.stamp(1);
-        rig.bodies.clear();
-        rig.seal([0], at(2), &[pruned]);
-        rig.wake(0, at(32));
-        rig.run(ms(100));
-        if has_pruned_more {
-            rig.seal([0], at(33), &[]);
-            (rig.validators[0].first, rig.validators[0].cursor) = (4, None);
-        } else {
-            rig.run(ms(4000));
-        }
-        rig.seal([0], at(40), &[]);
-        rig.run(ms(2500));
-        let validator = ValidatorIndex(0);
-        let gap = Line::Gap { validator, from: at(2), to: at(32) };
-        assert_eq!(rig.lines(), [gap, Line::Skipped { validator, from: at(1), to: at(40) }]);
-    }
 }
 
 #[test]
@@ -372,7 +172,7 @@ fn lost_repeated_and_forged_records_and_new_links_leave_no_hole() {
 
     rig.validators[1].log[2].seal.signature = true_signature;
     rig.validators[3].cursor = Some(0);
-    rig.follower.handle_connected(ValidatorIndex(3), rig.now);
+    rig.core.follower.handle_connected(ValidatorIndex(3), rig.now);
     rig.seal([3], at(7), &[]);
     rig.run(ms(8000));
     assert_eq!([0, 1, 3].map(|validator| rig.taken(validator)), [6, 6, 7].map(|end| Vec::from_iter(0..end)));
@@ -401,7 +201,8 @@ fn a_broken_link_and_a_reversed_time_are_evidence_even_across_a_restart() {
 #[test]
 fn a_pruned_log_is_skipped_or_waits_to_be_resumed() {
     for skip_holes in [true, false] {
-        let mut rig = Rig::new(&Options { skip_holes, ..Options::default() });
+        let mut rig =
+            Rig::new(&Options { skip_holes, begin: Begin::After(Vec::new()), ..Options::default() });
         (0..5).for_each(|second| rig.seal([0], at(second), &[]));
         rig.validators[0].first = 3;
         rig.connect();
@@ -409,7 +210,7 @@ fn a_pruned_log_is_skipped_or_waits_to_be_resumed() {
         assert!(matches!(rig.followed[0], Followed::Pruned(ValidatorIndex(0), Sequence(3))));
         if !skip_holes {
             assert!(rig.taken(0).is_empty());
-            rig.follower.resume_after(rig.validators[0].log[2].seal, rig.now);
+            rig.core.follower.resume_after(rig.validators[0].log[2].seal, rig.now);
             rig.run(ms(100));
         }
         assert_eq!(rig.taken(0), [3, 4]);
@@ -425,10 +226,10 @@ fn a_backlog_is_read_in_step_and_no_minority_can_hold_it_up() {
     });
     rig.connect();
     rig.run(ms(500));
-    assert!(rig.follower.is_catching_up());
+    assert!(rig.core.follower.is_catching_up());
     assert!((90..110).contains(&rig.taken(2).len()) && rig.taken(10).len() < rig.taken(2).len() + 10);
     rig.run(ms(1200));
-    assert!(rig.taken(10).len() == 300 && !rig.follower.is_catching_up());
+    assert!(rig.taken(10).len() == 300 && !rig.core.follower.is_catching_up());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_reader::{Event, Options};
+use tallyline_reader::Options;
 
 use crate::stage::{Stage, VALIDATORS, at, stamp};
 
@@ -23,10 +23,11 @@ fn memory_is_bounded_and_waiting_payments_outlast_decided_ones() {
         assert!(stage.view.memory_bytes() <= memory_bytes);
         assert_eq!(stage.story(bundle.ids()[0]), ["pending", "confirmed"]);
     }
-    assert!((at(150)..at(199)).contains(&stage.view.horizon()));
+    assert!(stage.view.status(&stage.payment_at(150, at(150)).id(&stage.sample.network)).is_none());
     stage.seal([8], at(200), &[stamp(&stuck, &[])]);
     assert_eq!(stage.story(stuck.ids()[0]), ["pending", "confirmed"]);
     stage.turn(Options::default().pending_retention);
+    stage.seal(0..VALIDATORS, at(3600), &[]);
     assert_eq!(stage.view.memory_bytes(), 0);
 }
 
@@ -37,7 +38,7 @@ fn a_stragglers_vote_does_not_bring_back_a_forgotten_payment_however_it_is_dated
     let (bundle, again) = (stage.bundle(&payments), stage.bundle(&[payments[1], payments[0]]));
     stage.seal(0..9, at(1), &[stamp(&bundle, &[])]);
     stage.turn(Duration::from_secs(1));
-    assert_eq!((stage.view.memory_bytes(), stage.view.horizon()), (0, at(1)));
+    assert_eq!(stage.view.status(&bundle.ids()[0]), None);
     stage.seal([9], at(3), &[stamp(&bundle, &[])]);
     stage.seal([10], at(3), &[stamp(&again, &[])]);
     (0..10).for_each(|_| stage.settle());
@@ -52,13 +53,12 @@ fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
     let bundle = stage.bundle(&[stage.payment_at(1, at(1_000_000))]);
     stage.seal([0, 1], at(1_000_000), &[stamp(&bundle, &[])]);
     stage.seal(2..VALIDATORS, at(2), &[]);
-    assert_eq!(stage.story(bundle.ids()[0]), ["pending", "abandoned"]);
-    assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (at(1), at(2)));
-    assert!(stage.events.iter().any(|event| matches!(event, Event::Horizon(_))));
+    assert_eq!(stage.story(bundle.ids()[0]), ["pending"]);
+    assert_eq!((stage.view.horizon(), stage.view.past_perfect()), (None, at(2)));
 }
 
 #[test]
-fn votes_on_a_second_bundle_outlive_it_while_the_payment_waits() {
+fn a_second_bundle_is_kept_with_its_votes_while_the_payment_waits() {
     let mut stage = stage(&Options { retention: Duration::from_secs(1), ..Options::default() });
     let (payment, other) = (stage.payment_at(1, at(0)), stage.payment_at(2, at(0)));
     let (home, again) = (stage.bundle(&[payment]), stage.bundle(&[other, payment]));
@@ -67,12 +67,12 @@ fn votes_on_a_second_bundle_outlive_it_while_the_payment_waits() {
     stage.seal(4..8, at(1), &[stamp(&again, &[])]);
     stage.seal([8], at(1), &[stamp(&again, &[1])]);
     stage.turn(Duration::from_secs(1));
-    assert_eq!(stage.view.status(&again.ids()[0]), None);
 
     stage.seal([9], at(3), &[stamp(&again, &[0])]);
     assert_eq!(stage.story(home.ids()[0]), ["pending", "confirmed"]);
     stage.view.receipt(&home.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
     stage.seal([4], at(4), &[stamp(&home, &[])]);
+    stage.settle_fully();
     assert_eq!(stage.convictions(), [(4, "double_vote")]);
 }
 
@@ -89,5 +89,39 @@ fn a_payment_with_each_vote_in_a_different_bundle_is_confirmed_and_forgotten() {
     assert_eq!(stage.view.status(&id).unwrap().votes, usize::from(VALIDATORS));
     stage.view.receipt(&id).unwrap().verify(&stage.sample.network).unwrap();
     (0..2).for_each(|_| stage.turn(Options::default().pending_retention));
+    stage.seal(0..VALIDATORS, at(3600), &[]);
     assert_eq!((stage.view.memory_bytes(), stage.convictions()), (0, vec![]));
+}
+
+#[test]
+fn a_payment_that_was_issued_long_ago_is_listed_before_the_past_perfect_time_passes_it() {
+    let mut stage = stage(&Options { memory_bytes: 5000, ..Options::default() });
+    let late = stage.bundle(&[stage.payment_at(1000, at(0))]);
+    for second in 1..100 {
+        let bundle = stage.bundle(&[stage.payment_at(second, at(second))]);
+        stage.seal(0..VALIDATORS, at(second), &[stamp(&bundle, &[])]);
+    }
+    assert!(stage.view.horizon() > Some(at(0)));
+    stage.seal(0..8, at(100), &[stamp(&late, &[])]);
+    stage.seal(0..VALIDATORS, at(110), &[]);
+    assert_eq!(
+        (stage.story(late.ids()[0]), stage.view.past_perfect()),
+        (vec!["pending historical"], at(110))
+    );
+}
+
+#[test]
+fn a_payment_that_was_forgotten_undecided_is_listed_again_and_says_so() {
+    let mut stage = stage(&Options {
+        pending_retention: Duration::ZERO,
+        retention: Duration::from_secs(5),
+        ..Options::default()
+    });
+    let bundle = stage.bundle(&[stage.payment_at(1, at(0))]);
+    stage.seal(0..2, at(1), &[stamp(&bundle, &[])]);
+    stage.seal(0..VALIDATORS, at(3), &[]);
+    (0..3).for_each(|_| stage.settle_fully());
+    stage.seal(2..VALIDATORS, at(4), &[stamp(&bundle, &[])]);
+    assert_eq!(stage.story(bundle.ids()[0]), ["pending", "pending historical", "historical"]);
+    assert_eq!((stage.view.horizon(), stage.timings(bundle.ids()[0])[0].sway.min), (None, at(4)));
 }

@@ -6,14 +6,14 @@ use std::time::Duration;
 use proptest::prelude::*;
 use rand::RngExt;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{PaymentId, Sway, Timestamp};
-use tallyline_reader::{Event, Options, State, Timing};
+use tallyline_protocol::{Fate, PaymentId, Sway, Timestamp};
+use tallyline_reader::{Event, Followed, Options};
 
 use crate::stage::Stage;
 use crate::world::{Naive, World};
 
 fn listed(stage: &Stage) -> BTreeSet<PaymentId> {
-    let listing = |event: &&Event| matches!(event, Event::Pending(_) | Event::Dead(..));
+    let listing = |event: &&Event| matches!(event, Event::Pending { .. } | Event::Dead(..));
     stage.events.iter().filter(listing).filter_map(|event| Some(event.seen()?.id())).collect()
 }
 
@@ -45,22 +45,22 @@ fn assert_agreement(stage: &Stage, naive: &Naive, floors: &BTreeMap<PaymentId, T
         let Some(status) = status else { continue };
         assert_eq!(stage.view.votes(id).as_ref(), Some(votes));
         if is_dead {
-            assert_eq!(status.state, State::Dead);
+            assert_eq!(status.fate, Fate::Dead);
             continue;
         }
         let sway = quorum.sway(votes, &naive.heads).narrowed_by(&Sway { min: floors[id], max: None });
         let ruled_out =
             against.iter().zip(votes).filter(|&(&against, vote)| against && vote.is_none()).count();
         let expected = match quorum.confirmed(votes) {
-            Some(timestamp) => State::Confirmed(Timing { timestamp, sway, historical: false }),
-            None if ruled_out > quorum.validators() - quorum.size() => State::Contested,
+            Some(_) => Fate::Confirmed,
+            None if ruled_out > quorum.validators() - quorum.size() => Fate::Contested,
             // A liar that voted for a rival may have voted for this one too since.
-            None if status.state == State::Contested && stage.story(*id).contains(&"contested") => {
-                State::Contested
+            None if status.fate == Fate::Contested && stage.story(*id).contains(&"contested") => {
+                Fate::Contested
             }
-            None => State::Pending,
+            None => Fate::Pending,
         };
-        assert_eq!((status.state, status.sway), (expected, sway));
+        assert_eq!((status.fate, status.timestamp, status.sway), (expected, quorum.confirmed(votes), sway));
     }
 }
 
@@ -71,7 +71,7 @@ fn floors(stage: &Stage) -> BTreeMap<PaymentId, Timestamp> {
         if let Event::PastPerfect(later) = event {
             assert!(std::mem::replace(&mut point, *later) < *later);
         }
-        if let Event::Pending(seen) = event { Some((seen.id(), point)) } else { None }
+        if let Event::Pending { seen, historical: false } = event { Some((seen.id(), point)) } else { None }
     };
     stage.events.iter().filter_map(floor).collect()
 }
@@ -122,11 +122,11 @@ proptest! {
                 assert_nothing_unlisted_is_below_past_perfect(&stage, &naive);
             }
             if world.random.random_ratio(1, 15) {
-                stage.settle();
+                stage.settle_fully();
                 assert_agreement(&stage, &naive, &floors(&stage));
             }
         }
-        stage.settle();
+        stage.settle_fully();
         assert_agreement(&stage, &naive, &floors(&stage));
         assert_reports_are_proved(&stage, &world);
         assert_exactly_the_guilty_are_convicted(&stage, &naive);
@@ -152,44 +152,45 @@ proptest! {
 
         let mut stage = Stage::with(all_knowing.sample.clone(), &Options { memory_bytes, ..Options::default() });
         world.bundles.iter().for_each(|bundle| _ = stage.bundle(bundle.payments()));
+        let began = (start > 0).then(|| all_knowing.logs.iter().map(|log| log[start].seal.header.timestamp).max().unwrap());
+        began.into_iter().for_each(|began| stage.view.handle_followed(Followed::Start(began), stage.now));
         for record in world.shuffle(&all_knowing.logs, start) {
             if world.random.random_ratio(jumps_in_ten, 10) {
                 continue;
             }
             stage.show(record);
             if let Some(receipt) = receipts.pop_if(|_| world.random.random_ratio(1, 30)) {
-                stage.view.handle_receipt(&receipt).unwrap();
+                stage.view.handle_receipt(&receipt, stage.now).unwrap();
             }
             if world.random.random_ratio(1, 3) {
                 stage.turn(Duration::from_millis(world.random.random_range(0..80)));
             }
         }
-        stage.settle();
-        assert_no_overclaim(&stage, &naive);
+        stage.settle_fully();
+        assert_no_overclaim(&stage, &naive, began);
         assert_eq!(stage.convictions(), []);
     }
 }
 
-fn assert_no_overclaim(stage: &Stage, naive: &Naive) {
+fn assert_no_overclaim(stage: &Stage, naive: &Naive, began: Option<Timestamp>) {
     let truth = |id: &PaymentId| stage.sample.network.quorum().sway(&naive.votes[id], &naive.heads);
-    let (mut horizon, mut listed) = (Timestamp::ZERO, BTreeSet::new());
+    let is_promised = |id: &PaymentId| naive.votes[id].iter().flatten().all(|&vote| Some(vote) > began);
+    let (mut horizon, mut listed) = (None, BTreeSet::new());
     for event in &stage.events {
         match event {
-            Event::Horizon(later) => horizon = *later,
-            Event::Pending(seen) => {
-                assert!(listed.insert(seen.id()) && seen.payment().terms.issued_at > horizon)
-            }
+            Event::Horizon(later) => horizon = Some(*later),
+            Event::Pending { seen, historical } => match listed.insert(seen.id()) {
+                true => assert!(!historical || Some(seen.payment().terms.issued_at) <= horizon),
+                false => assert!(historical),
+            },
             Event::Dead(seen, _) => _ = listed.insert(seen.id()),
             Event::Confirmed(seen, timing) | Event::Narrowed(seen, timing) => {
                 assert!(encloses(&timing.sway, &truth(&seen.id())), "{event:?}");
-                assert!(timing.historical || listed.contains(&seen.id()));
+                assert!(listed.contains(&seen.id()));
             }
             Event::PastPerfect(point) => {
-                let mut promised = naive
-                    .valid
-                    .iter()
-                    .filter(|(id, terms)| terms.issued_at > horizon && !listed.contains(id));
-                assert!(promised.all(|(id, _)| truth(id).min >= *point));
+                let mut unlisted = naive.valid.keys().filter(|id| is_promised(id) && !listed.contains(id));
+                assert!(unlisted.all(|id| truth(id).min >= *point));
             }
             _ => {}
         }

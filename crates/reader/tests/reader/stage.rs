@@ -100,16 +100,21 @@ impl Stage {
         (0..2).for_each(|_| self.turn(Duration::from_millis(250)));
     }
 
+    /// Waits until every bundle has been reviewed, however old it is.
+    pub fn settle_fully(&mut self) {
+        (0..10).for_each(|_| self.turn(Duration::from_millis(250)));
+    }
+
     /// The names of the events about one payment.
     pub fn story(&self, id: PaymentId) -> Vec<&'static str> {
         let name = |event: &Event| match event {
-            Event::Pending(_) => "pending",
+            Event::Pending { historical: true, .. } => "pending historical",
+            Event::Pending { .. } => "pending",
             Event::Confirmed(_, Timing { historical: true, .. }) => "historical",
             Event::Confirmed(..) => "confirmed",
             Event::Narrowed(..) => "narrowed",
             Event::Contested(_) => "contested",
-            Event::Dead(..) => "dead",
-            _ => "abandoned",
+            _ => "dead",
         };
         self.events
             .iter()
@@ -135,7 +140,9 @@ impl Stage {
             let Event::Evidence(evidence) = event else { return None };
             Some((evidence.verify(&self.sample.network).unwrap().validator().0, evidence.kind()))
         };
-        self.events.iter().filter_map(conviction).collect()
+        let mut convictions: Vec<_> = self.events.iter().filter_map(conviction).collect();
+        convictions.sort_unstable();
+        convictions
     }
 
     pub fn lines(&self) -> Vec<Line> {

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
-use tallyline_protocol::{Body, BundleRoot, Fate, SealHash, Sequence, ValidatorIndex, VerifiedRecord};
+use tallyline_protocol::wire::{FromArchive, ToArchive};
+use tallyline_protocol::{
+    Body, BundleRoot, Fate, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex, VerifiedRecord,
+};
 use tallyline_reader::Followed;
 
 use super::reports::Report;
@@ -16,6 +19,7 @@ use crate::host::Address;
 pub(super) struct Archived {
     logs: BTreeMap<ValidatorIndex, Vec<Arc<VerifiedRecord>>>,
     bodies: BTreeMap<BundleRoot, Body>,
+    receipts: BTreeMap<PaymentId, Receipt>,
 }
 
 impl Archived {
@@ -49,6 +53,56 @@ impl Judge {
         }
     }
 
+    pub fn archived_receipt(&mut self, id: PaymentId, receipt: Receipt) {
+        self.archived.receipts.insert(id, receipt);
+    }
+
+    /// What the archive answers a reader.
+    pub fn ask_archive(&mut self, question: ToArchive) -> Vec<FromArchive> {
+        let Archived { logs, bodies, receipts } = &self.archived;
+        let log = |validator| logs.get(&validator).map_or(&[][..], Vec::as_slice);
+        let page = |validator, from| {
+            let records = log(validator).iter().skip(from).take(64);
+            vec![FromArchive::Records(
+                records.map(|record| VerifiedRecord::clone(record).into_record()).collect(),
+            )]
+        };
+        let (what, answers) = match question {
+            ToArchive::Records(validator, from) => {
+                ("logs read from the archive", page(validator, from.0 as usize))
+            }
+            ToArchive::RecordsSince(validator, time) => {
+                let later = log(validator).partition_point(|record| record.header().timestamp < time);
+                ("logs opened from the archive", page(validator, later.saturating_sub(1)))
+            }
+            ToArchive::Bodies(roots) => {
+                let body = |root| FromArchive::Body(root, bodies.get(&root).cloned());
+                ("bodies asked of the archive", roots.into_iter().map(body).collect())
+            }
+            ToArchive::Receipts(ids) => {
+                let found = ids.iter().find_map(|id| Some((id, receipts.get(id)?)));
+                let roots = found
+                    .iter()
+                    .flat_map(|(id, it)| it.0.parts.iter().flat_map(|part| part.place.bundle(id)));
+                let bodies = roots.filter_map(|root| bodies.get(&root).cloned()).collect();
+                let what = if found.is_some() { "receipts from the archive" } else { "receipts denied" };
+                (
+                    what,
+                    vec![FromArchive::Receipts(
+                        found.map(|(_, it)| it.clone()).into_iter().collect(),
+                        bodies,
+                    )],
+                )
+            }
+            ToArchive::Heads | ToArchive::NewestSeal(_) => {
+                let heads = self.scenario.setting.indexes().map(|index| Some(log(index).last()?.seal));
+                return vec![FromArchive::Heads(heads.collect())];
+            }
+        };
+        self.count(what);
+        answers
+    }
+
     pub(super) fn check_audit(&mut self) {
         let scenario = self.scenario.clone();
         let head = |index| Some(self.archived.logs.get(&index)?.last()?.seal);
@@ -62,7 +116,7 @@ impl Judge {
         log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
         for id in scenario.payments.iter().map(|planned| planned.id) {
             let Some(entry) = log.entry(&id).expect("so small a log is in memory") else {
-                self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect())));
+                self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect(), None)));
                 continue;
             };
             let is_complete = entry.state == Fate::Confirmed || !self.votes.is_honest_quorum(&id);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyline_protocol::PaymentId;
 use tallyline_protocol::sample::Sample;
 
+use super::reports::Reporter;
 use super::{Judge, Promise};
 use crate::dice::ms;
 use crate::fault::Fault;
@@ -66,6 +67,14 @@ impl Judge {
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
         if kind.must_confirm() && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
+        }
+        let lacks = |(_, reader): &&(_, Reporter)| {
+            self.votes.first(&id) > reader.start() && !reader.has_confirmed(&id)
+        };
+        if let Some((reader, _)) =
+            self.readers.iter().find(lacks).filter(|_| self.archive().has_confirmed(&id))
+        {
+            return Some(format!("{reader:?} has not confirmed {id:?}, and the archive has"));
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.
         let must_confirm =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Sway, Timestamp, ValidatorIndex};
-use tallyline_reader::{Event, Timing};
+use tallyline_reader::{Event, Seen, Timing};
 
 use super::{Judge, Promise};
 use crate::host::{Address, Process};
@@ -16,22 +16,30 @@ pub(super) enum Report {
     Ranged(Sway),
     Dead,
     /// The payment was still unseen when this reader reported this past-perfect point.
-    Unseen(Timestamp),
+    /// It is of no account if the payment had an honest vote by the reader's start, which comes second.
+    Unseen(Timestamp, Option<Timestamp>),
 }
 
 /// What one reader has said so far.
 #[derive(Default)]
 pub(super) struct Reporter {
     pub past_perfect: Timestamp,
-    horizon: Timestamp,
+    /// It answers for the payments that are first stamped after this.
+    start: Option<Timestamp>,
+    horizon: Option<Timestamp>,
     /// The past-perfect point at which each payment was first seen.
     seen: BTreeMap<PaymentId, Timestamp>,
-    confirmed: BTreeMap<PaymentId, Sway>,
+    /// With the range that it has given since it last listed the payment.
+    confirmed: BTreeMap<PaymentId, Option<Sway>>,
 }
 
 impl Reporter {
     pub fn has_confirmed(&self, id: &PaymentId) -> bool {
         self.confirmed.contains_key(id)
+    }
+
+    pub fn start(&self) -> Option<Timestamp> {
+        self.start
     }
 }
 
@@ -64,14 +72,15 @@ impl Judge {
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
-            Event::Pending(seen) => self.pending(by, seen.id()),
+            Event::Start(start) => self.reader(by).start = Some(start),
+            Event::Pending { seen, historical } => self.pending(by, &seen, historical),
             Event::Confirmed(seen, timing) => {
                 self.count(if timing.historical { "historical confirmations" } else { "confirmations" });
                 let reader = self.reader(by);
-                let again = reader.confirmed.remove(&seen.id()).is_some();
+                let again = reader.confirmed.get(&seen.id()).is_some_and(Option::is_some);
                 let is_news = !again && reader.seen.contains_key(&seen.id());
                 let detail = || format!("{by:?} confirms {seen:?} twice, or without having listed it");
-                self.require(is_news || timing.historical, Promise::P3, detail);
+                self.require(is_news, Promise::P3, detail);
                 self.narrowed(by, seen.id(), timing);
             }
             Event::Narrowed(seen, timing) => self.narrowed(by, seen.id(), timing),
@@ -90,11 +99,10 @@ impl Judge {
                     format!("{by:?} goes back from {before} to {point}")
                 });
             }
-            Event::Horizon(horizon) => self.reader(by).horizon = horizon,
+            Event::Horizon(horizon) => self.reader(by).horizon = Some(horizon),
             Event::Evidence(evidence) => self.accused(by.address, &evidence),
             Event::Contested(_) => self.count("contested payments"),
             Event::Gap(index, gap) => self.shown_gap(by.address, index, gap),
-            Event::Abandoned(_) | Event::Skipped(..) => {}
         }
     }
 
@@ -113,7 +121,9 @@ impl Judge {
                 }
                 Report::Ranged(sway) => (sway.contains(earliest) && sway.contains(latest), Promise::P1),
                 Report::Dead => (false, Promise::P8),
-                Report::Unseen(past_perfect) => (past_perfect <= earliest, Promise::P3),
+                Report::Unseen(past_perfect, start) => {
+                    (past_perfect <= earliest || self.votes.first(&id) <= start, Promise::P3)
+                }
             };
             self.require(holds, promise, || {
                 format!("{by:?} has {id:?} as {report:?}, but it can be confirmed in {reach:?}")
@@ -131,22 +141,30 @@ impl Judge {
         &mut self.readers.iter_mut().find(|(process, _)| *process == reader).expect("it has started").1
     }
 
-    fn pending(&mut self, by: Process, id: PaymentId) {
+    /// A payment is listed again only as historical, and is historical the first time only below the horizon.
+    fn pending(&mut self, by: Process, seen: &Seen, historical: bool) {
         let reader = self.reader(by);
-        let point = *reader.seen.entry(id).or_insert(reader.past_perfect);
-        self.reports.push((by.address, id, Report::Unseen(point)));
+        let is_again = reader.seen.contains_key(&seen.id());
+        let is_old = Some(seen.payment().terms.issued_at) <= reader.horizon;
+        reader.seen.entry(seen.id()).or_insert(reader.past_perfect);
+        reader.confirmed.entry(seen.id()).and_modify(|sway| *sway = None);
+        let is_marked_rightly = if is_again { historical } else { !historical || is_old };
+        self.require(is_marked_rightly, Promise::P3, || {
+            format!("{by:?} lists {seen:?}, historical: {historical}")
+        });
     }
 
     fn note_unseen(&mut self, by: Address, reader: &Reporter) {
-        let unseen = (self.scenario.payments.iter()).filter(|planned| {
-            planned.payment.terms.issued_at > reader.horizon && !reader.seen.contains_key(&planned.id)
-        });
-        self.reports.extend(unseen.map(|planned| (by, planned.id, Report::Unseen(reader.past_perfect))));
+        self.reports.extend(self.scenario.payments.iter().map(|planned| {
+            let point = reader.seen.get(&planned.id).copied().unwrap_or(reader.past_perfect);
+            (by, planned.id, Report::Unseen(point, reader.start))
+        }));
     }
 
     fn narrowed(&mut self, by: Process, id: PaymentId, Timing { timestamp, sway, historical }: Timing) {
         let reader = self.reader(by);
-        let (before, point) = (reader.confirmed.insert(id, sway), reader.seen.get(&id).copied());
+        let (before, point) =
+            (reader.confirmed.insert(id, Some(sway)).flatten(), reader.seen.get(&id).copied());
         let narrows = before.is_none_or(|before| sway.narrowed_by(&before) == sway);
         self.require(narrows, Promise::P1, || format!("{by:?} widens {id:?} from {before:?} to {sway:?}"));
         let is_above = historical || point <= Some(sway.min);

@@ -45,6 +45,11 @@ impl Votes {
         self.cast.values().flatten().map(|(&validator, &(sequence, at, _))| (validator, sequence, at))
     }
 
+    /// When the payment had its first honest vote.
+    pub fn first(&self, id: &PaymentId) -> Option<Timestamp> {
+        self.cast.get(id)?.values().map(|&(_, timestamp, _)| timestamp).min()
+    }
+
     pub fn honest(&self, id: &PaymentId) -> usize {
         self.cast.get(id).map_or(0, BTreeMap::len)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{Sequence, ValidatorIndex};
-use tallyline_reader::{Begin, Core, Follower, Options};
+use tallyline_reader::{Begin, Core, Event, Follower, Options};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -27,7 +27,9 @@ impl Reader {
     pub fn start(context: &mut Context) -> Self {
         let is_archive = context.me.address == Address::ARCHIVE;
         let mut options = Options::default();
-        if !is_archive {
+        if is_archive {
+            options.begin = Begin::After(Vec::new());
+        } else {
             let horizon = context.steady() + ms(30_000) - context.dice().spell(ms(40_000));
             let dice = context.dice();
             options.begin =
@@ -42,8 +44,12 @@ impl Reader {
         context.trace(&options);
         let me = context.me;
         context.judge().reader_started(me);
+        let mut core = Core::new(context.scenario.network.clone(), &options, context.steady());
+        if !is_archive && !context.scenario.network.file().archives.is_empty() {
+            core.follower.set_archive_link(0, true);
+        }
         Self {
-            core: Core::new(context.scenario.network.clone(), &options, context.steady()),
+            core,
             validators: Dialer::to_validators(context),
             turns_at: context.now,
             acknowledges_at: context.scenario.setting.retention.filter(|_| is_archive),
@@ -84,7 +90,7 @@ impl Node for Reader {
                 follower.handle_message(ValidatorIndex(peer as u16), decode(&bytes), now)
             }
             News::Other(_, bytes) => {
-                let imported = self.core.view.handle_receipt(&decode(&bytes));
+                let imported = self.core.handle_receipt(&decode(&bytes));
                 context.judge().require(imported.is_ok(), Promise::P1, || format!("{imported:?}"));
             }
             News::Nothing => {}
@@ -108,7 +114,17 @@ impl Node for Reader {
         while let Some((validator, message)) = self.core.follower.poll_transmit() {
             self.validators.send(context, validator.as_usize(), &message);
         }
+        // The archive's answers take one turn, and no fault touches them.
+        while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
+            for answer in context.judge().ask_archive(question) {
+                self.core.follower.handle_archive_message(archive, answer, context.steady());
+            }
+        }
         while let Some(event) = self.core.view.poll_event() {
+            if let (Event::Confirmed(seen, _), Address::ARCHIVE) = (&event, context.me.address) {
+                let receipt = self.core.view.receipt(&seen.id()).expect("it has only just been confirmed");
+                context.judge().archived_receipt(seen.id(), receipt);
+            }
             context.trace(&event);
             let me = context.me;
             context.judge().reported(me, event);

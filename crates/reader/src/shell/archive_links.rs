@@ -1,0 +1,136 @@
+//! One link to each archive. They are read, and their bodies hashed, on a thread of their own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Instant;
+
+use tallyline_link::{Backoff, Error, Outbox, connect, outbox};
+use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES};
+use tallyline_protocol::{Bundle, Network, SecretKey, Timestamp};
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::dialer::{Arrivals, OUTBOX_BYTES, SILENCE};
+use crate::follow::{Follower, Peer};
+
+/// From each archive. A turn takes as many.
+const QUEUED_ANSWERS: usize = 256;
+
+/// Links that reconnect by themselves until this is dropped.
+#[derive(Debug)]
+pub(super) struct ArchiveLinks {
+    archives: Vec<(mpsc::Receiver<News>, Option<Outbox>)>,
+    _dialing: oneshot::Sender<()>,
+}
+
+#[derive(Debug)]
+enum News {
+    Link(Option<Outbox>),
+    /// A body that has the root that it was sent under.
+    Bundle(Arc<Bundle>),
+    Other(FromArchive),
+}
+
+struct Dialer {
+    network: Arc<Network>,
+    archive: usize,
+    identity: Option<SecretKey>,
+    news: mpsc::Sender<News>,
+    arrivals: Arc<Arrivals>,
+}
+
+impl ArchiveLinks {
+    /// Starts connecting to every archive but the one whose link key is `identity`.
+    pub(super) fn start(
+        network: &Arc<Network>,
+        identity: Option<&SecretKey>,
+        arrivals: &Arc<Arrivals>,
+    ) -> Self {
+        let (mut archives, mut dialers) = (Vec::new(), Vec::new());
+        for (archive, info) in network.file().archives.iter().enumerate() {
+            let (news, inbox) = mpsc::channel(QUEUED_ANSWERS);
+            archives.push((inbox, None));
+            if Some(info.link_key) != identity.map(SecretKey::public) {
+                let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
+                dialers.push(Dialer { network, archive, identity, news, arrivals });
+            }
+        }
+        let (stop, stopped) = oneshot::channel();
+        let work = move || {
+            let runtime = Builder::new_current_thread().enable_all().build();
+            runtime.expect("a runtime can be started").block_on(async {
+                dialers.into_iter().for_each(|dialer| drop(tokio::spawn(dialer.run())));
+                _ = stopped.await;
+            });
+        };
+        thread::Builder::new().name("reader-archives".into()).spawn(work).expect("a thread can be started");
+        Self { archives, _dialing: stop }
+    }
+
+    pub(super) fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
+        for (archive, (inbox, outbox)) in self.archives.iter_mut().enumerate() {
+            for news in std::iter::from_fn(|| inbox.try_recv().ok()).take(QUEUED_ANSWERS) {
+                match news {
+                    News::Link(link) => {
+                        follower.set_archive_link(archive, link.is_some());
+                        *outbox = link;
+                    }
+                    News::Bundle(bundle) => follower.handle_bundle(Peer::Archive(archive), bundle, now),
+                    News::Other(answer) => follower.handle_archive_message(archive, answer, now),
+                }
+            }
+        }
+    }
+
+    pub(super) fn flush(&mut self, follower: &mut Follower) {
+        while let Some((archive, question)) = follower.poll_archive_transmit() {
+            // An archive that does not read its questions falls silent, and gets a new link.
+            _ = self.archives[archive].1.as_ref().map(|outbox| outbox.try_push(wire::encode(&question)));
+        }
+    }
+}
+
+impl Dialer {
+    async fn run(self) {
+        let mut backoff = Backoff::new();
+        loop {
+            let started = Instant::now();
+            if let Err(error) = self.session().await {
+                tracing::debug!(archive = self.archive, %error, "the link to an archive ended");
+            }
+            _ = self.news.send(News::Link(None)).await;
+            if started.elapsed() > SILENCE {
+                backoff.reset();
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn session(&self) -> tallyline_link::Result<()> {
+        let info = &self.network.file().archives[self.archive];
+        let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
+        let ((mut answers, questions), (outbox, drain)) = (link.split(), outbox(OUTBOX_BYTES));
+        _ = self.news.send(News::Link(Some(outbox))).await;
+        let receive = async {
+            loop {
+                let frame = timeout(SILENCE, answers.frame()).await.map_err(|_| Error::TimedOut)??;
+                self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+                let answer = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
+                _ = self.news.send(self.unpack(answer)).await;
+                self.arrivals.signal.notify_one();
+            }
+        };
+        tokio::select! {
+            ended = receive => ended,
+            ended = drain.run(questions) => ended,
+        }
+    }
+
+    fn unpack(&self, answer: FromArchive) -> News {
+        let FromArchive::Body(root, Some(body)) = answer else { return News::Other(answer) };
+        let bundle = Bundle::decode_as(&self.network, root, body);
+        bundle.map_or(News::Other(FromArchive::Body(root, None)), |bundle| News::Bundle(Arc::new(bundle)))
+    }
+}

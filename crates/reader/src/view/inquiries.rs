@@ -1,0 +1,84 @@
+//! The payments that may be final although the reader lacks a quorum, and whose receipts it asks archives for.
+//!
+//! Logs cannot show a vote that a liar gave only to the payer, or on the other side of a fork. And a reader that had to
+//! forget an undecided payment has lost its votes. Only the id is kept here, so this outlasts the reader's memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
+use tallyline_protocol::{PaymentId, Timestamp};
+
+/// The wait before the first question. It doubles with each answer that brings nothing, up to about a minute.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+const LEVELS: usize = 7;
+/// After this, another archive is asked.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// About 100 MB. Cheats can make payments that stay undecided for ever, so beyond this the reader stops asking for those
+/// that archives have denied for longest. It never drops one that they have not denied at every level.
+const MAX_IDS: usize = 1 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Inquiries {
+    open: HashSet<PaymentId>,
+    /// By how often they were denied, soonest first. These may still list payments that have been decided.
+    levels: [VecDeque<(Timestamp, PaymentId)>; LEVELS],
+    /// What the unanswered question asks for, by level.
+    asked: Vec<(usize, PaymentId)>,
+    ask_at: Timestamp,
+    denials: usize,
+}
+
+impl Inquiries {
+    pub(super) fn add(&mut self, id: PaymentId, now: Timestamp) {
+        if self.open.insert(id) {
+            self.levels[0].push_back((now + FIRST_WAIT, id));
+        }
+        if self.open.len() > MAX_IDS
+            && let Some((_, denied)) = self.levels[LEVELS - 1].pop_front()
+        {
+            self.open.remove(&denied);
+        }
+    }
+
+    pub(super) fn handle_decided(&mut self, id: &PaymentId) {
+        self.open.remove(id);
+    }
+
+    pub(super) fn is_open(&self, id: &PaymentId) -> bool {
+        self.open.contains(id)
+    }
+
+    /// The next question. New payments go first, so that old ones which nobody can prove do not hold them up.
+    pub(super) fn poll(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
+        if now < self.ask_at {
+            return None;
+        }
+        self.asked.retain(|(_, id)| self.open.contains(id));
+        for (level, queue) in self.levels.iter_mut().enumerate() {
+            while self.asked.len() < MAX_RECEIPT_REQUESTS
+                && let Some((_, id)) = queue.pop_front_if(|(due, _)| *due <= now)
+            {
+                self.asked.extend(self.open.contains(&id).then_some((level, id)));
+            }
+        }
+        (!self.asked.is_empty()).then(|| {
+            self.ask_at = now + PATIENCE;
+            self.asked.iter().map(|&(_, id)| id).collect()
+        })
+    }
+
+    /// An answer that proved something may have been cut short, and another archive may have what one denies. So the
+    /// question is put again at once, until each of the `archives` has had its turn to deny it.
+    pub(super) fn handle_answer(&mut self, proved_something: bool, archives: usize, now: Timestamp) {
+        (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
+        if self.denials >= archives {
+            (self.ask_at, self.denials) = (now + FIRST_WAIT, 0);
+            for (level, id) in self.asked.drain(..) {
+                let level = (level + 1).min(LEVELS - 1);
+                self.levels[level].push_back((now + FIRST_WAIT * (1 << level), id));
+            }
+        }
+    }
+}

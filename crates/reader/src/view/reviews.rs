@@ -1,0 +1,94 @@
+//! When a bundle is looked at again: once its late votes have gathered, and then less and less often for as long as it
+//! gains votes or has a payment that is not confirmed.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tallyline_protocol::Timestamp;
+
+use super::index::BundleKey;
+
+/// A bundle waits as long as it has been known, within these limits. The least lets the farthest votes arrive.
+const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(2)];
+/// Reviews are done in rounds, which share one search of memory.
+const ROUND: Duration = Duration::from_millis(50);
+/// Rounds are put off in proportion to their work, so no payer can make them take more than about a twentieth of the time.
+const CLAIMS_PER_ROUND: usize = 10_000;
+/// A payment is first sent again at this age, when its own payer has had its second, and then at twice the age each time.
+const RESEND_AGE: Duration = Duration::from_secs(1);
+/// A validator that comes back is sent what is stuck within this time.
+const LONGEST_RESEND_WAIT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Default)]
+pub(super) struct Reviews {
+    bundles: HashMap<BundleKey, Schedule>,
+    /// At most one for each remembered bundle, and those of forgotten ones until they come due.
+    timers: BinaryHeap<Reverse<(Timestamp, BundleKey)>>,
+    round_at: Timestamp,
+}
+
+#[derive(Debug)]
+struct Schedule {
+    since: Timestamp,
+    is_planned: bool,
+    has_new_votes: bool,
+    resend_at: Timestamp,
+}
+
+/// A bundle whose turn has come.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Review {
+    pub(super) bundle: BundleKey,
+    pub(super) has_new_votes: bool,
+    /// Whether its payments that are still pending are due to be sent again.
+    pub(super) is_stuck: bool,
+}
+
+impl Reviews {
+    pub(super) fn handle_votes(&mut self, bundle: BundleKey, now: Timestamp) {
+        let new =
+            Schedule { since: now, is_planned: false, has_new_votes: true, resend_at: now + RESEND_AGE };
+        self.bundles.entry(bundle).or_insert(new).has_new_votes = true;
+        self.plan(bundle, now);
+    }
+
+    pub(super) fn plan(&mut self, bundle: BundleKey, now: Timestamp) {
+        if let Some(schedule) = self.bundles.get_mut(&bundle).filter(|schedule| !schedule.is_planned) {
+            schedule.is_planned = true;
+            self.timers.push(Reverse((now + now.since(schedule.since).clamp(WAIT[0], WAIT[1]), bundle)));
+        }
+    }
+
+    pub(super) fn handle_resent(&mut self, bundle: BundleKey, now: Timestamp) {
+        if let Some(schedule) = self.bundles.get_mut(&bundle) {
+            // Short of doubling by a round, so that it falls due at a review and not just after one.
+            schedule.resend_at = now + now.since(schedule.since).min(LONGEST_RESEND_WAIT) - ROUND;
+        }
+    }
+
+    pub(super) fn remove(&mut self, bundle: BundleKey) {
+        self.bundles.remove(&bundle);
+    }
+
+    /// The next bundle of a round, if one is due.
+    pub(super) fn poll(&mut self, now: Timestamp) -> Option<Review> {
+        while let Some(&Reverse((due, bundle))) = self.timers.peek()
+            && due.max(self.round_at) <= now
+        {
+            self.timers.pop();
+            if let Some(schedule) = self.bundles.get_mut(&bundle) {
+                schedule.is_planned = false;
+                let has_new_votes = std::mem::take(&mut schedule.has_new_votes);
+                return Some(Review { bundle, has_new_votes, is_stuck: schedule.resend_at <= now });
+            }
+        }
+        None
+    }
+
+    /// Ends a round that looked at so many claims.
+    pub(super) fn end_round(&mut self, claims: usize, now: Timestamp) {
+        self.round_at = now + ROUND * (1 + claims / CLAIMS_PER_ROUND) as u32;
+    }
+}

@@ -1,0 +1,178 @@
+//! A whole reader that falls behind, meets liars or runs out of memory, and ends with every payment all the same.
+
+use std::collections::HashSet;
+
+use tallyline_protocol::{Bundle, PaymentId, Stamp, Timestamp, ValidatorIndex};
+use tallyline_reader::{Begin, Line, Options};
+
+use crate::rig::{Rig, Serves, ms};
+use crate::stage::{VALIDATORS, at};
+
+/// Room for a few dozen bundles.
+const SMALL: usize = 600_000;
+const HOSTILE: [&[Serves]; 3] = [
+    &[Serves::Honestly],
+    &[Serves::Nothing, Serves::Honestly],
+    &[Serves::Honestly, Serves::Rubbish, Serves::Nothing],
+];
+
+fn start(archives: &[Serves], options: &Options) -> Rig {
+    let mut rig = Rig::with_archives(options, Some(archives));
+    rig.seal(0..VALIDATORS, at(0), &[]);
+    rig.connect();
+    rig.run(ms(200));
+    rig
+}
+
+fn small() -> Options {
+    Options { memory_bytes: SMALL, ..Options::default() }
+}
+
+/// `stampers` stamp a new bundle of four payments, and the others seal nothing.
+fn pay(rig: &mut Rig, number: u64, stampers: std::ops::Range<u16>) -> (Stamp, Bundle) {
+    let (stamp, time) = (rig.large_stamp(4 * number..4 * number + 4), at(1) + ms(100 * number));
+    rig.seal(stampers.clone(), time, std::slice::from_ref(&stamp));
+    rig.seal((0..VALIDATORS).filter(|other| !stampers.contains(other)), time, &[]);
+    let bundle = Bundle::decode(&rig.sample.network, rig.bodies[&stamp.bundle].clone()).unwrap();
+    (stamp, bundle)
+}
+
+fn confirmed(rig: &Rig) -> Vec<PaymentId> {
+    let mut seen = HashSet::new();
+    let id = |line: &Line| if let Line::Confirmed { id, .. } = line { Some(*id) } else { None };
+    rig.lines.iter().filter_map(id).filter(|id| seen.insert(*id)).collect()
+}
+
+fn assert_nothing_is_listed_late(rig: &Rig) {
+    let (mut point, mut listed_at) = (Timestamp::ZERO, std::collections::HashMap::new());
+    for line in &rig.lines {
+        match *line {
+            Line::PastPerfect { timestamp } => point = timestamp,
+            Line::Pending { id, .. } => _ = listed_at.entry(id).or_insert(point),
+            Line::Confirmed { id, timestamp, .. } => assert!(timestamp >= listed_at[&id]),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_reader_that_falls_behind_what_validators_keep_reads_on_from_an_archive() {
+    for archives in HOSTILE {
+        let mut rig = start(archives, &Options::default());
+        (0..300).for_each(|number| _ = pay(&mut rig, number, 0..VALIDATORS));
+        rig.wake(3, at(40));
+        rig.seal(0..VALIDATORS, at(41), &[]);
+        rig.validators.iter_mut().for_each(|validator| validator.first = 250);
+        rig.run(ms(20_000));
+        assert_eq!((confirmed(&rig).len(), rig.core.view.past_perfect()), (1200, at(41)));
+        assert!(rig.lines.contains(&Line::Gap {
+            validator: ValidatorIndex(3),
+            from: at(30) + ms(900),
+            to: at(40)
+        }));
+        assert_nothing_is_listed_late(&rig);
+    }
+}
+
+#[test]
+fn with_no_archive_to_be_had_heads_wait_and_nothing_is_skipped() {
+    let mut rig = start(&[Serves::Nothing], &Options::default());
+    (0..20).for_each(|number| _ = pay(&mut rig, number, 0..VALIDATORS));
+    rig.validators.iter_mut().for_each(|validator| validator.first = 10);
+    rig.run(ms(100_000));
+    assert_eq!((confirmed(&rig).len(), rig.core.view.past_perfect()), (0, at(0)));
+    rig.archives[0] = Serves::Honestly;
+    rig.core.follower.set_archive_link(0, true);
+    rig.run(ms(10_000));
+    assert_eq!(confirmed(&rig).len(), 80);
+}
+
+/// Every quorum needs both liars. They show the archive their logs, and the reader a trickle or nothing.
+#[test]
+fn logs_that_liars_withhold_come_from_an_archive() {
+    for archives in HOSTILE {
+        let mut rig = start(archives, &small());
+        for number in 0..300 {
+            pay(&mut rig, number, 0..9);
+            (rig.validators[0].speed, rig.validators[1].speed) = (0, usize::from(number % 10 == 0));
+            rig.run(ms(10));
+            rig.validators[1].speed = 0;
+            rig.run(ms(90));
+        }
+        rig.run(ms(10_000));
+        assert_eq!(confirmed(&rig).len(), 1200);
+        assert_nothing_is_listed_late(&rig);
+    }
+}
+
+/// The liars' logs go on, without the votes that they gave the payers. There are far too many payments to remember.
+#[test]
+fn votes_that_no_log_shows_come_from_an_archive_in_receipts_however_late() {
+    for archives in HOSTILE {
+        let mut rig = start(archives, &small());
+        let mut receipts = Vec::new();
+        for number in 0..300 {
+            let (stamp, bundle) = pay(&mut rig, number, 2..9);
+            let mut receipt = rig.sample.receipt(&bundle, 0);
+            let vote = |voter: u16| match rig.validators[usize::from(voter)].log.last().unwrap() {
+                record if voter < 2 => rig.sample.vote(voter, 1 << 40, record.seal.header.timestamp, &stamp),
+                record => record.vote(0),
+            };
+            receipt.0.parts[0].votes = (0..9).map(vote).collect();
+            receipts.push(receipt);
+            rig.run(ms(100));
+            assert!(rig.core.view.memory_bytes() <= SMALL);
+        }
+        assert_eq!((confirmed(&rig).len(), rig.validators[9].submitted), (0, 1));
+        rig.receipts = receipts;
+        rig.run(ms(70_000));
+        assert_eq!(confirmed(&rig).len(), 1200);
+        assert_nothing_is_listed_late(&rig);
+    }
+}
+
+#[test]
+fn logs_are_not_read_far_ahead_of_a_quorum_that_stands_still() {
+    let mut rig = start(&[], &small());
+    (0..5).for_each(|cut_off| rig.validators[cut_off].speed = 0);
+    rig.run(ms(3000));
+    for number in 0..300 {
+        pay(&mut rig, number, 0..VALIDATORS);
+        rig.run(ms(100));
+    }
+    (0..5).for_each(|cut_off| rig.validators[cut_off].speed = 100);
+    rig.run(ms(10_000));
+    assert_eq!(confirmed(&rig).len(), 1200);
+}
+
+/// Starts a reader after logs with these first records, one every 100 ms. Returns its start and how much it confirms.
+fn opened(firsts: [usize; 11], archives: &[Serves], begin: Begin) -> (Option<Timestamp>, usize) {
+    let mut rig = Rig::with_archives(&Options::default(), Some(archives));
+    (0..100).for_each(|number| _ = pay(&mut rig, number, 0..9));
+    rig.now = at(12);
+    rig.core = tallyline_reader::Core::new(
+        rig.sample.network.clone().into(),
+        &Options { begin, ..Options::default() },
+        rig.now,
+    );
+    (0..archives.len()).for_each(|archive| rig.core.follower.set_archive_link(archive, true));
+    rig.validators.iter_mut().zip(firsts).for_each(|(validator, first)| validator.first = first);
+    rig.connect();
+    rig.run(ms(5000));
+    assert_eq!(rig.core.view.past_perfect(), at(10) + ms(900));
+    let start = |line: &Line| if let Line::Start { timestamp } = line { Some(*timestamp) } else { None };
+    (rig.lines.iter().filter_map(start).next_back(), confirmed(&rig).len() / 4)
+}
+
+#[test]
+fn every_log_is_read_from_a_start_that_liars_cannot_move() {
+    let archive = &[Serves::Honestly];
+    assert_eq!(opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Oldest), (None, 100));
+    assert_eq!(
+        opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Horizon(at(33))),
+        (Some(at(3)), 81)
+    );
+    let (start, bundles) = opened([90, 80, 50, 40, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Oldest);
+    assert!(start == Some(at(6)) && bundles >= 49, "{start:?}, {bundles}");
+    assert_eq!(opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], &[], Begin::Oldest), (Some(at(10)), 9));
+}

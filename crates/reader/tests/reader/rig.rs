@@ -1,0 +1,272 @@
+//! A reader, and validators and archives that answer it in virtual time.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{FromArchive, FromValidator, Start, ToArchive, ToValidator};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Gap, Receipt, Record, SealHeader, Sequence, Signature, Stamp, Timestamp,
+    ValidatorIndex,
+};
+use tallyline_reader::{Core, Followed, Follower, Line, Options};
+
+use crate::stage::{VALIDATORS, at, stamp};
+
+/// Validators and archives answer one tick after they are asked.
+pub struct Rig {
+    pub sample: Sample,
+    pub core: Core,
+    /// Whether the view is fed.
+    is_whole: bool,
+    pub archives: Vec<Serves>,
+    pub receipts: Vec<Receipt>,
+    pub lines: Vec<Line>,
+    pub validators: Vec<Validator>,
+    pub bodies: HashMap<BundleRoot, Body>,
+    pub followed: Vec<Followed>,
+    pub now: Timestamp,
+    /// How much later than that their answers come.
+    pub delay: Duration,
+    pub on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
+}
+
+#[derive(Clone, Default)]
+pub struct Validator {
+    pub log: Vec<Record>,
+    pub first: usize,
+    /// The next record to send, once it is followed.
+    pub cursor: Option<usize>,
+    /// How many it sends in a tick.
+    pub speed: usize,
+    pub serves: Serves,
+    pub bodies_asked: usize,
+    /// It answers none of these.
+    pub submitted: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+pub enum Serves {
+    #[default]
+    Honestly,
+    Nothing,
+    Rubbish,
+}
+
+impl Rig {
+    /// Only the follower, with no archives.
+    pub fn new(options: &Options) -> Self {
+        Self::with_archives(options, None)
+    }
+
+    pub fn with_archives(options: &Options, archives: Option<&[Serves]>) -> Self {
+        let (is_whole, archives) = (archives.is_some(), archives.unwrap_or_default().to_vec());
+        let sample = Sample::new(7, VALIDATORS.into()).with_archives(archives.len() as u64);
+        let mut core = Core::new(Arc::new(sample.network.clone()), options, at(0));
+        (0..archives.len()).for_each(|archive| core.follower.set_archive_link(archive, true));
+        let validators = vec![Validator { speed: 100, ..Validator::default() }; VALIDATORS.into()];
+        let (bodies, receipts, followed, lines, delay, on_the_way) = Default::default();
+        Self {
+            sample,
+            core,
+            is_whole,
+            validators,
+            archives,
+            bodies,
+            receipts,
+            followed,
+            lines,
+            now: at(0),
+            delay,
+            on_the_way,
+        }
+    }
+
+    /// Archives have every true log and body, and [`Self::receipts`].
+    fn archive_answers(&self, serves: Serves, question: ToArchive) -> Vec<FromArchive> {
+        let log = |validator: ValidatorIndex| &self.validators[validator.as_usize()].log;
+        let page = |validator, from| {
+            let mut page: Vec<_> = log(validator).iter().skip(from).take(50).cloned().collect();
+            if matches!(serves, Serves::Rubbish) {
+                page.iter_mut().for_each(|record| record.seal.signature = Signature([1; 64]));
+            }
+            vec![FromArchive::Records(page)]
+        };
+        match (question, serves) {
+            (ToArchive::Heads, _) => {
+                vec![FromArchive::Heads(self.validators.iter().map(|it| Some(it.log.last()?.seal)).collect())]
+            }
+            (_, Serves::Nothing) => Vec::new(),
+            (ToArchive::Records(validator, from), _) => page(validator, from.0 as usize),
+            (ToArchive::RecordsSince(validator, time), _) => page(validator, before(log(validator), time)),
+            (ToArchive::Bodies(roots), Serves::Honestly) => roots
+                .into_iter()
+                .map(|root| FromArchive::Body(root, self.bodies.get(&root).cloned()))
+                .collect(),
+            (ToArchive::Bodies(roots), _) => {
+                roots.into_iter().map(|root| FromArchive::Body(root, None)).collect()
+            }
+            (ToArchive::Receipts(ids), Serves::Honestly) => {
+                let id = |receipt: &Receipt| receipt.payment().id(&self.sample.network);
+                let found: Vec<_> =
+                    self.receipts.iter().filter(|it| ids.contains(&id(it))).take(2).cloned().collect();
+                let bodies =
+                    found.iter().map(|it| self.bodies[&it.0.parts[0].place.bundle(&id(it)).unwrap()].clone());
+                vec![FromArchive::Receipts(found.clone(), bodies.collect())]
+            }
+            _ => vec![FromArchive::Receipts(Vec::new(), Vec::new())],
+        }
+    }
+
+    pub fn connect(&mut self) {
+        (0..VALIDATORS)
+            .for_each(|validator| self.core.follower.handle_connected(ValidatorIndex(validator), self.now));
+    }
+
+    pub fn stamp(&mut self, payer: u64) -> Stamp {
+        self.large_stamp(payer..payer + 1)
+    }
+
+    pub fn large_stamp(&mut self, payers: std::ops::Range<u64>) -> Stamp {
+        let payments = payers.map(|payer| self.sample.payment(payer, 0, 0, 10)).collect();
+        let bundle = Bundle::new(&self.sample.network, payments);
+        self.bodies.insert(bundle.root(), bundle.body().clone());
+        stamp(&bundle, &[])
+    }
+
+    pub fn seal(
+        &mut self,
+        validators: impl IntoIterator<Item = u16>,
+        timestamp: Timestamp,
+        stamps: &[Stamp],
+    ) {
+        for validator in validators {
+            let log = &mut self.validators[usize::from(validator)].log;
+            log.push(self.sample.record(validator, log.last(), timestamp, stamps.to_vec()));
+        }
+    }
+
+    /// A heartbeat that declares all the time since the validator's last seal a gap.
+    pub fn wake(&mut self, validator: u16, to: Timestamp) {
+        self.seal([validator], to, &[]);
+        let [.., last, new] = &mut self.validators[usize::from(validator)].log[..] else { unreachable!() };
+        let header =
+            SealHeader { gap: Some(Gap { from: last.seal.header.timestamp, to }), ..new.seal.header };
+        new.seal = header.sign(&self.sample.network, &self.sample.validators[usize::from(validator)]);
+    }
+
+    pub fn run(&mut self, length: Duration) {
+        let end = self.now + length;
+        while self.now < end {
+            self.now = self.now + Follower::TICK;
+            for (to, message) in std::iter::from_fn(|| self.core.follower.poll_transmit()).collect::<Vec<_>>()
+            {
+                for answer in self.validators[to.as_usize()].answer(message, &self.bodies) {
+                    self.on_the_way.push_back((self.now + self.delay, to, answer));
+                }
+            }
+            while let Some((_, from, answer)) = self.on_the_way.pop_front_if(|(at, ..)| *at <= self.now) {
+                self.core.follower.handle_message(from, answer, self.now);
+            }
+            for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
+                for _ in 0..validator.speed {
+                    let Some(cursor) =
+                        validator.cursor.as_mut().filter(|_| self.core.follower.wants_records(from))
+                    else {
+                        break;
+                    };
+                    let Some(record) = validator.log.get(*cursor).filter(|_| *cursor >= validator.first)
+                    else {
+                        break;
+                    };
+                    *cursor += 1;
+                    self.core.follower.handle_message(
+                        from,
+                        FromValidator::Record(Box::new(record.clone())),
+                        self.now,
+                    );
+                }
+            }
+            while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
+                for answer in self.archive_answers(self.archives[archive], question) {
+                    self.core.follower.handle_archive_message(archive, answer, self.now);
+                }
+            }
+            if self.is_whole {
+                self.core.handle_timeout_with(self.now, |followed| self.followed.push(followed.clone()));
+                self.lines.extend(
+                    std::iter::from_fn(|| self.core.view.poll_event()).map(|event| Line::from(&event)),
+                );
+            } else {
+                self.core.follower.handle_timeout(self.now);
+                self.followed.extend(std::iter::from_fn(|| self.core.follower.poll_followed()));
+            }
+        }
+    }
+
+    /// The sequence numbers taken from a validator. No record may have come before its bundles.
+    pub fn taken(&self, validator: u16) -> Vec<u64> {
+        let (mut roots, mut taken) = (Vec::new(), Vec::new());
+        for followed in &self.followed {
+            match followed {
+                Followed::Bundle(bundle) => roots.push(bundle.root()),
+                Followed::Record(record) if record.header().validator.0 == validator => {
+                    assert!(record.stamps.iter().all(|stamp| roots.contains(&stamp.bundle)));
+                    taken.push(record.header().sequence.0);
+                }
+                _ => {}
+            }
+        }
+        taken
+    }
+
+    pub fn bodies_asked(&self) -> usize {
+        self.validators.iter().map(|validator| validator.bodies_asked).sum()
+    }
+}
+
+impl Validator {
+    fn answer(&mut self, message: ToValidator, bodies: &HashMap<BundleRoot, Body>) -> Vec<FromValidator> {
+        let (first, next) = (Sequence(self.first as u64), Sequence(self.log.len() as u64));
+        match message {
+            ToValidator::Greeting(_) => return vec![FromValidator::Welcome { first, next }],
+            ToValidator::Follow(Start::At(from)) if from < first => {
+                return vec![FromValidator::Pruned(first)];
+            }
+            ToValidator::Follow(Start::At(from)) => self.cursor = Some(from.0 as usize),
+            ToValidator::Follow(Start::Before(time)) => {
+                self.cursor = Some(before(&self.log, time).max(self.first))
+            }
+            ToValidator::Submit(..) => self.submitted += 1,
+            ToValidator::GetBodies(wanted) => {
+                self.bodies_asked += wanted.len();
+                let body = |(sequence, root): (Sequence, BundleRoot)| match self.serves {
+                    Serves::Honestly if sequence < first => Some(FromValidator::Body(root, None)),
+                    Serves::Honestly => Some(FromValidator::Body(root, bodies.get(&root).cloned())),
+                    Serves::Nothing => None,
+                    Serves::Rubbish => Some(FromValidator::Body(root, Some(Body(vec![1, 2, 3].into())))),
+                };
+                return wanted.into_iter().filter_map(body).collect();
+            }
+            _ => {}
+        }
+        Vec::new()
+    }
+}
+
+fn before(log: &[Record], time: Timestamp) -> usize {
+    log.partition_point(|record| record.seal.header.timestamp < time).saturating_sub(1)
+}
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A follower that is connected and current.
+pub fn live(options: &Options) -> Rig {
+    let mut rig = Rig::new(options);
+    rig.connect();
+    rig.run(ms(200));
+    rig
+}
