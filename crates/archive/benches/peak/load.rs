@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
+use rand::seq::SliceRandom;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, Stamp, Terms, Timestamp,
@@ -31,6 +32,8 @@ pub struct Load {
     /// The payments to tills that have not been heard yet.
     pub unheard: Mutex<HashMap<PaymentId, Arc<Offer>>>,
     splits: bool,
+    /// The payments of an outage, until they are retried.
+    stranded: Mutex<Vec<Payment>>,
 }
 
 /// A bundle, and how far the validators have got with it.
@@ -40,6 +43,8 @@ pub struct Offer {
     pub payment: Payment,
     /// A bundle of some of its payments, which every other validator stamps first, and their positions here.
     hedge: Option<(BundleRoot, Vec<usize>)>,
+    /// If only the even or only the odd validators stamp it: those that were up in an outage, or those that were not.
+    half: Option<u16>,
     stamps: AtomicUsize,
     last_stamp: AtomicU64,
     /// When the stamp that made its quorum was about to be sealed.
@@ -49,21 +54,25 @@ pub struct Offer {
 impl Offer {
     /// Whether a reader that holds a quorum of the logs up to `time` must hold a quorum of votes for it.
     pub fn is_final_by(&self, time: Timestamp) -> bool {
-        self.stamps.load(SeqCst) == usize::from(VALIDATORS) && self.last_stamp.load(SeqCst) < time.0
+        self.half.is_none()
+            && self.stamps.load(SeqCst) == usize::from(VALIDATORS)
+            && self.last_stamp.load(SeqCst) < time.0
     }
 
     fn stamps_of(&self, validator: u16) -> impl Iterator<Item = Stamp> {
         let hedge = self.hedge.as_ref().filter(|_| validator % 2 == 1);
         let exclusions = hedge.into_iter().flat_map(|(_, positions)| positions).copied().collect();
         let first = hedge.map(|&(bundle, _)| Stamp { bundle, exclusions: Default::default() });
-        first.into_iter().chain([Stamp { bundle: self.root, exclusions }])
+        let is_stamped = self.half.is_none_or(|half| validator % 2 == half);
+        first.into_iter().chain(is_stamped.then_some(Stamp { bundle: self.root, exclusions }))
     }
 }
 
 impl Load {
     /// Starts the validators' sealing.
     pub fn start(committee: Arc<Committee>, seal_interval: Duration, splits: bool) -> Arc<Self> {
-        let load = Arc::new(Self { committee, offers: RwLock::default(), unheard: Mutex::default(), splits });
+        let (offers, unheard, stranded) = Default::default();
+        let load = Arc::new(Self { committee, offers, unheard, splits, stranded });
         for sealer in 0..SEALERS {
             let load = load.clone();
             std::thread::spawn(move || {
@@ -73,7 +82,10 @@ impl Load {
         load
     }
 
-    pub fn start_paying(self: &Arc<Self>, rate: u64, total: u64) {
+    /// The first `stranded` payments get half the votes. They are then retried in new bundles, at half the rate.
+    pub fn start_paying(self: &Arc<Self>, rate: u64, total: u64, stranded: u64) {
+        let load = self.clone();
+        std::thread::spawn(move || load.retry(rate / 2, stranded as usize));
         let merchants: Arc<Vec<_>> =
             Arc::new((0..MERCHANTS).map(|number| self.committee.sample.account(number)).collect());
         let (began, made) = (Instant::now(), Arc::new(AtomicU64::new(0)));
@@ -87,7 +99,9 @@ impl Load {
                     .take_while(|&it| it < total)
                 {
                     let pay = |number| payment(sample, template, &merchants, number);
-                    let offer = load.offer((first..first + BUNDLE_PAYMENTS).map(pay).collect(), tills);
+                    let payments: Vec<_> = (first..first + BUNDLE_PAYMENTS).map(pay).collect();
+                    let half = (first < stranded).then(|| load.stranded.lock().extend(&payments)).map(|()| 0);
+                    let offer = load.offer(payments, tills, half);
                     let due = began + Duration::from_secs_f64(first as f64 / rate as f64);
                     std::thread::sleep(due.saturating_duration_since(Instant::now()));
                     load.offers.write().push(offer);
@@ -96,16 +110,36 @@ impl Load {
         }
     }
 
-    fn offer(&self, payments: Vec<Payment>, tills: &[Account]) -> Arc<Offer> {
+    /// When the last stamp so far was made.
+    pub fn last_stamp(&self) -> Timestamp {
+        Timestamp(self.offers.read().iter().map(|offer| offer.last_stamp.load(SeqCst)).max().unwrap_or(0))
+    }
+
+    fn retry(&self, rate: u64, count: usize) {
+        while self.stranded.lock().len() < count {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let (mut payments, began) = (std::mem::take(&mut *self.stranded.lock()), Instant::now());
+        payments.shuffle(&mut rand::rng());
+        for (number, payments) in (0..).zip(payments.chunks(BUNDLE_PAYMENTS as usize)) {
+            let due = began + Duration::from_secs_f64((number * BUNDLE_PAYMENTS) as f64 / rate as f64);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let offer = self.offer(payments.to_vec(), &[], Some(1));
+            self.offers.write().push(offer);
+        }
+    }
+
+    fn offer(&self, payments: Vec<Payment>, tills: &[Account], half: Option<u16>) -> Arc<Offer> {
         let heard: Vec<_> =
             (0..payments.len()).filter(|&at| tills.contains(&payments[at].terms.payee)).collect();
-        let hedge = (self.splits && !heard.is_empty()).then(|| {
+        let hedge = (self.splits && half.is_none() && !heard.is_empty()).then(|| {
             (self.committee.bundle(heard.iter().map(|&at| payments[at]).collect()).root(), heard.clone())
         });
         let (payment, bundle) =
             (payments[rand::random_range(0..payments.len())], self.committee.bundle(payments));
         let (stamps, last_stamp, final_at) = Default::default();
-        let offer = Arc::new(Offer { root: bundle.root(), payment, hedge, stamps, last_stamp, final_at });
+        let offer =
+            Arc::new(Offer { root: bundle.root(), payment, hedge, half, stamps, last_stamp, final_at });
         self.unheard.lock().extend(heard.iter().map(|&at| (bundle.ids()[at], offer.clone())));
         offer
     }

@@ -12,7 +12,11 @@
 //! | `FEED` | 1 | 0 leaves out the bank, which is paid a third of all payments. |
 //! | `SEAL_MS` | 10 | How often each validator seals. |
 //! | `SPLIT` | 0 | 1 splits the votes for each payment to a till between two bundles, as a hedge does. |
+//! | `OUTAGE_S` | 0 | For so long at first, half the validators stamp nothing. Those payments are then retried, in new bundles. |
+//!
+//! At the end a reader fetches every log and body from the archive, as one that had fallen behind would.
 
+mod catch_up;
 mod client;
 #[path = "../../tests/archive/committee.rs"]
 mod committee;
@@ -30,6 +34,7 @@ use client::{Age, Client};
 use committee::Committee;
 use load::{BUNDLE_PAYMENTS, Load, TILLS, VALIDATORS};
 use process::Process;
+use tallyline_service::{Clock, SystemClock};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -73,9 +78,10 @@ async fn run() {
     if setting("FEED", 1) == 1 {
         clients.spawn(client.clone().read_feed());
     }
-    load.start_paying(rate, total);
+    load.start_paying(rate, total, rate * setting("OUTAGE_S", 0));
     let worst_lag = watch(&client, pid, total).await;
     let (elapsed, cpu) = (began.elapsed().as_secs_f64(), cpu_seconds(pid) - cpu_before);
+    let trailed = SystemClock.now().since(load.last_stamp());
     assert!(clients.try_join_next().is_none(), "a client gave up");
     clients.shutdown().await;
     client.wait_for_answers().await;
@@ -83,6 +89,9 @@ async fn run() {
     let (peak_mib, written) =
         (proc_field(pid, "status", "VmHWM:") >> 10, proc_field(pid, "io", "write_bytes:"));
     client.weigh_receipts().await;
+    let (fetching, cpu_before) = (Instant::now(), cpu_seconds(pid));
+    catch_up::fetch_everything(&committee.sample.network).await;
+    let (fetched_in, serving) = (fetching.elapsed().as_secs_f64(), cpu_seconds(pid) - cpu_before);
     archive.stop();
     let stored = |part| folder_bytes(&folder.path().join("archive-0").join(part)) / total;
     println!(
@@ -99,6 +108,12 @@ async fn run() {
         stored("journal"),
         stored("index"),
         written / total
+    );
+    println!("the last payment was confirmed {trailed:.1?} after the last stamp");
+    println!(
+        "a reader caught up at {:.0} payments a second, for {:.1} µs a payment",
+        total as f64 / fetched_in,
+        1e6 * serving / total as f64
     );
     client.report();
 }
