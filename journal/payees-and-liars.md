@@ -53,6 +53,8 @@ Only gateways can cure that, by still giving the spared a bundle that finished w
 
 ## An early re-send that cannot feed an overload
 
+*Superseded by [one rule for re-sending](one-resend-rule.md).*
+
 To a reader, a payment whose votes are hidden looks just like one that an overloaded validator has shed. Signs that were thought of, and not built:
 
 - **The missing validators' heads have moved on.** They do in an overload too.

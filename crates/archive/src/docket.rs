@@ -2,7 +2,8 @@
 //!
 //! Nearly every bundle gets its quorum and leaves before it is due. One that stays has votes in other bundles, or
 //! rivals, or is stuck. A new stamp always brings its bundle back and makes it due soon, so no vote goes
-//! uncounted. Between stamps a bundle is examined with backoff, because its rivals' votes can kill it meanwhile.
+//! uncounted. Between stamps a bundle waits as long as it has been open, since rivals' votes can kill it meanwhile, or
+//! until its pending payments are due to be sent again.
 //!
 //! Contested payments stay open for ever, so the docket is bounded. What does not fit is *parked* on disk, and
 //! examined in rounds.
@@ -10,15 +11,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tallyline_protocol::Timestamp;
+use tallyline_reader::Backoff;
+
 use crate::address::Address;
 
 /// Longer than a healthy bundle takes to gather its stamps.
 const PATIENCE: Duration = Duration::from_millis(200);
-/// The pause doubles until it is about 50 s.
-const MAX_DOUBLINGS: u32 = 8;
-/// On a crowded docket, a bundle is parked once it has been examined this many times.
-const CROWDED_EXAMINATIONS: u32 = 4;
-const ROUND_PAUSE: Duration = Duration::from_secs(50);
+/// Between two examinations of a bundle, and between two rounds of the parked.
+const LONGEST_WAIT: Duration = Duration::from_secs(50);
 /// The time allowed for each parked bundle of a round, and how many may be made up for at once.
 const ROUND_STEP: Duration = Duration::from_millis(1);
 const ROUND_BURST: u32 = 50;
@@ -34,10 +35,8 @@ pub(crate) struct Docket {
 
 #[derive(Clone, Copy)]
 struct Case {
-    /// When it came onto the docket.
-    since: Duration,
     due: Duration,
-    examinations: u32,
+    backoff: Backoff,
 }
 
 impl Docket {
@@ -64,11 +63,6 @@ impl Docket {
         self.queue.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due))
     }
 
-    /// How long an open bundle has been open. One that is parked has waited long.
-    pub fn waited(&self, bundle: Address, now: Duration) -> Duration {
-        self.cases.get(&bundle).map_or(Duration::MAX, |case| now.saturating_sub(case.since))
-    }
-
     pub fn bundles(&self) -> Vec<Address> {
         self.cases.keys().copied().collect()
     }
@@ -78,8 +72,16 @@ impl Docket {
         let case = self.cases.get(&bundle).copied();
         if case.is_none_or(|case| case.due > now + PATIENCE) {
             self.close(bundle);
-            let (since, examinations) = case.map_or((now, 0), |case| (case.since, case.examinations));
-            self.schedule(bundle, Case { since, due: now + PATIENCE, examinations });
+            let backoff = case.map_or(Backoff::new(Timestamp::ZERO + now), |case| case.backoff);
+            self.schedule(bundle, Case { due: now + PATIENCE, backoff });
+        }
+    }
+
+    /// A bundle has payments that more validators could vote for.
+    pub fn handle_pending(&mut self, bundle: Address) {
+        if let Some(&Case { due, backoff }) = self.cases.get(&bundle) {
+            self.close(bundle);
+            self.schedule(bundle, Case { due: due.min(backoff.due().since(Timestamp::ZERO)), backoff });
         }
     }
 
@@ -90,19 +92,23 @@ impl Docket {
         }
     }
 
-    /// The next bundle to examine. It comes up again unless it is closed; if it is no longer held, park it.
-    pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
+    /// The next bundle to examine, and whether its pending payments are due to be sent again. It comes up again unless
+    /// it is closed; if it is no longer held, park it. None is parked before it has been due to be sent.
+    pub fn poll_due(&mut self, now: Duration) -> Option<(Address, bool)> {
         let &(_, bundle) = self.queue.first().filter(|&&(due, _)| due <= now)?;
-        let Case { since, examinations, .. } = self.cases[&bundle];
+        let (mut backoff, time) = (self.cases[&bundle].backoff, Timestamp::ZERO + now);
+        let resend = backoff.due() <= time;
+        if resend {
+            backoff.handle_sent(time);
+        }
         self.close(bundle);
-        if self.len() < self.room || examinations < CROWDED_EXAMINATIONS {
-            let pause = PATIENCE * (1 << examinations.min(MAX_DOUBLINGS));
+        if self.len() < self.room || !resend {
             self.schedule(
                 bundle,
-                Case { since, due: now + pause, examinations: examinations.saturating_add(1) },
+                Case { due: now + backoff.age(time).clamp(PATIENCE, LONGEST_WAIT), backoff },
             );
         }
-        Some(bundle)
+        Some((bundle, resend))
     }
 
     /// Where to look for the next parked bundle, if that is due.
@@ -114,7 +120,7 @@ impl Docket {
     /// The parked bundle that was found there. Without one, the round is over.
     pub fn handle_parked(&mut self, bundle: Option<Address>, now: Duration) {
         let due = self.round.0.max(now.saturating_sub(ROUND_STEP * ROUND_BURST)) + ROUND_STEP;
-        self.round = bundle.map_or((now + ROUND_PAUSE, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
+        self.round = bundle.map_or((now + LONGEST_WAIT, Address(0)), |bundle| (due, Address(bundle.0 + 1)));
     }
 
     fn schedule(&mut self, bundle: Address, case: Case) {

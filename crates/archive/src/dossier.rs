@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, FirstVotes, Payment, PaymentId, Quorum, Timestamp, ValidatorIndex, ValidatorSet,
+    CastVote, Fate, FirstVotes, Opposition, Payment, PaymentId, Quorum, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::address::Spot;
@@ -85,7 +86,7 @@ impl Dossier {
     }
 
     pub fn is_confirmed(&self, quorum: Quorum) -> bool {
-        self.voters().len() >= quorum.size()
+        Fate::of(quorum, self.voters(), &Opposition::default()) == Fate::Confirmed
     }
 
     /// Whether an outcome has said that it is confirmed.

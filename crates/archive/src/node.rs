@@ -25,7 +25,7 @@ pub const THREADS: usize = 2;
 
 /// A batch is a few milliseconds of the logs, or tens of megabytes while catching up.
 const QUEUED_BATCHES: usize = 4;
-const QUEUED_RESENDS: usize = 128;
+const QUEUED_RESENDS: usize = 4;
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`. The runtime must be of the multi-threaded kind.

@@ -95,10 +95,6 @@ impl Tally {
             && self.ballots.iter().all(|ballot| ballot.validator.as_usize() < quorum.validators())
     }
 
-    pub fn size(&self) -> usize {
-        self.size
-    }
-
     pub fn ballots(&self) -> &[Ballot] {
         &self.ballots
     }

@@ -47,7 +47,7 @@ impl Vitals {
         Self {
             contacts: Mutex::new(vec![Contact::default(); network.quorum().validators()]),
             examinations: counter("examinations", "Looks at bundles that did not simply get their quorum"),
-            resent: counter("resent_bundles", "Stuck bundles sent to validators again"),
+            resent: counter("resent_payments", "Pending payments offered to validators again"),
             open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
             long_searches: gauge("long_searches", "Payments that wait for a long search for their rivals"),
             bundles_in_doubt: gauge(

@@ -27,19 +27,17 @@ mod budget;
 mod core;
 mod event;
 mod follow;
-mod haste;
 mod line;
 mod options;
-mod refill;
+mod resend;
 mod shell;
 mod view;
 
 pub use event::{Death, Event, Seen, Timing};
 pub use follow::{Followed, Follower, Progress};
-pub use haste::Haste;
 pub use line::Line;
 pub use options::{Begin, Options};
-pub use refill::{Refill, Refills};
+pub use resend::{Backoff, PaymentStore, Resend, Resender};
 pub use shell::{ArchiveSeals, Links, Reader};
 pub use view::{Status, View};
 

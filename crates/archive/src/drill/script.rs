@@ -86,8 +86,9 @@ pub fn feed(writer: &mut Writer, script: &Script, most: usize) -> Result<()> {
 
 pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     for _ in 0..most {
-        let Some(due) = writer.poll_due(now, false)? else { break };
-        writer.examine(due)?;
+        if !writer.examine_next(now)? {
+            break;
+        }
         while let Some(found) = writer.searches.run_next(&writer.holdings)? {
             writer.handle_found(found)?;
         }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{Evidence, Seal, SecretKey, Sequence, Timestamp, Utterance};
-use tallyline_reader::{ArchiveSeals, Begin, Followed, Follower, Links, Options};
+use tallyline_reader::{ArchiveSeals, Begin, Followed, Follower, Links, Options, Resend};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -22,12 +22,10 @@ use self::stalls::Stalls;
 use crate::error::Result;
 use crate::holdings::Holdings;
 use crate::vitals::{Contact, Vitals};
-use crate::writer::{Input, Resend, Stall};
+use crate::writer::{Input, Stall};
 
 const UPKEEP: Duration = Duration::from_millis(50);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// The most stuck payments sent between two syncs, so that an archive cannot feed an overload.
-const RESENT_PAYMENTS: usize = 4096;
 
 pub(crate) struct Following {
     holdings: Arc<Holdings>,
@@ -41,7 +39,6 @@ pub(crate) struct Following {
     other_archives: ArchiveSeals,
     contacts: Vec<Contact>,
     started: Timestamp,
-    resent: usize,
     /// Gives each log's first sequence number that was not yet written when the sync began.
     syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
 }
@@ -68,7 +65,6 @@ impl Following {
             other_archives: ArchiveSeals::start(&network, Some(identity)),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
-            resent: 0,
             syncing: None,
             holdings,
             vitals,
@@ -99,7 +95,6 @@ impl Following {
             if synced.elapsed() >= SYNC_INTERVAL {
                 let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
                 self.vitals.sample(&self.holdings, SystemClock.now(), Some(elapsed));
-                self.resent = 0;
                 self.acknowledge().await?;
             }
             if !batch.is_empty() && self.writer.send(Input::Followed(batch)).is_err() {
@@ -150,22 +145,9 @@ impl Following {
     }
 
     fn resend(&mut self) {
-        while self.resent < RESENT_PAYMENTS
-            && let Ok(Resend { bundle, validators }) = self.resends.try_recv()
-        {
-            // A log that is still being read may yet show the vote.
-            let is_current = |&validator: &_| {
-                let progress = self.follower.progress(validator);
-                progress.connected && !progress.behind
-            };
-            let current: Vec<_> = validators.into_iter().filter(is_current).collect();
-            if !current.is_empty() {
-                self.resent += bundle.ids().len();
-                self.vitals.resent.inc();
-            }
-            for validator in current {
-                self.follower.send(validator, ToValidator::Submit(bundle.root(), bundle.body().clone()));
-            }
+        while let Ok((bundle, validators)) = self.resends.try_recv() {
+            self.vitals.resent.inc_by(bundle.ids().len() as u64);
+            validators.iter().for_each(|validator| self.follower.submit(validator, &bundle));
         }
     }
 

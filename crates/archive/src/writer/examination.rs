@@ -8,19 +8,17 @@
 //! This runs on the writer's thread, so no payer may make it long. It hands on long searches, and stops after a while.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::{
-    Bundle, Evidence, Fate, Opposition, Part, Payment, PaymentId, PaymentVote, ValidatorIndex, ValidatorSet,
+    Evidence, Fate, Opposition, Part, Payment, PaymentId, PaymentVote, ValidatorIndex, ValidatorSet,
 };
 
 use super::searches::Searches;
-use super::{Resend, Resending, Writer};
 use crate::address::{Address, Bitmap, Spot};
 use crate::disk::{Outcome, VoidReport, account_tag};
 use crate::dossier::{Cast, Dossier, Sighting};
 use crate::error::{Error, Result};
+use crate::holdings::Holdings;
 use crate::query::{Inquiry, Judgement, Parcel};
 use crate::splits::Splits;
 
@@ -32,65 +30,33 @@ const MAX_WORK: usize = 4096;
 const MAX_PLAIN_COPIES: usize = 8;
 
 pub(super) struct Examination<'a> {
+    inquiry: Inquiry<'a>,
+    splits: &'a Splits,
     searches: &'a Searches,
     /// The rivals of the one payment that is examined, if a long search has found them.
     found: Option<&'a [PaymentId]>,
-    void: Vec<VoidReport>,
-    unfinished: Bitmap,
-    inquiry: Inquiry<'a>,
-    splits: &'a Splits,
-    resending: &'a Resending,
-    /// How long the payments have been open.
-    waited: Duration,
-    /// If it is the bundle's chance to go early: the validators that have gone on to a later one.
-    passed_by: BTreeSet<ValidatorIndex>,
-    may_be_final: usize,
-    outcome: Outcome,
-    evidence: Vec<Evidence>,
-    stuck: Vec<Payment>,
-    silent: BTreeSet<ValidatorIndex>,
-    in_doubt: Option<PaymentId>,
+    findings: Findings,
 }
 
+#[derive(Default)]
 pub(super) struct Findings {
     pub outcome: Outcome,
     pub void: Vec<VoidReport>,
     /// The payments that there was no time for.
     pub unfinished: Bitmap,
     pub evidence: Vec<Evidence>,
-    pub resend: Option<Resend>,
-    /// How many of the stuck payments could have a receipt, with votes that liars hide.
-    pub may_be_final: usize,
+    /// The payments that more validators could vote for, and those validators.
+    pub pending: Vec<(Spot, ValidatorSet)>,
     /// One that votes in skipped parts of the logs may have confirmed.
     pub in_doubt: Option<PaymentId>,
 }
 
 impl<'a> Examination<'a> {
-    pub fn new(
-        writer: &'a Writer,
-        bundle: Address,
-        waited: Duration,
-        passed_by: BTreeSet<ValidatorIndex>,
-    ) -> Self {
-        let mut inquiry = Inquiry::new(&writer.holdings);
+    pub fn new(holdings: &'a Holdings, splits: &'a Splits, searches: &'a Searches, bundle: Address) -> Self {
+        let mut inquiry = Inquiry::new(holdings);
         inquiry.max_rows = SHORT_SEARCH_ROWS;
-        Self {
-            inquiry,
-            searches: &writer.searches,
-            found: None,
-            void: Vec::new(),
-            unfinished: Bitmap::default(),
-            splits: &writer.indexer.splits,
-            resending: &writer.resending,
-            waited,
-            passed_by,
-            may_be_final: 0,
-            outcome: Outcome::of(bundle),
-            evidence: Vec::new(),
-            stuck: Vec::new(),
-            silent: BTreeSet::new(),
-            in_doubt: None,
-        }
+        let findings = Findings { outcome: Outcome::of(bundle), ..Findings::default() };
+        Self { inquiry, splits, searches, found: None, findings }
     }
 
     pub fn with_rivals(self, rivals: &'a [PaymentId]) -> Self {
@@ -99,30 +65,27 @@ impl<'a> Examination<'a> {
 
     /// Looks at the open payments, or `only` at some of them.
     pub fn run(mut self, only: Option<&Bitmap>) -> Result<Findings> {
-        self.decide_open(only)?;
-        let resend = self.resend()?;
-        let Self { outcome, void, unfinished, evidence, may_be_final, in_doubt, .. } = self;
-        Ok(Findings { outcome, void, unfinished, evidence, resend, may_be_final, in_doubt })
+        self.decide_open(only).map(|()| self.findings)
     }
 
     fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
-        let bundle = self.outcome.bundle;
+        let bundle = self.findings.outcome.bundle;
         let (parcel, tally) = (self.inquiry.parcel(bundle)?, self.inquiry.tally(bundle)?);
         let open: Bitmap =
             tally.open().filter(|&index| only.is_none_or(|only| only.contains(index))).collect();
         if !tally.is_vouched_for(self.inquiry.quorum) {
-            self.outcome.invalid = self.find_invalid(&open, parcel.payments());
+            self.findings.outcome.invalid = self.find_invalid(&open, parcel.payments());
         }
         let mut seen = BTreeSet::new();
         for index in open.iter() {
-            if self.outcome.invalid.contains(index) {
+            if self.findings.outcome.invalid.contains(index) {
                 for ballot in tally.votes(index) {
                     self.accuse_invalid(Cast { spot: bundle.spot(index), ballot })?;
                 }
                 continue;
             }
             if self.inquiry.work >= MAX_WORK {
-                self.unfinished.insert(index);
+                self.findings.unfinished.insert(index);
                 continue;
             }
             if self.decide_split(bundle.spot(index))? {
@@ -143,14 +106,14 @@ impl<'a> Examination<'a> {
         let index = &self.inquiry.holdings.index;
         for copy in &split.copies {
             if index.tally(copy.address(), |tally| tally.verdicts.confirmed.contains(copy.index()))? {
-                self.outcome.copies.push(spot);
+                self.findings.outcome.copies.push(spot);
                 return Ok(true);
             }
         }
         let is_confirmed = split.is_quorum_of_two(self.inquiry.quorum);
         if is_confirmed {
-            self.outcome.confirmed.insert(spot.index());
-            self.outcome.copies.extend(&split.copies);
+            self.findings.outcome.confirmed.insert(spot.index());
+            self.findings.outcome.copies.extend(&split.copies);
         }
         Ok(is_confirmed)
     }
@@ -171,13 +134,13 @@ impl<'a> Examination<'a> {
             if judged.fate != Fate::Confirmed {
                 self.report_if_void(dossier, &judged);
                 if judged.fate != Fate::Dead {
-                    self.note_stuck(dossier, &judged.opposition);
+                    self.note_undecided(index, dossier, &judged.opposition);
                 }
                 return Ok(());
             }
-            self.outcome.confirmed.insert(index);
+            self.findings.outcome.confirmed.insert(index);
             if dossier.sightings.len() > MAX_PLAIN_COPIES {
-                self.outcome.scattered.insert(index);
+                self.findings.outcome.scattered.insert(index);
             }
         }
         self.mark_copies(dossier)
@@ -190,9 +153,9 @@ impl<'a> Examination<'a> {
             let voters = tally.voters(spot.index());
             // A liar can vote in any number of copies. One that is left out here is marked when it is examined itself.
             if !copy.is_announced()
-                && (!(voters - marked).is_empty() || spot.address() == self.outcome.bundle)
+                && (!(voters - marked).is_empty() || spot.address() == self.findings.outcome.bundle)
             {
-                self.outcome.copies.push(*spot);
+                self.findings.outcome.copies.push(*spot);
             }
             let Parcel::Imported(receipt) = &*self.inquiry.parcel(spot.address())? else {
                 marked |= voters;
@@ -201,7 +164,10 @@ impl<'a> Examination<'a> {
             // The logs may have shown no vote yet in the bundles that a receipt names.
             for Part { place, .. } in receipt.0.parts.iter().filter(|_| !dossier.is_announced()) {
                 let root = place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
-                self.outcome.copies.extend(index.bundle(&root)?.map(|bundle| bundle.spot(place.index())));
+                self.findings
+                    .outcome
+                    .copies
+                    .extend(index.bundle(&root)?.map(|bundle| bundle.spot(place.index())));
             }
         }
         Ok(())
@@ -212,8 +178,10 @@ impl<'a> Examination<'a> {
         match self.inquiry.judge(dossier) {
             Err(Error::LongSearch) => {
                 if self.found.is_none() {
-                    self.searches
-                        .push(account_tag(&dossier.payment.terms.payer), self.outcome.bundle.spot(index));
+                    self.searches.push(
+                        account_tag(&dossier.payment.terms.payer),
+                        self.findings.outcome.bundle.spot(index),
+                    );
                 }
                 Judgement::against(&mut self.inquiry, dossier, self.found.unwrap_or_default())
             }
@@ -227,53 +195,32 @@ impl<'a> Examination<'a> {
         let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
         let mut is_first = is_dead && !judged.is_recorded;
         for Sighting { spot, tally } in
-            dossier.sightings.iter().filter(|it| it.spot.address() == self.outcome.bundle)
+            dossier.sightings.iter().filter(|it| it.spot.address() == self.findings.outcome.bundle)
         {
             let is_news = is_dead && !tally.verdicts.dead.contains(spot.index());
             let is_void = is_dead || dossier.payment.terms.is_self_payment();
             if is_news || (is_void && tally.has_unreported_votes(spot.index())) {
                 let (votes, is_first) = (tally.votes(spot.index()).count(), std::mem::take(&mut is_first));
-                self.void.push(VoidReport { copy: *spot, votes, rivals: rivals.clone(), is_first });
+                self.findings.void.push(VoidReport { copy: *spot, votes, rivals: rivals.clone(), is_first });
             }
         }
     }
 
-    fn note_stuck(&mut self, dossier: &Dossier, opposition: &Opposition) {
-        let votes = dossier.voters().len();
-        let may_be_final = self.resending.haste.may_be_final(votes);
-        self.may_be_final += usize::from(may_be_final);
-        let is_missed = |validator| {
-            self.resending.is_missed_by(validator, self.waited)
-                || (may_be_final && self.passed_by.contains(&validator))
-        };
-        let undecided = opposition.undecided(self.inquiry.quorum, dossier.voters());
+    fn note_undecided(&mut self, index: usize, dossier: &Dossier, opposition: &Opposition) {
+        let (quorum, voters) = (self.inquiry.quorum, dossier.voters());
+        let undecided = opposition.undecided(quorum, voters);
         let skipped = undecided - self.inquiry.whole_logs(&dossier.payment.terms);
-        if votes + skipped.len() >= self.inquiry.quorum.size() {
-            self.in_doubt = Some(dossier.id);
+        if Fate::of(quorum, voters | skipped, opposition) == Fate::Confirmed {
+            self.findings.in_doubt = Some(dossier.id);
         }
-        let mut silent = undecided.iter().filter(|&validator| is_missed(validator)).peekable();
-        if silent.peek().is_some() {
-            self.stuck.push(dossier.payment);
-            self.silent.extend(silent);
+        if !undecided.is_empty() {
+            self.findings.pending.push((self.findings.outcome.bundle.spot(index), undecided));
         }
-    }
-
-    /// The bundle as it is, if it is valid, so that the logs get no new body. Otherwise its stuck payments.
-    fn resend(&mut self) -> Result<Option<Resend>> {
-        if self.stuck.is_empty() {
-            return Ok(None);
-        }
-        let bundle = if self.inquiry.tally(self.outcome.bundle)?.is_vouched_for(self.inquiry.quorum) {
-            self.inquiry.bundle(self.outcome.bundle)?
-        } else {
-            Arc::new(Bundle::new(&self.inquiry.holdings.network, std::mem::take(&mut self.stuck)))
-        };
-        Ok(Some(Resend { bundle, validators: std::mem::take(&mut self.silent) }))
     }
 
     fn accuse_invalid(&mut self, cast: Cast) -> Result<()> {
         if self.wants(cast.ballot.validator, "invalid_vote") {
-            self.evidence.push(Evidence::InvalidVote(self.inquiry.payment_vote(cast)?));
+            self.findings.evidence.push(Evidence::InvalidVote(self.inquiry.payment_vote(cast)?));
         }
         Ok(())
     }
@@ -294,7 +241,7 @@ impl<'a> Examination<'a> {
             let repeated = first.id == second.id && (earlier.is_imported() || later.is_imported());
             if earlier.spot != later.spot && !repeated && self.wants(validator, kind) {
                 let pair = evidence(self.inquiry.payment_vote(earlier)?, self.inquiry.payment_vote(later)?);
-                self.evidence.push(pair);
+                self.findings.evidence.push(pair);
             }
         }
         Ok(())
@@ -302,6 +249,10 @@ impl<'a> Examination<'a> {
 
     fn wants(&self, validator: ValidatorIndex, kind: &str) -> bool {
         !self.inquiry.holdings.summary.read().has_evidence(validator, kind)
-            && !self.evidence.iter().any(|found| found.accused() == validator && found.kind() == kind)
+            && !self
+                .findings
+                .evidence
+                .iter()
+                .any(|found| found.accused() == validator && found.kind() == kind)
     }
 }

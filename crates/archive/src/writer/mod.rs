@@ -8,10 +8,9 @@
 mod doubts;
 mod examination;
 mod examine;
-mod holes;
+mod pending;
 mod receipts;
 mod recover;
-mod resend;
 mod salvage;
 mod searches;
 #[cfg(test)]
@@ -25,17 +24,14 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-pub(crate) use resend::Resend;
 pub(crate) use salvage::Stall;
 use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
-use tallyline_reader::Followed;
+use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
-use self::holes::Holes;
-use self::resend::Resending;
 use self::searches::Searches;
-use crate::address::{Address, Bitmap};
+use crate::address::{Address, Bitmap, Spot};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
 use crate::docket::Docket;
@@ -51,11 +47,10 @@ pub(crate) struct Writer {
     pub holdings: Arc<Holdings>,
     appender: Appender,
     indexer: Indexer,
-    resending: Resending,
-    holes: Holes,
+    resender: Resender<Spot>,
     pub searches: Arc<Searches>,
-    /// The payments that an examination had no time for.
-    unfinished: BTreeMap<Address, Bitmap>,
+    /// The payments that an examination had no time for, and whether they are due to be sent again.
+    unfinished: BTreeMap<Address, (Bitmap, bool)>,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
@@ -85,10 +80,9 @@ impl Writer {
                     bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
                 }
                 Followed::Record(record) => {
-                    self.resending.handle_record(record, now);
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
                 }
-                Followed::Answer(validator, answer) => self.holes.handle_answer(*validator, answer),
+                Followed::Answer(validator, answer) => self.resender.handle_answer(*validator, answer),
                 _ => {}
             }
         }
@@ -121,7 +115,6 @@ impl Writer {
         for &bundle in &self.indexer.touched {
             let confirmed = self.holdings.index.tally(bundle, |tally| tally.newly_confirmed(quorum))?;
             if !confirmed.is_empty() {
-                self.resending.haste.handle_confirmed(confirmed.iter().count());
                 entries.push(Entry::Outcome(Cow::Owned(Outcome { confirmed, ..Outcome::of(bundle) })));
             }
         }

@@ -5,7 +5,6 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Evidence, Receipt, Utterance, Vote};
 
@@ -30,7 +29,7 @@ impl Writer {
         if is_needed {
             let address = self.appender.end();
             self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-            self.examine(Due::whole(address, Duration::ZERO))?;
+            self.examine(Due::whole(address))?;
         }
         Ok(true)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyline_protocol::Network;
 use tallyline_store::{Disk, find_damage};
 
-use super::{Indexer, Resending, Writer};
+use super::{Indexer, Writer};
 use crate::address::Address;
 use crate::config::Tuning;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
@@ -60,9 +60,8 @@ impl Writer {
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: holdings.network.id(), run: rand::random() };
-        let resending = Resending::new(holdings.network.quorum());
-        let (holes, searches, unfinished) = Default::default();
-        let mut writer = Self { holdings, appender, indexer, resending, holes, searches, unfinished };
+        let (resender, searches, unfinished) = Default::default();
+        let mut writer = Self { holdings, appender, indexer, resender, searches, unfinished };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;

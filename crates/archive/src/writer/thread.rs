@@ -4,12 +4,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::Receipt;
-use tallyline_reader::Followed;
+use tallyline_reader::{Followed, Resend};
 use tallyline_service::Shutdown;
 use tokio::sync::{mpsc, oneshot};
 
+use super::Writer;
 use super::searches::Found;
-use super::{Resend, Writer};
 use crate::background;
 use crate::error::Result;
 use crate::vitals::Vitals;
@@ -79,12 +79,16 @@ impl Writer {
                 while began.elapsed() < SLICE || self.indexer.docket.is_full() {
                     let had_result =
                         found.try_recv().ok().map(|found| self.handle_found(found?)).transpose()?;
-                    if !self.examine_next(started.elapsed(), resends)? && had_result.is_none() {
+                    if !self.examine_next(started.elapsed())? && had_result.is_none() {
                         break;
                     }
                     vitals.examinations.inc();
                 }
                 rest_until = Instant::now() + began.elapsed();
+            }
+            while let Some(resend) = self.poll_resend(started.elapsed())? {
+                // If the follower is held up, these payments go when they are next due.
+                _ = resends.try_send(resend);
             }
             vitals.open_bundles.set(self.indexer.docket.len() as i64);
             vitals.long_searches.set(self.searches.len() as i64);

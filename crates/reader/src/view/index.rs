@@ -26,7 +26,7 @@ const UNDECIDED: u16 = u16::MAX;
 pub(super) struct BundleKey(pub(super) u32);
 
 /// A position in a bundle, which may have been forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Key {
     pub(super) bundle: BundleKey,
     pub(super) position: u16,

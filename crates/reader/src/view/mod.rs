@@ -15,10 +15,10 @@ mod disputes;
 mod heads;
 mod index;
 mod inquiries;
+mod pending;
 mod proofs;
 mod ranking;
 mod report;
-mod resend;
 mod retention;
 mod reviews;
 mod rivals;
@@ -42,7 +42,6 @@ use self::inquiries::Inquiries;
 use self::proofs::Backing;
 use self::ranking::Bounds;
 use self::report::Report;
-use self::resend::Resends;
 use self::retention::Retention;
 use self::reviews::Reviews;
 use self::store::{Slot, Store};
@@ -51,6 +50,7 @@ use self::validity::Unchecked;
 use crate::event::{Event, Timing};
 use crate::follow::Followed;
 use crate::options::Options;
+use crate::resend::{Resend, Resender};
 
 /// About 7 ms of work. More in one turn would delay the stamps that make checking needless.
 const CHECKS_PER_TURN: usize = 512;
@@ -71,7 +71,7 @@ pub struct View {
     unchecked: Unchecked,
     reviews: Reviews,
     /// Unless re-sending is turned off.
-    resends: Option<Resends>,
+    resender: Option<Resender<Key>>,
     inquiries: Inquiries,
     retention: Retention,
     released: Vec<BundleRoot>,
@@ -105,7 +105,7 @@ impl View {
             changed: Vec::new(),
             unchecked: Unchecked::default(),
             reviews: Reviews::default(),
-            resends: options.resend.then(Resends::default),
+            resender: options.resend.then(Resender::default),
             inquiries: Inquiries::default(),
             retention: Retention::new(options),
             released: Vec::new(),
@@ -131,7 +131,7 @@ impl View {
             Followed::Record(record) => self.take_record(&record, now),
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
             Followed::Answer(validator, answer) => {
-                self.resends.iter_mut().for_each(|resends| resends.handle_answer(validator, &answer));
+                self.resender.iter_mut().for_each(|resender| resender.handle_answer(validator, &answer));
             }
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.handle_inquiry_answer(&receipts, bodies, now),
@@ -197,7 +197,9 @@ impl View {
         self.report.raise_past_perfect(self.heads.reachable().min(self.unchecked.limit(&self.store)));
 
         self.review(now);
-        self.resends.iter_mut().for_each(|resends| resends.handle_timeout(&self.network, &self.store, now));
+        if let Some(resender) = &mut self.resender {
+            let Ok(()) = resender.handle_timeout(&self.network, &mut &self.store, now);
+        }
         while let Some(bundle) = self.retention.poll(&self.store, now) {
             self.forget(bundle, now);
         }
@@ -216,8 +218,8 @@ impl View {
     }
 
     /// Stuck payments, and the validators to submit them to.
-    pub fn poll_resend(&mut self) -> Option<(Arc<Bundle>, ValidatorSet)> {
-        self.resends.as_mut()?.poll()
+    pub fn poll_resend(&mut self) -> Option<Resend> {
+        self.resender.as_mut()?.poll()
     }
 
     /// Payments whose receipts to ask an archive for.
@@ -534,7 +536,8 @@ impl View {
         for review in reviews {
             let own = &disputes[disputes.partition_point(|dispute| dispute.key.bundle < review.bundle)..];
             let own = &own[..own.partition_point(|dispute| dispute.key.bundle == review.bundle)];
-            if review.is_stuck && !self.catching_up && self.pursue(own, now) {
+            if review.is_stuck && !self.catching_up {
+                self.pursue(own, now);
                 self.reviews.handle_resent(review.bundle, now);
             }
             let is_held_over = self.retention.is_held_over(review.bundle);
@@ -601,17 +604,14 @@ impl View {
     }
 
     /// Sends stuck payments to the validators that have not spoken, and asks archives for those that may be final.
-    /// Says whether there was room for all.
-    fn pursue(&mut self, stuck: &[Dispute], now: Timestamp) -> bool {
-        let mut unsent = Vec::new();
+    fn pursue(&mut self, stuck: &[Dispute], now: Timestamp) {
         for Dispute { key, voters, opposition, .. } in stuck {
             let undecided = opposition.undecided(self.quorum, *voters);
-            unsent.extend((!undecided.is_empty()).then_some((*key, undecided)));
+            self.resender.iter_mut().for_each(|resender| resender.add(*key, undecided));
             if self.may_be_final(*key) {
                 self.inquiries.add(self.store.id(*key), now);
             }
         }
-        self.resends.as_mut().is_none_or(|resends| resends.add(unsent))
     }
 
     /// Forgets a bundle. Should one of its payments be seen again, no head must stand in for the votes that go with it.

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use tallyline_protocol::Timestamp;
 
 use super::index::BundleKey;
+use crate::resend::Backoff;
 
 /// A bundle waits as long as it has been known, within these limits. The least lets the farthest votes arrive.
 const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(2)];
@@ -16,10 +17,6 @@ const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(2)]
 const ROUND: Duration = Duration::from_millis(50);
 /// Rounds are put off in proportion to their work, so no payer can make them take more than about a twentieth of the time.
 const CLAIMS_PER_ROUND: usize = 10_000;
-/// A payment is first sent again at this age, when its own payer has had its second, and then at twice the age each time.
-const RESEND_AGE: Duration = Duration::from_secs(1);
-/// A validator that comes back is sent what is stuck within this time.
-const LONGEST_RESEND_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(super) struct Reviews {
@@ -31,10 +28,9 @@ pub(super) struct Reviews {
 
 #[derive(Debug)]
 struct Schedule {
-    since: Timestamp,
+    backoff: Backoff,
     is_planned: bool,
     has_new_votes: bool,
-    resend_at: Timestamp,
 }
 
 /// A bundle whose turn has come.
@@ -48,8 +44,7 @@ pub(super) struct Review {
 
 impl Reviews {
     pub(super) fn handle_votes(&mut self, bundle: BundleKey, now: Timestamp) {
-        let new =
-            Schedule { since: now, is_planned: false, has_new_votes: true, resend_at: now + RESEND_AGE };
+        let new = Schedule { backoff: Backoff::new(now), is_planned: false, has_new_votes: true };
         self.bundles.entry(bundle).or_insert(new).has_new_votes = true;
         self.plan(bundle, now);
     }
@@ -57,14 +52,13 @@ impl Reviews {
     pub(super) fn plan(&mut self, bundle: BundleKey, now: Timestamp) {
         if let Some(schedule) = self.bundles.get_mut(&bundle).filter(|schedule| !schedule.is_planned) {
             schedule.is_planned = true;
-            self.timers.push(Reverse((now + now.since(schedule.since).clamp(WAIT[0], WAIT[1]), bundle)));
+            self.timers.push(Reverse((now + schedule.backoff.age(now).clamp(WAIT[0], WAIT[1]), bundle)));
         }
     }
 
     pub(super) fn handle_resent(&mut self, bundle: BundleKey, now: Timestamp) {
         if let Some(schedule) = self.bundles.get_mut(&bundle) {
-            // Short of doubling by a round, so that it falls due at a review and not just after one.
-            schedule.resend_at = now + now.since(schedule.since).min(LONGEST_RESEND_WAIT) - ROUND;
+            schedule.backoff.handle_sent(now);
         }
     }
 
@@ -81,7 +75,9 @@ impl Reviews {
             if let Some(schedule) = self.bundles.get_mut(&bundle) {
                 schedule.is_planned = false;
                 let has_new_votes = std::mem::take(&mut schedule.has_new_votes);
-                return Some(Review { bundle, has_new_votes, is_stuck: schedule.resend_at <= now });
+                // A round early, so that it falls due at a review and not just after one.
+                let is_stuck = schedule.backoff.due() <= now + ROUND;
+                return Some(Review { bundle, has_new_votes, is_stuck });
             }
         }
         None

@@ -9,15 +9,13 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, Payment, Record, Stamp, Timestamp};
-use tallyline_reader::Followed;
+use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
-
-use tokio::sync::mpsc;
 
 use crate::address::{Bitmap, Spot};
 use crate::config::Tuning;
 use crate::drill::script::examine;
-use crate::writer::{Resend, Writer};
+use crate::writer::Writer;
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -161,10 +159,10 @@ impl<'a> World<'a> {
             .for_each(|at| _ = self.to_validators.entry((self.tick + 1, at)).or_default());
     }
 
-    fn resend(&mut self, Resend { bundle, validators }: Resend) {
+    fn resend(&mut self, (bundle, validators): Resend) {
         let number = |payment| self.payments.iter().position(|(own, _)| own == payment).unwrap();
         let bundle = Arc::new((bundle.clone(), bundle.payments().iter().map(number).collect()));
-        for validator in validators {
+        for validator in validators.iter() {
             self.to_validators.entry((self.tick + 1, validator.0)).or_default().push(bundle.clone());
         }
     }
@@ -277,16 +275,16 @@ fn no_split_quorum_waits_for_a_docket_that_is_behind() {
     }
 }
 
-/// Plays on to the tick `until`, with heartbeats, sending one stuck bundle each tick. Returns how many were sent.
+/// Plays on to the tick `until`, with heartbeats. Returns how many bundles were sent again.
 fn play_on(writer: &mut Writer, world: &mut World, until: u32) -> usize {
-    let ((outbox, mut resends), mut sent) = (mpsc::channel(1), 0);
+    let mut sent = 0;
     while world.tick < until {
         if world.tick.is_multiple_of(10) {
             world.beat();
         }
         writer.take(&world.step(Vec::new(), 3), world.now()).unwrap();
-        while writer.examine_next(world.now(), &outbox).unwrap() {}
-        sent += resends.try_recv().map_or(0, |resend| {
+        while writer.examine_next(world.now()).unwrap() {}
+        sent += writer.poll_resend(world.now()).unwrap().map_or(0, |resend| {
             world.resend(resend);
             1
         });

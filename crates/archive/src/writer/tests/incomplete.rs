@@ -8,12 +8,12 @@ use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
     Bundle, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
 };
-use tallyline_reader::Followed;
+use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
 
 use crate::config::Tuning;
 use crate::query::Inquiry;
-use crate::writer::{Resend, Writer};
+use crate::writer::Writer;
 
 /// Six validators, of which five confirm and one may lie.
 pub struct Stage {
@@ -72,21 +72,20 @@ impl Stage {
         let heartbeats: Vec<_> =
             (0..6).map(|it| self.sign(it, Sample::EPOCH + self.now, Vec::new())).collect();
         self.writer.take(&heartbeats, self.now).unwrap();
-        self.sent()
+        self.sent_after(Duration::ZERO)
     }
 
-    fn sent(&mut self) -> Vec<Resend> {
-        let (outbox, mut sent) = tokio::sync::mpsc::channel(4096);
-        while self.writer.examine_next(self.now, &outbox).unwrap() {}
-        std::iter::from_fn(|| sent.try_recv().ok()).collect()
+    fn sent_after(&mut self, wait: Duration) -> Vec<Resend> {
+        self.now += wait;
+        while self.writer.examine_next(self.now).unwrap() {}
+        std::iter::from_fn(|| self.writer.poll_resend(self.now).unwrap()).collect()
     }
 
-    fn refuse(&mut self, validator: u16, resend: &Resend, holes: &[(u64, u64)]) -> Vec<Resend> {
+    fn refuse(&mut self, validator: u16, (bundle, _): &Resend, holes: &[(u64, u64)]) {
         let holes = holes.iter().map(|&(start, end)| Range { start: Offset(start), end: Offset(end) });
         let refusals = vec![(0, Refusal::TooManyHoles(holes.collect()))];
-        let answer = Answer { bundle: resend.bundle.root(), vote: None, earlier: Vec::new(), refusals };
+        let answer = Answer { bundle: bundle.root(), vote: None, earlier: Vec::new(), refusals };
         self.writer.take(&[Followed::Answer(ValidatorIndex(validator), Box::new(answer))], self.now).unwrap();
-        self.sent()
     }
 
     fn horizon(&self) -> Option<Timestamp> {
@@ -107,25 +106,34 @@ fn a_validator_that_refuses_a_stuck_payment_has_its_holes_filled_with_confirmed_
     stage.stamp(0..2, &[line[4]]);
     // Validator 4 gave the payer its vote, and logs none.
     stage.stamp(0..4, &[line[6]]);
-    let resend = stage.wait().into_iter().find(|it| it.bundle.payments() == [line[6]]).unwrap();
+    let resend = stage.wait().pop().unwrap();
+    assert_eq!(resend.0.payments(), [line[4], line[6]]);
 
-    let refill = stage.refuse(5, &resend, &[(4, 6), (1, 3)]).pop().expect("nothing was sent");
-    assert_eq!((refill.bundle.payments(), refill.validators), (&line[1..3], [ValidatorIndex(5)].into()));
+    stage.refuse(5, &resend, &[(4, 6), (1, 3)]);
+    let (filling, to) = stage.sent_after(Duration::from_millis(250)).pop().expect("nothing was sent");
+    assert_eq!((filling.payments(), Vec::from_iter(to.iter())), (&line[1..3], vec![ValidatorIndex(5)]));
     stage.stamp([5], &line[1..3]);
-    assert!(stage.wait().iter().any(|again| again.bundle.root() == resend.bundle.root()));
+    assert!(stage.wait().iter().any(|(again, _)| again.payments().contains(&line[6])));
     stage.stamp([5], &[line[6]]);
     assert_eq!(stage.confirmed(), 6);
 }
 
 #[test]
-fn a_liar_that_asks_for_refills_without_end_gets_few_and_uses_up_nobody_elses() {
+fn a_liar_that_names_holes_without_end_gets_few_and_uses_up_nobody_elses() {
     let mut stage = Stage::new();
     stage.stamp(0..5, &[stage.sample.payment(0, 1, 0, 1)]);
     stage.stamp(0..4, &[stage.sample.payment(0, 1, 2, 1)]);
     let resend = stage.wait().pop().unwrap();
-    let refills: usize = (0..1000).map(|_| stage.refuse(4, &resend, &[(0, 1)]).len()).sum();
-    assert!((1..=256).contains(&refills), "{refills}");
-    assert_eq!(stage.refuse(5, &resend, &[(0, 1)]).len(), 1);
+    let mut recipients = Vec::new();
+    for ms in 0..1000 {
+        stage.refuse(4, &resend, &[(0, 1)]);
+        if ms == 300 {
+            stage.refuse(5, &resend, &[(0, 1)]);
+        }
+        let sent = stage.sent_after(Duration::from_millis(1));
+        recipients.extend(sent.iter().flat_map(|(_, to)| to.iter().map(|to| to.0)));
+    }
+    assert_eq!(recipients, [4, 5, 4, 4]);
 }
 
 #[test]
@@ -148,7 +156,7 @@ fn a_payment_that_lacks_only_a_skipped_vote_is_re_sent_and_in_doubt_until_it_con
     stage.skip(4, Sample::EPOCH);
     stage.stamp(0..4, &[short]);
     stage.stamp(0..3, &[hopeless]);
-    assert_eq!((stage.wait().len(), stage.writer.indexer.doubts.len()), (2, 1));
+    assert_eq!((stage.wait()[0].0.ids().len(), stage.writer.indexer.doubts.len()), (2, 1));
     stage.stamp([5], &[short]);
     assert_eq!((stage.confirmed(), stage.writer.indexer.doubts.len()), (1, 0));
 }

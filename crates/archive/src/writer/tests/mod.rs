@@ -153,8 +153,8 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
 
     let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
     seal(&mut writer, 0, 10, None);
-    let parked = writer.poll_due(Duration::from_secs(10), false).unwrap().unwrap();
-    assert_eq!(writer.examine(parked).unwrap().unwrap().bundle.root(), loser.root());
+    assert!(writer.examine_next(Duration::from_secs(10)).unwrap());
+    assert_eq!(writer.poll_resend(Duration::from_secs(10)).unwrap().unwrap().0.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
     [12, 70]
         .into_iter()
@@ -197,12 +197,12 @@ fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination
         ))
     });
     for validator in 0..5 {
-        assert_eq!(writer.poll_due(Duration::ZERO, false).unwrap(), None);
+        assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
         stamp_first(&mut writer, &sample, validator, &[&halves[usize::from(validator % 2)]]);
     }
     examine(&mut writer, Duration::ZERO, 1).unwrap();
     assert_eq!(writer.holdings.summary.read().confirmed, 1);
-    assert_eq!(writer.poll_due(Duration::ZERO, false).unwrap(), None);
+    assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
 }
 
 #[test]
-fn owed_resends_hold_up_no_confirmation() {
+fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
     let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let bundle = |payers: &[u64]| {
@@ -262,9 +262,8 @@ fn owed_resends_hold_up_no_confirmation() {
     let stuck: Vec<_> = stuck.iter().collect();
     let first = |it| stamp_after(&mut writer, &sample, (it, None), if it < 4 { &stuck } else { &[] });
     let logs: Vec<_> = (0..5).map(first).collect();
-    let ((outbox, mut resends), now) = (tokio::sync::mpsc::channel(1), Duration::from_secs(1));
-    while writer.examine_next(now, &outbox).unwrap() {}
-    resends.try_recv().unwrap();
+    let now = Duration::from_secs(1);
+    while writer.examine_next(now).unwrap() {}
 
     // The quorum comes back: the stuck get their votes, and a hedged payment gets a quorum over two bundles.
     let halves = [bundle(&[0, 2]), bundle(&[0, 3])];
@@ -273,29 +272,26 @@ fn owed_resends_hold_up_no_confirmation() {
         let bundles = [late, &[&halves[usize::from(validator % 2)]]].concat();
         stamp_after(&mut writer, &sample, (validator, Some(last)), &bundles);
     }
-    assert!(writer.examine_next(Duration::ZERO, &outbox).unwrap());
+    assert!(writer.examine_next(Duration::ZERO).unwrap());
     assert_eq!(writer.holdings.summary.read().confirmed, 21);
-    assert!(!writer.examine_next(Duration::ZERO, &outbox).unwrap(), "a decided bundle is still owed");
+    assert!(writer.poll_resend(now).unwrap().is_none(), "a decided payment is still sent");
 }
 
 #[test]
-fn a_few_payments_that_may_be_final_are_resent_early_to_whoever_has_gone_past_them_but_not_a_crowd() {
-    for (count, voters, expected) in [(3, 4, 3), (3, 3, 0), (100, 4, 8)] {
-        let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
-        let mut writer = open(&sample, &disk, folder.path()).unwrap();
-        let bundle = |payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)]));
-        let bundles: Vec<_> = (0..=count).map(bundle).collect();
-        let bundles: Vec<_> = bundles.iter().collect();
-        for validator in 0..5 {
-            let from = if validator < voters { 0 } else { count as usize };
-            stamp_first(&mut writer, &sample, validator, &bundles[from..]);
+fn a_pending_payment_is_resent_with_backoff_to_those_that_have_neither_voted_nor_ruled_it_out() {
+    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let [pending, rival] =
+        [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
+    (0..3).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&pending]));
+    stamp_first(&mut writer, &sample, 3, &[&rival]);
+    let mut sent_at_ms = Vec::new();
+    for ms in (0..35_000).step_by(50) {
+        while writer.examine_next(Duration::from_millis(ms)).unwrap() {}
+        if let Some((bundle, to)) = writer.poll_resend(Duration::from_millis(ms)).unwrap() {
+            assert!(bundle.root() == pending.root() && to.iter().map(|to| to.0).eq([4, 5]));
+            sent_at_ms.push(ms);
         }
-        let (outbox, mut resends) = tokio::sync::mpsc::channel(200);
-        for ms in [200, 400, 800] {
-            while writer.examine_next(Duration::from_millis(ms), &outbox).unwrap() {}
-        }
-        let sent: Vec<_> = std::iter::from_fn(|| resends.try_recv().ok()).collect();
-        assert_eq!(sent.len(), expected);
-        assert!(sent.iter().all(|resend| resend.validators.iter().map(|to| to.0).eq([4])));
     }
+    assert_eq!(sent_at_ms, [1000, 2000, 4000, 8000, 16_000, 24_000, 32_000]);
 }

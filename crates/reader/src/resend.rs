@@ -1,0 +1,244 @@
+//! Sending pending payments again: the one rule of readers and archives.
+//!
+//! A gateway may die in mid-broadcast, and a payer's receipt may rest on votes that liars hide from everyone else. Only
+//! new honest votes can then get the payee paid. So a payment that stays pending goes, at the times that a [`Backoff`]
+//! gives, to the validators that have neither voted for it nor ruled it out.
+//!
+//! A [`Resender`] sends one small bundle at a time, a few times a second, and [`crate::Follower::submit`] gives a
+//! validator none until it has answered the last. What it adds to an overload therefore does not grow with the overload.
+//!
+//! Times are on the caller's own clock. Validators' timestamps will not do: one fast clock would make every payment
+//! look overdue at once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Answer, Refusal};
+use tallyline_protocol::{Account, Bundle, Network, Payment, Range, Timestamp, ValidatorIndex, ValidatorSet};
+
+/// By then the payer's own attempts have had their second.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// A validator that comes back is sent what is pending within this time.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// Longer than a round trip, so that a validator that keeps up gets every bundle.
+const INTERVAL: Duration = Duration::from_millis(250);
+/// For each interval. A validator that alone stamps them all stays within what readers fetch for one validator.
+const BUNDLE_PAYMENTS: usize = 256;
+/// A minute's worth. A payment that finds no room is offered again when it is next due.
+const MAX_QUEUED: usize = 1 << 16;
+/// For each interval. After an outage nearly all of the queue has been decided meanwhile.
+const MAX_LOOKUPS: usize = MAX_QUEUED / 8;
+/// An answer is understood if it is to one of so many latest bundles.
+const MAX_SENT: usize = 32;
+/// As many as an honest validator names.
+const MAX_HOLES: usize = 16;
+
+/// When a pending payment is due to be sent again: after a second, and then at twice its age, up to every eight seconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Backoff {
+    since: Timestamp,
+    due: Timestamp,
+}
+
+/// Where a [`Resender`] finds the payments that it sends.
+pub trait PaymentStore {
+    /// Names a payment.
+    type Key: Copy + Ord;
+    /// Why the store could not be read.
+    type Error;
+
+    /// The payment, unless it has been decided or forgotten.
+    fn pending(&mut self, key: Self::Key) -> Result<Option<Payment>, Self::Error>;
+
+    /// At most `limit` confirmed payments of `payer` that lie in `holes`, from the lowest up, since a payment in the
+    /// middle of a hole would make two. Any liar can ask for this, so the work must be bounded.
+    fn confirmed_in(
+        &mut self,
+        payer: &Account,
+        holes: &[Range],
+        limit: usize,
+    ) -> Result<Vec<Payment>, Self::Error>;
+}
+
+/// A bundle, and the validators that are to get it.
+pub type Resend = (Arc<Bundle>, ValidatorSet);
+
+/// The payments that are due to be sent again, first come first served.
+#[derive(Debug)]
+pub struct Resender<K> {
+    queue: VecDeque<K>,
+    /// The validators that each payment in the queue is for.
+    recipients: BTreeMap<K, ValidatorSet>,
+    send_at: Timestamp,
+    sent: VecDeque<Arc<Bundle>>,
+    /// For each validator that refused a payment for them, an account and its holes.
+    holes: BTreeMap<ValidatorIndex, (Account, Vec<Range>)>,
+    filled_last: Option<ValidatorIndex>,
+    fills: usize,
+    ready: VecDeque<Resend>,
+}
+
+impl Backoff {
+    /// For a payment that is first seen `now`.
+    pub fn new(now: Timestamp) -> Self {
+        Self { since: now, due: now + FIRST_WAIT }
+    }
+
+    /// How long ago it was first seen.
+    pub fn age(&self, now: Timestamp) -> Duration {
+        now.since(self.since)
+    }
+
+    /// When it is next to be sent.
+    pub fn due(&self) -> Timestamp {
+        self.due
+    }
+
+    /// It has been given to a [`Resender`].
+    pub fn handle_sent(&mut self, now: Timestamp) {
+        self.due = now + self.age(now).min(LONGEST_WAIT);
+    }
+}
+
+impl<K> Default for Resender<K> {
+    fn default() -> Self {
+        let (queue, recipients, send_at, sent, holes, filled_last, fills, ready) = Default::default();
+        Self { queue, recipients, send_at, sent, holes, filled_last, fills, ready }
+    }
+}
+
+impl<K: Copy + Ord> Resender<K> {
+    /// Queues a payment that is due, if there is room. One that is in the queue already keeps its place.
+    pub fn add(&mut self, key: K, to: ValidatorSet) {
+        if !to.is_empty() && self.queue.len() < MAX_QUEUED && self.recipients.insert(key, to).is_none() {
+            self.queue.push_back(key);
+        }
+    }
+
+    /// Votes come in the log. All that matters here is a refusal for too many holes.
+    pub fn handle_answer(&mut self, validator: ValidatorIndex, answer: &Answer) {
+        let Some(sent) = self.sent.iter().find(|sent| sent.root() == answer.bundle) else { return };
+        let refused = answer.refusals.iter().filter_map(|(position, refusal)| {
+            let Refusal::TooManyHoles(holes) = refusal else { return None };
+            Some((sent.payments().get(usize::from(*position))?.terms.payer, holes))
+        });
+        // A different one each time, so that an account whose holes cannot be filled holds up no other.
+        let refused: Vec<_> = refused.collect();
+        if let Some(turn) = self.fills.checked_rem(refused.len()) {
+            let (payer, holes) = refused[turn];
+            self.holes.insert(validator, (payer, holes.iter().take(MAX_HOLES).copied().collect()));
+        }
+    }
+
+    /// Makes the next bundles, if their time has come.
+    pub fn handle_timeout<S: PaymentStore<Key = K>>(
+        &mut self,
+        network: &Network,
+        store: &mut S,
+        now: Timestamp,
+    ) -> Result<(), S::Error> {
+        if now < self.send_at || (self.queue.is_empty() && self.holes.is_empty()) {
+            return Ok(());
+        }
+        self.send_at = now + INTERVAL;
+        self.fill_holes(network, store)?;
+        // In one order, so that readers that agree send the same bundle, and a payer's payments open few holes.
+        let (mut payments, mut to) = (BTreeMap::new(), ValidatorSet::default());
+        for _ in 0..MAX_LOOKUPS {
+            let Some(key) = self.queue.pop_front_if(|_| payments.len() < BUNDLE_PAYMENTS) else { break };
+            let recipients = self.recipients.remove(&key).expect("it was queued");
+            if let Some(payment) = store.pending(key)? {
+                payments.insert((payment.terms.offset, payment.id(network)), payment);
+                to |= recipients;
+            }
+        }
+        if !payments.is_empty() {
+            let bundle = Arc::new(Bundle::new(network, payments.into_values().collect()));
+            self.sent.truncate(MAX_SENT - 1);
+            self.sent.push_front(bundle.clone());
+            self.ready.push_back((bundle, to));
+        }
+        Ok(())
+    }
+
+    /// The next bundle to submit.
+    pub fn poll(&mut self) -> Option<Resend> {
+        self.ready.pop_front()
+    }
+
+    /// Filling holes is the payer's job, but one whose receipt rests on hidden votes has no reason to do it. Any liar can
+    /// name holes, so one validator is served at a time, in turn.
+    fn fill_holes<S: PaymentStore>(&mut self, network: &Network, store: &mut S) -> Result<(), S::Error> {
+        let next = self.holes.keys().find(|&&other| Some(other) > self.filled_last);
+        let Some(&validator) = next.or(self.holes.keys().next()) else { return Ok(()) };
+        let (payer, holes) = self.holes.remove(&validator).expect("it was just found");
+        (self.filled_last, self.fills) = (Some(validator), self.fills + 1);
+        let payments = store.confirmed_in(&payer, &holes, BUNDLE_PAYMENTS)?;
+        if !payments.is_empty() {
+            self.ready
+                .push_back((Arc::new(Bundle::new(network, payments)), [validator].into_iter().collect()));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    /// A payment's key is its offset, and those below the number given are decided.
+    struct Line<'a>(&'a Sample, u64);
+
+    impl PaymentStore for Line<'_> {
+        type Key = u64;
+        type Error = Infallible;
+
+        fn pending(&mut self, offset: u64) -> Result<Option<Payment>, Infallible> {
+            Ok((offset >= self.1).then(|| self.0.payment(0, 1, offset, 1)))
+        }
+
+        fn confirmed_in(&mut self, _: &Account, _: &[Range], _: usize) -> Result<Vec<Payment>, Infallible> {
+            Ok(Vec::new())
+        }
+    }
+
+    /// The offsets that are sent in two seconds, during which a million payments are offered twice.
+    fn sent(decided: u64) -> Vec<u64> {
+        let (sample, mut resender, mut sent) = (Sample::new(1, 6), Resender::default(), Vec::new());
+        let all = ValidatorSet::all(sample.network.quorum());
+        (0..2_000_000).for_each(|offer| resender.add(offer / 2, all));
+        for now in (0..2000).map(|ms| Sample::EPOCH + Duration::from_millis(ms)) {
+            let Ok(()) = resender.handle_timeout(&sample.network, &mut Line(&sample, decided), now);
+            while let Some((bundle, _)) = resender.poll() {
+                sent.extend(bundle.payments().iter().map(|payment| payment.terms.offset.0));
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn however_many_are_pending_about_a_thousand_a_second_are_sent_and_each_once() {
+        assert_eq!(sent(0), Vec::from_iter(0..2048));
+    }
+
+    #[test]
+    fn payments_that_were_decided_in_the_queue_hold_up_the_rest_for_two_seconds_at_most() {
+        assert_eq!(sent(65_500), Vec::from_iter(65_500..65_536));
+    }
+
+    #[test]
+    fn the_wait_doubles_from_one_second_to_eight() {
+        let mut backoff = Backoff::new(Sample::EPOCH);
+        let ages = std::iter::repeat_with(|| {
+            let due = backoff.due();
+            backoff.handle_sent(due);
+            backoff.age(due).as_secs()
+        });
+        assert!(ages.take(7).eq([1, 2, 4, 8, 16, 24, 32]));
+    }
+}
