@@ -1,4 +1,4 @@
-# One bank's nodes. /etc/tallyline holds the network file, the files of config/, and keys owned by uid 710.
+# One bank's nodes. /etc/tallyline holds the network file, and what `tallyline member init` made, owned by uid 710.
 #
 # On the witness's machine:
 #   docker compose run --rm witness witness --config /etc/tallyline/witness.toml --create-log    # once, ever

@@ -52,6 +52,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Links](links.md): TLS 1.3 with raw keys, and what the fan-out costs.
 - [The slow first second](cold-start.md): it was the kernel's receive window.
 - [Floods](floods.md): each kind of attack on each port, before and after.
+- [Joining](joining.md): two commands and no edits, and what `status` asks.
 - [Rate limiters](rate-limiters.md): a library for HTTP requests, and why links keep their own.
 
 ## Readers

@@ -1,5 +1,6 @@
 # promtool test rules deploy/prometheus/alerts.test.yml
-rule_files: [alerts.yml]
+rule_files: [limits.yml, alerts.yml]
+group_eval_order: [limits, tallyline]
 evaluation_interval: 15s
 tests:
   - interval: 15s
@@ -26,3 +27,26 @@ tests:
         exp_alerts:
           - exp_labels: { instance: g, severity: ticket }
             exp_annotations: { summary: g reaches only 130 validators }
+
+  # Bank 0 has a limit of its own, bank 1 has the default, and bank 2 is owed more than either.
+  - interval: 1m
+    input_series:
+      - { series: 'tallyline_archive_net_position{instance="a",bank="0"}', values: "-500000000 -500000000 -500000001 0" }
+      - { series: 'tallyline_archive_net_position{instance="a",bank="1"}', values: "-100000000 -100000001 0 0" }
+      - { series: 'tallyline_archive_net_position{instance="a",bank="2"}', values: "600000000 600000001 500000001 0" }
+      - { series: 'tallyline_ready{instance="a"}', values: "1 1 1 1" }
+      - { series: 'tallyline_archive_net_position{instance="behind",bank="1"}', values: "-900000000+0x3" }
+      - { series: 'tallyline_ready{instance="behind"}', values: "0 0 0 0" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: BankOverLimit, exp_alerts: [] }
+      - eval_time: 1m
+        alertname: BankOverLimit
+        exp_alerts:
+          - exp_labels: { bank: "1", severity: page }
+            exp_annotations: { summary: "Bank 1 has paid out 100000001 more than it received, which is over its limit" }
+      - eval_time: 2m
+        alertname: BankOverLimit
+        exp_alerts:
+          - exp_labels: { bank: "0", severity: page }
+            exp_annotations: { summary: "Bank 0 has paid out 500000001 more than it received, which is over its limit" }
+      - { eval_time: 3m, alertname: BankOverLimit, exp_alerts: [] }

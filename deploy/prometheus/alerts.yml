@@ -64,6 +64,16 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} skipped votes that may have confirmed payments" }
+      - alert: BankOverLimit
+        # The limits are in limits.yml. An archive that is catching up shows old positions, so it is left out.
+        expr: >
+          max by (bank) (-tallyline_archive_net_position and on (instance) tallyline_ready == 1)
+          > on (bank) (
+            scheme:debit_limit
+            or on (bank) 0 * max by (bank) (tallyline_archive_net_position) + scalar(scheme:default_debit_limit)
+          )
+        labels: { severity: page }
+        annotations: { summary: 'Bank {{ $labels.bank }} has paid out {{ printf "%.0f" $value }} more than it received, which is over its limit' }
       - alert: BankBehind
         expr: time() - tallyline_bank_caught_up_to_seconds > 60
         for: 1m

@@ -1,6 +1,6 @@
 # The alerts and the dashboard tell roles apart by these job names.
 global: { scrape_interval: 5s, evaluation_interval: 5s }
-rule_files: [alerts.yml]
+rule_files: [limits.yml, alerts.yml]
 scrape_configs:
   - { job_name: tallyline-validator, static_configs: [{ targets: ["127.0.0.1:7101"] }] }
   - { job_name: tallyline-witness, static_configs: [{ targets: ["witness.internal:7201"] }] }

@@ -100,7 +100,7 @@ fn write_witness_link() {
         vec![hello, ToWitness::Refill(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
     let hashes = vec![(Sequence(0), chain().history().hash(Sequence(0)).unwrap())];
     let replies =
-        vec![FromWitness::Holds { extent, hashes, status: STATUS }, FromWitness::Entries(entries())];
+        vec![FromWitness::Holds { extent, hashes, status: STATUS, version: "1".into() }, FromWitness::Entries(entries())];
     write("witness_link", [encode(&requests), encode(&replies)]);
 }
 

@@ -1,9 +1,11 @@
 //! How the archive is doing just now: its readiness, its metrics, and its contact with each validator.
 
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_protocol::{Network, Timestamp};
@@ -37,6 +39,8 @@ pub(crate) struct Vitals {
     past_perfect_lag_ms: Gauge,
     connected: Gauge,
     accused: Gauge,
+    /// A float, since the sum of many amounts can outgrow 64 bits.
+    net_positions: Family<[(&'static str, usize); 1], Gauge<f64, AtomicU64>>,
 }
 
 impl Vitals {
@@ -63,6 +67,11 @@ impl Vitals {
             past_perfect_lag_ms: gauge("past_perfect_lag_ms", "The age of the past-perfect point"),
             connected: gauge("connected_validators", "Validators that the archive has a link to"),
             accused: gauge("accused_validators", "Validators that the archive holds evidence against"),
+            net_positions: monitor.register(
+                "archive_net_position",
+                "What a bank's accounts have ever received from other banks, less what they have paid to them",
+                Family::default(),
+            ),
             monitor,
         }
     }
@@ -82,6 +91,10 @@ impl Vitals {
         self.past_perfect_lag_ms.set(now.since(status.past_perfect).as_millis() as i64);
         self.connected.set(status.validators.iter().filter(|it| it.connected).count() as i64);
         self.accused.set(status.validators.iter().filter(|it| !it.evidence.is_empty()).count() as i64);
+        for (bank, totals) in holdings.summary.read().banks.iter().enumerate() {
+            let net = totals.received.cast_signed() - totals.paid.cast_signed();
+            self.net_positions.get_or_create(&[("bank", bank)]).set(net as f64);
+        }
     }
 
     pub fn status(&self, holdings: &Holdings, now: Timestamp) -> Status {

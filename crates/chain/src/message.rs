@@ -67,6 +67,8 @@ pub enum FromWitness {
         hashes: Vec<(Sequence, SealHash)>,
         /// How it is.
         status: WitnessStatus,
+        /// The version of its program.
+        version: String,
     },
     /// Some consecutive entries.
     Entries(Vec<Entry>),

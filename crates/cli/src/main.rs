@@ -10,6 +10,7 @@ mod origin;
 mod overdue;
 mod runtime;
 mod statements;
+mod table;
 mod wallets;
 
 use std::process::ExitCode;

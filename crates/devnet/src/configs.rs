@@ -20,7 +20,10 @@ pub(crate) fn config(devnet: &Devnet, node: &Node) -> Result<Table> {
     };
     let index = node.id.index;
     match node.id.role {
-        Role::Witness => merge(&mut config, &toml! { validator = (index as i64) }),
+        Role::Witness => merge(
+            &mut config,
+            &toml! { validator = (devnet.network().file().validators[index].key.to_string()) },
+        ),
         Role::Validator => merge(&mut config, &validator(devnet, index)?),
         Role::Gateway | Role::Archive => {}
         Role::Bank => {

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use tallyline_service::Problem;
+use tallyline_service::{Problem, VERSION_HEADER};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -19,11 +19,21 @@ impl Probe {
 
     /// Whether the node at the base URL `http` is ready, or else why not.
     pub async fn ready(&self, http: &str) -> Result<(), String> {
-        let response = self.0.get(format!("{http}/ready")).send().await.map_err(explain)?;
+        self.version_and_readiness(http).await.1
+    }
+
+    /// The same, with the node's version if it answered at all.
+    pub async fn version_and_readiness(&self, http: &str) -> (Option<String>, Result<(), String>) {
+        let response = match self.0.get(format!("{http}/ready")).send().await {
+            Ok(response) => response,
+            Err(error) => return (None, Err(explain(error))),
+        };
+        let version =
+            response.headers().get(VERSION_HEADER).and_then(|it| Some(it.to_str().ok()?.to_owned()));
         if response.status().is_success() {
-            return Ok(());
+            return (version, Ok(()));
         }
-        Err(response.json::<Problem>().await.map_err(explain)?.detail)
+        (version, Err(response.json::<Problem>().await.map_or_else(explain, |problem| problem.detail)))
     }
 
     /// The node's metrics, as text.

@@ -19,5 +19,5 @@ pub use descriptors::raise_descriptor_limit;
 pub use file::{create_private, write_atomic, write_private};
 pub use http::{HttpConfig, Problem};
 pub use keys::{NodeKeys, read_private};
-pub use monitor::Monitor;
+pub use monitor::{Monitor, VERSION, VERSION_HEADER};
 pub use shutdown::Shutdown;

@@ -15,6 +15,11 @@ use crate::Problem;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// The version of this program.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The header in which `/ready` gives it.
+pub const VERSION_HEADER: &str = "tallyline-version";
+
 /// A node's metrics and readiness, shared by all its clones. Every metric's name gets the prefix `tallyline_`.
 #[derive(Debug, Clone)]
 pub struct Monitor {
@@ -84,10 +89,8 @@ impl Monitor {
         let (for_metrics, for_ready) = (self.clone(), self.clone());
         let metrics = async move || ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode());
         let ready = async move || {
-            for_ready
-                .readiness()
-                .map(|()| "ready\n")
-                .map_err(|reason| Problem::unavailable("not_ready", reason))
+            let readiness = for_ready.readiness().map_err(|reason| Problem::unavailable("not_ready", reason));
+            ([(VERSION_HEADER, VERSION)], readiness.map(|()| "ready\n"))
         };
         Router::new().route("/metrics", get(metrics)).route("/ready", get(ready))
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::PublicKey;
-use tallyline_service::{HttpConfig, NodeConfig};
+use tallyline_protocol::{Network, PublicKey};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 use tallyline_store::Options;
 
 use crate::rules::{MOST_HOLES, Pace, Quotas};
@@ -27,10 +27,11 @@ pub struct Config {
     /// The log is kept at least this long.
     #[serde(default = "default_retention_s")]
     pub retention_s: u64,
-    /// The link keys of archives that must all hold an entry before it is pruned. It has no default, because
-    /// with none, history is gone for good once it is past the retention time.
-    #[schemars(with = "Vec<String>")]
-    pub prune_after_archives: Vec<PublicKey>,
+    /// The link keys of archives that must all hold an entry before it is pruned. Without this key, they are all
+    /// the archives of the network file. With an empty list, history is gone for good once it is past the retention time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<Vec<String>>")]
+    pub prune_after_archives: Option<Vec<PublicKey>>,
     /// The validator's witness.
     pub witness: WitnessAddress,
     /// Where `/metrics` and `/ready` are served.
@@ -128,6 +129,19 @@ impl Tuning {
             stranger_payments_per_s: self.stranger_payments_per_s,
             ..Quotas::default()
         }
+    }
+}
+
+impl Config {
+    /// The archives that pruning waits for. Waiting for none loses history, so that has to be asked for.
+    pub fn awaited_archives(&self, network: &Network) -> Result<Vec<PublicKey>, ConfigError> {
+        let listed: Vec<_> = network.file().archives.iter().map(|archive| archive.link_key).collect();
+        let reason = "it lists no archive to keep history; to do without, set `prune_after_archives = []`";
+        let by_default = || (!listed.is_empty()).then_some(listed);
+        self.prune_after_archives
+            .clone()
+            .or_else(by_default)
+            .ok_or_else(|| ConfigError::new(&self.network, reason))
     }
 }
 

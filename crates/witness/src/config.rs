@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::ValidatorIndex;
-use tallyline_service::{HttpConfig, NodeConfig};
+use tallyline_protocol::{Network, PublicKey, ValidatorIndex};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
 /// Everything that a witness needs to start.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -20,9 +20,9 @@ pub struct Config {
     pub data: PathBuf,
     /// Where the validator connects.
     pub listen: SocketAddr,
-    /// Whose witness this is. No other link key is let in.
-    #[schemars(with = "u16")]
-    pub validator: ValidatorIndex,
+    /// Whose witness this is: that validator's `key` in the network file. Nobody else is let in.
+    #[schemars(with = "String")]
+    pub validator: PublicKey,
     /// With less room than this on the disk, the validator is told to stop stamping.
     #[serde(default = "default_reserve_mib")]
     pub reserve_mib: u64,
@@ -39,6 +39,15 @@ fn default_reserve_mib() -> u64 {
 
 fn default_segment_kib() -> u64 {
     tallyline_store::Options::default().segment_bytes >> 10
+}
+
+impl Config {
+    /// Its validator's index and link key.
+    pub fn validator_in(&self, network: &Network) -> Result<(ValidatorIndex, PublicKey), ConfigError> {
+        let listed = network.validators().find(|(_, info)| info.key == self.validator);
+        let unknown = || ConfigError::new(&self.network, format!("it has no validator {}", self.validator));
+        listed.map(|(index, info)| (index, info.link_key)).ok_or_else(unknown)
+    }
 }
 
 impl NodeConfig for Config {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES};
 use tallyline_link::{Guests, Link, Listener, Receiver, Sender};
-use tallyline_protocol::{Network, PublicKey};
+use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
@@ -30,15 +30,18 @@ pub enum Error {
 
 /// Starts the copy of a log that has never been signed. A lost copy is refilled by the validator instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
-    Ok(open(config, identify(config)?.0)?.create()?)
+    let network = load_network(&config.network)?;
+    let (index, _) = config.validator_in(&network)?;
+    Ok(open(config, network, index)?.create()?)
 }
 
 /// Serves the validator until `shutdown`, or until the disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let (network, validator_key) = identify(&config)?;
+    let network = load_network(&config.network)?;
+    let (index, validator_key) = config.validator_in(&network)?;
     let guests = Guests { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
-    let witness = Witness::new(open(&config, network)?, config.reserve_mib << 20);
+    let witness = Witness::new(open(&config, network, index)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
     let mut server = Server {
@@ -51,7 +54,6 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         monitor: monitor.clone(),
     };
     let http = http::Server::bind(config.http).await?;
-    let index = config.validator;
     monitor
         .set_not_ready(format!("validator {index} has never connected; is `validator` in the config right?"));
     server.report_readiness();
@@ -62,22 +64,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     }
 }
 
-/// The network, and the link key of the validator that the config names.
-fn identify(config: &Config) -> Result<(Network, PublicKey), Error> {
-    let network = load_network(&config.network)?;
-    let unknown = || ConfigError::new(&config.network, format!("it has no validator {}", config.validator));
-    let key = network.validator(config.validator).ok_or_else(unknown)?.link_key;
-    Ok((network, key))
-}
-
-fn open(config: &Config, network: Network) -> Result<Chain, Error> {
+fn open(config: &Config, network: Network, index: ValidatorIndex) -> Result<Chain, Error> {
     let disk = Arc::new(RealDisk::open(&config.data)?);
-    Ok(Chain::open(
-        disk,
-        Options { segment_bytes: config.segment_kib << 10 },
-        Arc::new(network),
-        config.validator,
-    )?)
+    Ok(Chain::open(disk, Options { segment_bytes: config.segment_kib << 10 }, Arc::new(network), index)?)
 }
 
 struct Server {

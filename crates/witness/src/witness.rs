@@ -9,6 +9,7 @@
 
 use tallyline_chain::{Chain, Entry, Error, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
 use tallyline_protocol::{NetworkId, Sequence, Timestamp};
+use tallyline_service::VERSION;
 
 /// Tells one connection from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +93,7 @@ impl Witness {
         for sequence in (end.saturating_sub(MAX_UNSIGNED + 1).max(extent.first.0)..end).map(Sequence) {
             hashes.extend(self.chain.hash(sequence)?.map(|hash| (sequence, hash)));
         }
-        Ok(FromWitness::Holds { extent, hashes, status: self.status(now) })
+        Ok(FromWitness::Holds { extent, hashes, status: self.status(now), version: VERSION.to_owned() })
     }
 
     fn refill(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {

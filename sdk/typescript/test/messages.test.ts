@@ -64,6 +64,7 @@ const types: Record<string, Codec<unknown>> = {
     Follow: { start: variants({ At: { sequence: u64 }, Before: { time: u64 }, Newest: {} }) },
     GetBodies: { wanted: list(struct({ sequence: u64, root: hash })) },
     Archived: { sequence: u64 },
+    Describe: {},
   }),
   FromValidator: variants({
     Welcome: { first: u64, next: u64 },

@@ -4,7 +4,7 @@ mod audit;
 mod demo;
 mod devnet;
 mod follow;
-mod keygen;
+mod member;
 mod network;
 mod node;
 mod pay;
@@ -39,8 +39,9 @@ pub enum Command {
     Follow(follow::Args),
     /// Show the health of every node of a network
     Status(status::Args),
-    /// Make a node's secret keys, and print the public part to share
-    Keygen(keygen::Args),
+    /// Make a member's keys and configs, or check them against the network file
+    #[command(subcommand, after_help = member::EXAMPLES)]
+    Member(member::Args),
     /// Assemble or inspect a network file
     #[command(subcommand, after_help = network::EXAMPLES)]
     Network(network::Args),
@@ -68,7 +69,7 @@ impl Command {
             Self::Settle(args) => settle::run(args),
             Self::Follow(args) => block_on(follow::THREADS, follow::run(args)),
             Self::Status(args) => block_on(1, status::run(args)),
-            Self::Keygen(args) => keygen::run(args),
+            Self::Member(args) => member::run(args),
             Self::Network(args) => network::run(args),
             Self::Validator(args) => node::validator(args),
             Self::Witness(args) => node::witness(args),

@@ -14,7 +14,7 @@ pub const EXAMPLES: &str = "Examples:
 
 #[derive(clap::Subcommand)]
 pub enum Args {
-    /// Join the parts that `tallyline keygen` printed into a network file
+    /// Join the public parts that `tallyline member init` wrote into a network file
     Assemble(Assemble),
     /// Check a network file, and print its id, fault limits and members' indexes
     Show {

@@ -15,6 +15,7 @@ use crate::exit::Usage;
 use crate::origin::{Origin, Origins, with_progress};
 use crate::overdue::Overdue;
 use crate::statements::Folder;
+use crate::table::{self, Align::Left, Align::Right};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -72,10 +73,16 @@ pub fn run(args: Args) -> Result<()> {
         "Statement {number}\n  payments  {payments}\n  file      {}\n  hash      {hash}",
         file.display()
     );
-    println!("  {:<24}{:>20}{:>20}{:>20}", "bank", "paid", "received", "net");
-    for (position, (_, bank)) in positions.iter().zip(network.banks()) {
-        println!("  {:<24}{:>20}{:>20}{:>+20}", bank.name, position.paid, position.received, position.net);
-    }
+    let columns = [("bank", Left), ("paid", Right), ("received", Right), ("net", Right)];
+    let rows = positions.iter().zip(network.banks()).map(|(position, (_, bank))| {
+        [
+            bank.name.clone(),
+            position.paid.to_string(),
+            position.received.to_string(),
+            format!("{:+}", position.net),
+        ]
+    });
+    table::lines(columns, rows).iter().for_each(|line| println!("  {line}"));
     Ok(())
 }
 

@@ -1,28 +1,34 @@
-//! `tallyline status`: the network's health as a table.
+//! `tallyline status`: the network's health as a table, and whether wallets can pay.
 //!
-//! Validators are asked over their links, as any client would, so their rows rest on signed seals and need
-//! nothing published. The other rows are each node's own word.
+//! Validators are asked over their links, as any client would, so they need publish nothing, and one counts only
+//! once it has signed a new seal. Versions, witnesses and the other rows are each node's own word.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
+use serde_json::json;
 use tallyline_devnet::Probe;
-use tallyline_protocol::wire::{FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{Network, SealHeader, Sequence, ValidatorIndex, ValidatorInfo};
+use tallyline_link::connect;
+use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
 
+use crate::table::{self, Align};
+
+/// Many heartbeats, and a handshake with the other side of the world.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyline status --network net/network.toml
 
-LAG is this machine's clock minus the timestamp of a validator's latest seal, so it shows skew too.
-Exits with 1 if too few validators are sealing for payments to confirm.")]
+LAG is this machine's clock minus the timestamp of a validator's latest seal, so it shows skew too. WITNESS is the
+version of a validator's witness, or DOWN. Whatever a node did not say is shown as `?`.
+Exits with 1 if wallets cannot pay: too few validators are sealing, no gateway is ready, or no bank is.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
@@ -38,113 +44,174 @@ struct Row {
     index: usize,
     name: String,
     ready: bool,
+    version: Option<String>,
+    witness: Option<Witness>,
     sequence: Option<Sequence>,
     lag_ms: Option<i64>,
     round_trip_ms: Option<u128>,
     reason: Option<String>,
 }
 
+#[derive(Serialize)]
+struct Witness {
+    connected: bool,
+    version: Option<String>,
+}
+
 pub async fn run(args: Args) -> Result<()> {
-    let network = load_network(&args.network)?;
-    let probe = Probe::new();
-    let validators =
-        join_all(network.validators().map(|(index, info)| validator(&network, &probe, index, info)));
-    let (mut rows, services) = tokio::join!(validators, services(&network, &probe));
-    let (sealing, quorum) = (rows.iter().filter(|row| row.ready).count(), network.quorum());
-    rows.extend(services);
+    let (network, probe) = (&load_network(&args.network)?, &Probe::new());
+    let file = network.file();
+    let services = |role, all: &'_ [ServiceInfo]| {
+        join_all(all.iter().cloned().enumerate().map(move |(index, info)| service(probe, role, index, info)))
+    };
+    let banks = file.banks.iter().enumerate().filter_map(|(index, bank)| {
+        Some(own_word(probe, Row::new("bank", index, &bank.name), bank.http.as_ref()?))
+    });
+    let rows: [Vec<Row>; 4] = tokio::join!(
+        join_all(network.validators().map(|(index, info)| validator(network, probe, index, info))),
+        services("gateway", &file.gateways),
+        services("archive", &file.archives),
+        join_all(banks),
+    )
+    .into();
+
+    let [sealing, gateways, archives, banks] =
+        rows.each_ref().map(|rows| rows.iter().filter(|row| row.ready).count());
+    let (quorum, validators, listed_banks) = (network.quorum().size(), rows[0].len(), rows[3].len());
+    let obstacles = [
+        (sealing < quorum, "too few validators are sealing"),
+        (gateways == 0, "no gateway is ready"),
+        (banks == 0 && listed_banks > 0, "no bank is ready to give an allowance"),
+    ];
+    let obstacles: Vec<_> = obstacles.into_iter().filter_map(|(holds, why)| holds.then_some(why)).collect();
+
+    let rows: Vec<_> = rows.into_iter().flatten().collect();
     if args.json {
-        let (id, quorum) = (network.id(), quorum.size());
-        println!(
-            "{}",
-            serde_json::json!({"network": id, "sealing": sealing, "quorum": quorum, "nodes": rows})
-        );
+        let status = json!({
+            "network": network.id(), "can_pay": obstacles.is_empty(), "obstacles": obstacles,
+            "sealing": sealing, "quorum": quorum, "nodes": rows,
+        });
+        println!("{status}");
     } else {
         print_table(&rows);
-        println!(
-            "\n{sealing} of {} validators are sealing; a payment needs {}.",
-            quorum.validators(),
-            quorum.size()
-        );
+        println!("\n{sealing} of {validators} validators are sealing; a payment needs {quorum}.");
+        if archives == 0 {
+            println!("No archive is ready, so tills hear of no payments, and banks credit none.");
+        }
+        if banks < listed_banks {
+            println!("The customers of a bank that is down can spend only the allowances that they hold.");
+        }
     }
-    ensure!(sealing >= quorum.size(), "payments cannot confirm until more validators return");
+    ensure!(obstacles.is_empty(), "wallets cannot pay: {}", obstacles.join(", and "));
     Ok(())
 }
 
+impl Row {
+    fn new(role: &'static str, index: usize, name: &str) -> Self {
+        Self { role, index, name: name.to_owned(), ..Self::default() }
+    }
+}
+
 async fn validator(network: &Network, probe: &Probe, index: ValidatorIndex, info: &ValidatorInfo) -> Row {
-    let mut row =
-        Row { role: "validator", index: index.as_usize(), name: info.name.clone(), ..Row::default() };
-    let asked = timeout(PATIENCE, next_seal(network, index, info)).await;
+    let mut row = Row::new("validator", index.as_usize(), &info.name);
+    let asked = timeout(PATIENCE, ask_validator(network, index, info, &mut row)).await;
     match asked.unwrap_or_else(|_| bail!("no new seal in {} s", PATIENCE.as_secs())) {
-        Ok((seal, round_trip)) => {
-            row.ready = true;
-            row.sequence = Some(seal.sequence);
-            row.lag_ms = SystemClock.now().0.checked_signed_diff(seal.timestamp.0).map(|lag| lag / 1000);
-            row.round_trip_ms = Some(round_trip.as_millis());
-        }
+        Ok(()) => row.ready = true,
         Err(error) => {
-            // A validator that publishes its readiness can say why, such as that it is waiting for its witness.
-            let own_word = match &info.http {
-                Some(http) => probe.ready(http).await.err(),
-                None => None,
-            };
-            row.reason = Some(own_word.unwrap_or_else(|| error.to_string()));
+            row.reason = Some(error.to_string());
+            // One that publishes its readiness can say more, even before it takes links.
+            if let Some(http) = &info.http
+                && let (version @ Some(_), Err(reason)) = probe.version_and_readiness(http).await
+            {
+                (row.version, row.reason) = (version, Some(reason));
+            }
         }
     }
     row
 }
 
 /// Waits for a seal made after we called, which shows that the validator, its disk and its witness all work.
-async fn next_seal(
+async fn ask_validator(
     network: &Network,
     index: ValidatorIndex,
     info: &ValidatorInfo,
-) -> Result<(SealHeader, Duration)> {
-    let link = tallyline_link::connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await?;
-    let (mut receiver, mut sender) = link.split();
-    let greeting = Greeting::to_read(network.id());
-    let greeted = Instant::now();
-    sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
+    row: &mut Row,
+) -> Result<()> {
+    let (mut receiver, mut sender) =
+        connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await?.split();
+    let asked = Instant::now();
+    sender.send(&ToValidator::Describe).await?;
+    let Description { version, ready, witness } = receiver.next().await?;
+    let connected = witness.is_some();
+    row.round_trip_ms = Some(asked.elapsed().as_millis());
+    (row.version, row.witness) = (Some(version), Some(Witness { connected, version: witness }));
+    ensure!(connected, "it is waiting for its witness");
+    // With a full disk it would still seal heartbeats.
+    ensure!(ready, "it is not ready, and its own /ready says why");
+
+    sender.send(&ToValidator::Greeting(Box::new(Greeting::to_read(network.id())))).await?;
     let FromValidator::Welcome { next, .. } = receiver.next().await? else { bail!("it sent no welcome") };
-    let round_trip = greeted.elapsed();
     sender.send(&ToValidator::Follow(Start::At(next))).await?;
     let FromValidator::Record(record) = receiver.next().await? else { bail!("it sent no record") };
+    let (header, now) = (record.seal.header, SystemClock.now());
+    ensure!(header.validator == index && record.seal.verify(network).is_ok(), "its seal does not hold");
+    row.sequence = Some(header.sequence);
+    row.lag_ms = now.0.checked_signed_diff(header.timestamp.0).map(|lag| lag / 1000);
     ensure!(
-        record.seal.header.validator == index && record.seal.verify(network).is_ok(),
-        "its seal does not hold"
+        now.since(header.timestamp) <= MAX_ISSUED_AHEAD,
+        "its clock is so far behind that it refuses payments"
     );
-    Ok((record.seal.header, round_trip))
+    Ok(())
 }
 
-async fn services(network: &Network, probe: &Probe) -> Vec<Row> {
-    let file = network.file();
-    let listed =
-        [("gateway", &file.gateways), ("archive", &file.archives)].into_iter().flat_map(|(role, all)| {
-            all.iter().enumerate().map(move |(index, service)| (role, index, &service.name, &service.http))
-        });
-    let banks = file.banks.iter().enumerate();
-    let banks = banks.filter_map(|(index, bank)| Some(("bank", index, &bank.name, bank.http.as_ref()?)));
-    let rows = listed.chain(banks).map(|(role, index, name, http)| async move {
-        let reason = probe.ready(http).await.err();
-        Row { role, index, name: name.clone(), ready: reason.is_none(), reason, ..Row::default() }
-    });
-    join_all(rows).await
+/// Some wallets use a gateway's links and others its HTTP, so both must answer. The same goes for an archive.
+async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceInfo) -> Row {
+    let link = async {
+        let link = timeout(PATIENCE, connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES));
+        anyhow::Ok(link.await.context("no answer")??)
+    };
+    let (mut row, link) = tokio::join!(own_word(probe, Row::new(role, index, &info.name), &info.http), link);
+    if let (true, Err(error)) = (row.ready, link) {
+        (row.ready, row.reason) = (false, Some(format!("no link to {}: {error}", info.address)));
+    }
+    row
+}
+
+async fn own_word(probe: &Probe, row: Row, http: &str) -> Row {
+    let (version, readiness) = probe.version_and_readiness(http).await;
+    Row { version, ready: readiness.is_ok(), reason: readiness.err(), ..row }
 }
 
 fn print_table(rows: &[Row]) {
-    let width = rows.iter().map(|row| row.name.chars().count()).max().unwrap_or_default().max("NAME".len());
-    let line = |[role, index, name, seal, lag, trip, state]: [&str; 7]| {
-        println!("{role:<9}  {index:>3}  {name:<width$}  {seal:>10}  {lag:>9}  {trip:>10}  {state}");
+    use Align::{Left, Right};
+    let columns = [
+        ("ROLE", Left),
+        ("#", Right),
+        ("NAME", Left),
+        ("VERSION", Left),
+        ("WITNESS", Left),
+        ("SEAL", Right),
+        ("LAG", Right),
+        ("ROUND TRIP", Right),
+        ("STATE", Left),
+    ];
+    let cells = |row: &Row| {
+        let witness = match &row.witness {
+            Some(witness) => witness.version.as_deref().unwrap_or("DOWN"),
+            None if row.role == "validator" => "?",
+            None => "",
+        };
+        [
+            row.role.to_owned(),
+            row.index.to_string(),
+            row.name.clone(),
+            row.version.clone().unwrap_or("?".to_owned()),
+            witness.to_owned(),
+            row.sequence.map(|sequence| sequence.to_string()).unwrap_or_default(),
+            row.lag_ms.map(|ms| format!("{ms} ms")).unwrap_or_default(),
+            row.round_trip_ms.map(|ms| format!("{ms} ms")).unwrap_or_default(),
+            row.reason.as_ref().map_or("ready".to_owned(), |why| format!("DOWN: {why}")),
+        ]
     };
-    line(["ROLE", "#", "NAME", "SEAL", "LAG", "ROUND TRIP", "STATE"]);
-    for row in rows {
-        let seal = row.sequence.map(|sequence| sequence.to_string()).unwrap_or_default();
-        let lag = row.lag_ms.map(|ms| format!("{ms} ms")).unwrap_or_default();
-        let trip = row.round_trip_ms.map(|ms| format!("{ms} ms")).unwrap_or_default();
-        // The reason may be a stranger's text, so it gets no say over the terminal.
-        let state = row
-            .reason
-            .as_ref()
-            .map_or("ready".to_owned(), |why| format!("DOWN: {}", why.replace(char::is_control, " ")));
-        line([row.role, &row.index.to_string(), &row.name, &seal, &lag, &trip, &state]);
-    }
+    println!("{}", table::lines(columns, rows.iter().map(cells)).join("\n"));
 }

@@ -134,7 +134,8 @@ fn damage_at_a_witness_is_mended_though_nobody_reads_it() {
 fn a_witness_that_names_the_wrong_validator_is_never_ready() {
     let mut rig = Rig::bare();
     let witness = Witness.node(0);
-    reconfigure(&mut rig, witness, |config| drop(config.insert("validator".into(), 1.into())));
+    let another = rig.devnet.network().file().validators[1].key.to_string();
+    reconfigure(&mut rig, witness, |config| drop(config.insert("validator".into(), another.into())));
     assert!(rig.last_words(witness).contains("the data folder belongs to validator-0"));
     rig.wipe(Witness, 0..1);
     rig.restart(Witness, 0..1);

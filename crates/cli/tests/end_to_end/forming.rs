@@ -1,109 +1,69 @@
-//! Separate banks form a network without sharing a secret, as docs/operations.md says, from the config files
-//! in deploy/config.
+//! Separate banks form a network without sharing a secret or editing a file, as docs/operations.md says.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tallyline_devnet::{Devnet, Plan, Role};
-use tallyline_service::write_private;
-use toml::{Table, Value};
 
 use crate::program::{Background, eventually, run};
 
 const MEMBERS: usize = 6;
-const TOKEN: &str = "the-token-of-this-test-s-bank-operator";
+const EVERY_ROLE: &str = "--validator v --witness w --gateway g --archive a --bank b";
 
-/// One bank's folder. A devnet that is never started lends it free ports.
-struct Member<'a> {
-    index: usize,
-    folder: std::path::PathBuf,
-    ports: &'a Devnet,
-}
-
-impl Member<'_> {
-    /// The first member runs every role, and the others a validator and its witness.
-    fn roles(&self) -> &'static [Role] {
-        if self.index == 0 { &Role::ALL } else { &[Role::Witness, Role::Validator] }
-    }
-
-    /// Makes keys and configs, and returns the public part.
-    fn prepare(&self) -> String {
-        fs::create_dir(&self.folder).unwrap();
-        write_private(self.folder.join("bank.token"), TOKEN).unwrap();
-        let (mut part, mut witness) = (String::new(), String::new());
-        for &role in self.roles() {
-            let (node, name) = (self.ports.node(role.node(self.index)).unwrap(), role.name());
-            let (named, address) = (format!("--name m{}", self.index), format!("--address {}", node.address));
-            let options = match role {
-                Role::Witness => address,
-                Role::Validator => format!("{named} {address}"),
-                Role::Gateway | Role::Archive => format!("{named} {address} --http {}", node.http),
-                Role::Bank => format!("{named} --http {}", node.http),
-            };
-            let printed =
-                run(&self.folder, &format!("keygen {name} --keys {name}.key {options}")).expect(0).stdout;
-            *(if role == Role::Witness { &mut witness } else { &mut part }) += &printed;
-            self.configure(role, if role == Role::Validator { &witness } else { "" });
-        }
-        part
-    }
-
-    fn configure(&self, role: Role, appended: &str) {
-        let (node, file) = (self.ports.node(role.node(self.index)).unwrap(), format!("{}.toml", role.name()));
-        let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/config").join(&file);
-        let mut config: Table = (fs::read_to_string(example).unwrap() + appended).parse().unwrap();
-        config["http"]["listen"] = node.http_listen.to_string().into();
-        let local = [
-            ("data", Value::from(role.name())),
-            ("mirror", "mirror".into()),
-            ("prune_after_archives", Value::Array(Vec::new())),
-            ("listen", node.listen.to_string().into()),
-            ("validator", (self.index as i64).into()),
-        ];
-        for (key, value) in local {
-            if let Some(example) = config.get_mut(key) {
-                *example = value;
-            }
-        }
-        fs::write(self.folder.join(file), config.to_string()).unwrap();
-    }
-
-    fn start(&self, role: Role) -> Background {
-        let (elsewhere, name) = (self.folder.parent().unwrap(), role.name());
-        let line = format!("{name} --config m{}/{name}.toml", self.index);
-        if matches!(role, Role::Witness | Role::Validator) {
-            run(elsewhere, &format!("{line} --create-log")).expect(0);
-            run(elsewhere, &format!("{line} --create-log")).expect(1);
-        }
-        Background::start(elsewhere, &line)
-    }
+/// The first member runs every role, and the others a validator and its witness.
+fn roles(member: usize) -> &'static [Role] {
+    if member == 0 { &Role::ALL } else { &[Role::Witness, Role::Validator] }
 }
 
 #[test]
 fn separate_banks_form_a_network_from_public_parts() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
+    // A devnet that is never started lends its free ports.
     let ports = &Devnet::create(dir.join("unused"), &Plan::default()).unwrap();
-    let members: Vec<_> =
-        (0..MEMBERS).map(|index| Member { index, folder: dir.join(format!("m{index}")), ports }).collect();
-    let mut parts: Vec<_> = (0..MEMBERS).map(|index| format!("m{index}.toml")).collect();
-    members
-        .iter()
-        .zip(&parts)
-        .for_each(|(member, part)| fs::write(dir.join(part), member.prepare()).unwrap());
+    // The names are not in the order of the members, so that no index can be guessed.
+    let mut parts = Vec::new();
+    for member in 0..MEMBERS {
+        let option = |role: &Role| {
+            let node = ports.node(role.node(member)).unwrap();
+            format!("--{} {} ", role.name(), if *role == Role::Bank { node.http_listen } else { node.listen })
+        };
+        let options: String = roles(member).iter().map(option).collect();
+        run(dir, &format!("member init --dir m{member} --name n{} --data data {options}", 9 - member))
+            .expect(0);
+        parts.push(format!("m{member}/public.toml"));
+    }
 
     let assemble = |parts: &[String], options: &str| {
         run(dir, &format!("network assemble --name test {options} {}", parts.join(" ")))
     };
-    for member in &members {
-        parts.rotate_left(1);
-        assemble(&parts, &format!("--out m{}/network.toml", member.index)).expect(0);
-    }
     assert!(assemble(&parts, "--out unsafe --byzantine 1 --omission 1").expect(1).stderr.contains("5β"));
-    assert!(assemble(&parts, "--out repeated m1.toml").expect(1).stderr.contains("more than once"));
+    assert!(assemble(&parts, "--out repeated m1/public.toml").expect(1).stderr.contains("more than once"));
 
-    let _nodes: Vec<_> =
-        members.iter().flat_map(|member| member.roles().iter().map(|role| member.start(*role))).collect();
+    let mut nodes = Vec::new();
+    for member in 0..MEMBERS {
+        let (main, other) = (format!("m{member}"), format!("w{member}"));
+        parts.rotate_left(1);
+        assemble(&parts, &format!("--out {main}/network.toml")).expect(0);
+        run(dir, &format!("member check --dir {main}")).expect(0);
+
+        fs::create_dir(dir.join(&other)).unwrap();
+        fs::copy(dir.join(&main).join("network.toml"), dir.join(&other).join("network.toml")).unwrap();
+        for file in ["witness.toml", "witness.key"] {
+            fs::rename(dir.join(&main).join(file), dir.join(&other).join(file)).unwrap();
+        }
+        for role in roles(member) {
+            let (machine, name) = (if *role == Role::Witness { &other } else { &main }, role.name());
+            run(dir, &format!("member check --dir {machine}")).expect(0);
+            let line = format!("{name} --config {machine}/{name}.toml");
+            if matches!(role, Role::Witness | Role::Validator) {
+                run(dir, &format!("{line} --create-log")).expect(0);
+                run(dir, &format!("{line} --create-log")).expect(1);
+            }
+            nodes.push(Background::start(dir, &line));
+        }
+    }
     eventually("every node is ready", || {
         let status = run(dir, "status --network m3/network.toml");
         (status.code == Some(0) && !status.stdout.contains("DOWN")).then_some(())
@@ -113,7 +73,8 @@ fn separate_banks_form_a_network_from_public_parts() {
         |name| run(dir, &format!("wallet create --network m1/network.toml --wallet {name} --bank 0 --json"));
     let [payer, payee] =
         ["payer", "payee"].map(|name| create(name).json()["account"].as_str().unwrap().to_owned());
-    fund(&ports.node(Role::Bank.node(0)).unwrap().http, &payer);
+    let token = fs::read_to_string(dir.join("m0/bank.token")).unwrap();
+    fund(&ports.node(Role::Bank.node(0)).unwrap().http, &token, &payer);
     run(
         dir,
         &format!("pay --network m1/network.toml --wallet payer --to {payee} --amount 5000 --receipt paid"),
@@ -124,10 +85,84 @@ fn separate_banks_form_a_network_from_public_parts() {
 
 /// Opens an account and makes a deposit, as the bank's operator.
 #[tokio::main(flavor = "current_thread")]
-async fn fund(bank: &str, account: &str) {
+async fn fund(bank: &str, token: &str, account: &str) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(TOKEN);
+    let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(token);
     for request in [put(""), put("/deposits/wire-17").json(&serde_json::json!({"amount": "5000"}))] {
         request.send().await.unwrap().error_for_status().unwrap();
     }
+}
+
+/// The member `north`, with every role, and the network that it forms with `south`.
+fn two_members(dir: &Path) {
+    for name in ["north", "south"] {
+        run(dir, &format!("member init --dir {name} --name {name} {EVERY_ROLE}")).expect(0);
+    }
+    run(dir, "network assemble --name test --out north/network.toml north/public.toml south/public.toml")
+        .expect(0);
+    run(dir, "member check --dir north").expect(0);
+}
+
+#[test]
+fn the_check_names_each_mistake() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    two_members(dir);
+    let read = |file: &str| fs::read_to_string(dir.join(file)).unwrap();
+    let assert_found = |words| {
+        let found = run(dir, "member check --dir north").expect(1).stdout;
+        assert!(found.lines().any(|line| line.contains("WRONG") && line.contains(words)), "{words}: {found}");
+    };
+    let unknown_archive = format!("prune_after_archives = [\"{}\"]\n", "11".repeat(32));
+    for (file, mistake, words) in [
+        ("validator.key", read("south/validator.key"), "witness.toml names another validator"),
+        ("validator.key", read("north/bank.key"), "no validator in the network file"),
+        ("witness.key", read("south/witness.key"), "`witness.link_key` is not"),
+        ("gateway.key", read("north/archive.key"), "no gateway in the network file"),
+        ("archive.key", read("north/gateway.key"), "no archive in the network file"),
+        ("bank.key", read("north/validator.key"), "no bank in the network file"),
+        ("bank.toml", read("north/bank.toml").replace("bank-mirror", "bank"), "`mirror` must be"),
+        ("gateway.toml", format!("colour = 1\n{}", read("north/gateway.toml")), "gateway.toml"),
+        ("validator.toml", unknown_archive + &read("north/validator.toml"), "would never be pruned"),
+        (
+            "network.toml",
+            read("north/network.toml").replace("http://b:", "http://thief:"),
+            "this member's bank",
+        ),
+    ] {
+        let (path, right) = (dir.join("north").join(file), read(&format!("north/{file}")));
+        fs::write(&path, mistake).unwrap();
+        assert_found(words);
+        fs::write(&path, right).unwrap();
+    }
+    fs::set_permissions(dir.join("north/bank.token"), fs::Permissions::from_mode(0o644)).unwrap();
+    assert_found("chmod 600");
+}
+
+#[test]
+fn a_validator_with_no_archive_to_wait_for_must_be_told_to_prune_anyway() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    run(dir, "member init --dir . --name north --validator v --witness w --bank b").expect(0);
+    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    assert!(run(dir, "member check --dir .").expect(1).stdout.contains("prune_after_archives = []"));
+}
+
+#[test]
+fn init_keeps_keys_and_edits_and_publishes_only_hosts_that_clients_can_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    two_members(dir);
+    let init = |options: &str| run(dir, &format!("member init --dir north --name north {options}"));
+    init(EVERY_ROLE).expect(0);
+    let moved = EVERY_ROLE.replace("--witness w", "--witness [2001:db8::1]:9000");
+    assert!(init(&moved).expect(2).stderr.contains("--overwrite"));
+    init(&format!("{moved} --overwrite")).expect(0);
+    assert!(fs::read_to_string(dir.join("north/witness.toml")).unwrap().contains("[::]:9001"));
+    run(dir, "member check --dir north").expect(0);
+
+    for host in ["http://host", "host:", "host:65535", ":1", "::1", "host/path"] {
+        assert!(init(&format!("--gateway {host}")).expect(2).stderr.contains("host:port"), "{host}");
+    }
+    init("--validator alone").expect(2);
 }

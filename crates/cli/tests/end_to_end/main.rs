@@ -30,4 +30,5 @@ mod rig;
 #[path = "../../../archive/tests/archive/scripted.rs"]
 mod scripted;
 mod settling;
+mod status;
 mod usage;

@@ -1,7 +1,8 @@
 //! The alert rules and the dashboard ask only for metrics that nodes really have.
 
-use tallyline_devnet::Probe;
+use tallyline_devnet::{Probe, Role};
 
+use crate::program::eventually;
 use crate::rig::Rig;
 
 const QUERIES: [&str; 2] = [
@@ -27,4 +28,17 @@ fn every_metric_that_is_queried_is_served() {
     let (served, queried) = (names(&samples.join("\n")), names(&QUERIES.concat()));
     let missing: Vec<_> = queried.iter().filter(|name| !served.contains(name)).collect();
     assert!(!queried.is_empty() && missing.is_empty(), "no node serves {missing:?}");
+}
+
+#[test]
+fn an_archive_shows_each_bank_s_net_position() {
+    let rig = Rig::whole();
+    rig.run("pay --dir . --from alice --to bob --amount 100").expect(0);
+    rig.run("pay --dir . --from bob --to alice --amount 30").expect(0);
+    let expected = [r#"archive_net_position{bank="0"} -70.0"#, r#"archive_net_position{bank="1"} 70.0"#];
+    eventually("the positions are there", || {
+        let served =
+            rig.runtime.block_on(Probe::new().metrics(&rig.node(Role::Archive.node(0)).http)).unwrap();
+        expected.iter().all(|line| served.contains(line)).then_some(())
+    });
 }

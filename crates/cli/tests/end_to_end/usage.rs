@@ -39,12 +39,3 @@ fn every_node_names_a_wrong_config_key_and_refuses_exposed_secrets() {
         assert!(start().expect(2).stderr.contains("colour"));
     }
 }
-
-#[test]
-fn keygen_publishes_only_addresses_that_clients_can_use() {
-    let folder = tempfile::tempdir().unwrap();
-    let keygen = |options| run(folder.path(), &format!("keygen archive --keys key --name north {options}"));
-    assert!(keygen("--address host --http http://host").expect(2).stderr.contains("host:port"));
-    assert!(keygen("--address host:1 --http host:2").expect(2).stderr.contains("https://"));
-    assert!(keygen("--address [::1]:1 --http https://host/").expect(0).stdout.contains("\"https://host\""));
-}

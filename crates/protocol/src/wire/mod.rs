@@ -12,8 +12,8 @@ use bytes::Bytes;
 pub use gateway::{Attempt, Failure, FromGateway, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway};
 use serde::{Deserialize, Serialize};
 pub use validator::{
-    Answer, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, Refusal, STRANGER_CREDIT, Start,
-    ToValidator,
+    Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, Refusal, STRANGER_CREDIT,
+    Start, ToValidator,
 };
 
 /// No frame on a public link is longer than this.

@@ -63,6 +63,19 @@ pub enum ToValidator {
     /// An archive's word that it durably holds every record below this, with bodies. It counts only from
     /// a link key that the validator is configured to wait for before pruning.
     Archived(Sequence),
+    /// Asks for a bare [`Description`]. It is allowed only once, before the greeting, and is answered at once.
+    Describe,
+}
+
+/// What a validator says of itself, for operators. Nothing in it is signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The version of its program.
+    pub version: String,
+    /// Whether it is stamping payments.
+    pub ready: bool,
+    /// The version of its witness's program, while the witness is connected.
+    pub witness: Option<String>,
 }
 
 /// From a validator, which may lie.

@@ -44,6 +44,7 @@ fn to_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         ToValidator::Follow(Start::Newest),
         ToValidator::GetBodies(vec![(Sequence(300), root)]),
         ToValidator::Archived(Sequence(300)),
+        ToValidator::Describe,
     ])
 }
 

@@ -142,7 +142,7 @@ impl Node for Liar {
             ToValidator::GetBodies(wanted) => {
                 wanted.into_iter().for_each(|(_, root)| self.send_body(context, link, root))
             }
-            ToValidator::Archived(_) => {}
+            ToValidator::Archived(_) | ToValidator::Describe => {}
         }
         Ok(())
     }

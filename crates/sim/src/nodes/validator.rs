@@ -254,6 +254,7 @@ impl Validator {
                 }
             }
             ToValidator::Archived(next) => self.archived = next,
+            ToValidator::Describe => {}
         }
         Ok(())
     }

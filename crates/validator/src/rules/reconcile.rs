@@ -93,7 +93,7 @@ impl Reconciler {
     /// Takes the reply to the last request.
     pub fn handle(&mut self, chain: &mut Chain, reply: FromWitness) -> Result<Step, ReconcileError> {
         match (reply, self.witness) {
-            (FromWitness::Holds { extent, hashes, status }, None) => {
+            (FromWitness::Holds { extent, hashes, status, .. }, None) => {
                 check_complete(chain.extent(), extent)?;
                 let differs_at = first_difference(chain, &hashes)?;
                 if let Some(discard) = discard(chain.extent(), extent, differs_at) {

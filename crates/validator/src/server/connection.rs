@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use super::Error;
 use super::credit::Credit;
 use super::feed::{Feed, Standing};
+use super::health::Health;
 use super::node::Event;
 use super::pruning::Pruning;
 use crate::rules::{Client, Sender, Submission};
@@ -40,6 +41,7 @@ pub(super) struct Shared {
     pub(super) feed: Arc<Feed>,
     pub(super) pruning: Arc<Pruning>,
     pub(super) events: mpsc::Sender<Event>,
+    pub(super) health: Health,
     pub(super) welcoming: watch::Receiver<bool>,
 }
 
@@ -118,8 +120,10 @@ impl Connection {
                         drop(ask.send(wanted).await)
                     }
                     ToValidator::Archived(next) => self.shared.pruning.handle_archived(self.peer, next),
-                    ToValidator::Greeting(_) | ToValidator::GetBodies(_) => {
-                        return Err(Hangup::malformed("it is a second greeting, or names too many bodies"));
+                    ToValidator::Greeting(_) | ToValidator::Describe | ToValidator::GetBodies(_) => {
+                        return Err(Hangup::malformed(
+                            "it belongs at the start of a link, or names too many bodies",
+                        ));
                     }
                 }
                 toll.pay(frame.len().max(LEAST_FRAME_BYTES)).await;
@@ -134,7 +138,16 @@ impl Connection {
     }
 
     async fn greet(&self, receiver: &mut Receiver) -> Result<Answered, Hangup> {
-        let first = tokio::time::timeout(GREETING_PATIENCE, receiver.next()).await;
+        let opening = async {
+            match receiver.next().await? {
+                ToValidator::Describe => {
+                    let _closed = self.outbox.try_push(wire::encode(&self.shared.health.describe()));
+                    receiver.next().await
+                }
+                first => Ok(first),
+            }
+        };
+        let first = tokio::time::timeout(GREETING_PATIENCE, opening).await;
         let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
             return Err(Hangup::malformed("a link must start with a greeting"));
         };

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use super::connection::{Shared, serve};
 use super::feed::Feed;
+use super::health::Health;
 use super::node::Event;
 use super::pruning::Pruning;
 use crate::rules::{Client, Sender};
@@ -40,6 +41,7 @@ impl Door {
         feed: Arc<Feed>,
         pruning: Arc<Pruning>,
         events: mpsc::Sender<Event>,
+        health: Health,
     ) -> std::io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_time().build()?;
         let strangers = runtime.handle().clone();
@@ -51,7 +53,7 @@ impl Door {
         accepting.spawn(accept(
             listener,
             strangers,
-            Shared { feed, pruning, events, welcoming: welcoming.subscribe() },
+            Shared { feed, pruning, events, health, welcoming: welcoming.subscribe() },
         ));
         Ok(Self { welcoming, _accepting: accepting, _strangers_stop: stop })
     }

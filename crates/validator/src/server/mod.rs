@@ -9,6 +9,7 @@ mod credit;
 mod disk;
 mod door;
 mod feed;
+mod health;
 mod mending;
 mod metrics;
 mod node;

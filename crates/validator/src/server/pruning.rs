@@ -35,6 +35,7 @@ pub(super) struct Pruned {
 impl Pruning {
     pub(super) fn new(
         config: &Config,
+        archives: &[PublicKey],
         history: History,
         scrubber: Arc<Scrubber>,
         pruner: Pruner,
@@ -47,7 +48,7 @@ impl Pruning {
             disk,
             retention: Duration::from_secs(config.retention_s),
             reserve_bytes: config.tuning.reserve_mib << 20,
-            archived: Mutex::new(config.prune_after_archives.iter().map(|&key| (key, Sequence(0))).collect()),
+            archived: Mutex::new(archives.iter().map(|&key| (key, Sequence(0))).collect()),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Network, SecretKey, ServiceInfo, Utterance};
+use tallyline_protocol::{Network, PublicKey, SecretKey, ServiceInfo, Utterance};
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use super::disk::Writer;
 use super::door::Door;
 use super::feed::{Feed, Standing};
+use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Event, Node, Parts};
 use super::pruning::Pruning;
@@ -77,20 +78,29 @@ struct Reconciled {
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
     let (identity, link_key) = identify(config)?;
-    warn_of_unknown_archives(config, &identity.network);
+    let archives = config.awaited_archives(&identity.network)?;
+    warn_of_unknown_archives(&archives, &identity.network);
+    let health = Health::new(monitor.clone());
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
     let Reconciled { history, pruner, scrubber, writer, dialer, mut witness } =
-        reconcile(config, &identity, &link_key, environment.disk.clone(), monitor).await?;
+        reconcile(config, &identity, &link_key, environment.disk.clone(), &health).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let (events, inbox) = mpsc::channel(Node::INBOX);
     let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
-    let pruning = Arc::new(Pruning::new(config, history.clone(), scrubber.clone(), pruner, environment.disk));
+    let pruning = Arc::new(Pruning::new(
+        config,
+        &archives,
+        history.clone(),
+        scrubber.clone(),
+        pruner,
+        environment.disk,
+    ));
     let guests = Door::guests(&identity.network);
     let listener = Listener::bind_for(guests, config.listen, &link_key, MAX_FRAME_BYTES).await?;
-    let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone())?;
+    let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone(), health)?;
     let pace = config.tuning.pace();
     let (memory, (), ()) = tokio::join!(
         mending::replay(&identity, pace, &history, &scrubber, &mut witness),
@@ -122,22 +132,22 @@ async fn reconcile(
     identity: &Identity,
     link_key: &SecretKey,
     disk: Arc<dyn Disk>,
-    monitor: &Monitor,
+    health: &Health,
 ) -> Result<Reconciled, Error> {
-    monitor.set_not_ready("opening the log");
+    health.monitor.set_not_ready("opening the log");
     let (opener, layout) = (identity.clone(), config.tuning.layout());
     let chain = blocking(move || open(disk, layout, &opener)).await?;
     let (history, pruner, scrubber) = (chain.history().clone(), chain.pruner(), chain.scrubber().clone());
     let writer = Writer::start(chain)?;
     let dialer =
-        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), monitor.clone());
+        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), health.clone());
     let witness = dialer.reconcile(Phase::Starting).await?;
     Ok(Reconciled { history, pruner, scrubber, writer, dialer, witness })
 }
 
 /// A mistyped key would hold up pruning until the disk was full.
-fn warn_of_unknown_archives(config: &Config, network: &Network) {
-    for key in &config.prune_after_archives {
+fn warn_of_unknown_archives(awaited: &[PublicKey], network: &Network) {
+    for key in awaited {
         if !network.file().archives.iter().any(|archive| archive.link_key == *key) {
             tracing::warn!(%key, "`prune_after_archives` waits for a link key that no listed archive has");
         }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, ToWitness, WitnessStatus};
 use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::{SecretKey, Sequence, wire};
-use tallyline_service::Monitor;
 use tokio::task::JoinSet;
 
 use super::disk::WriterHandle;
+use super::health::Health;
 use crate::config::WitnessAddress;
 use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
 
@@ -21,7 +21,7 @@ pub(super) struct WitnessDialer {
     witness: WitnessAddress,
     link_key: SecretKey,
     writer: WriterHandle,
-    monitor: Monitor,
+    health: Health,
 }
 
 /// A link on which the two logs were equal.
@@ -44,15 +44,16 @@ impl WitnessDialer {
         witness: WitnessAddress,
         link_key: SecretKey,
         writer: WriterHandle,
-        monitor: Monitor,
+        health: Health,
     ) -> Self {
-        Self { witness, link_key, writer, monitor }
+        Self { witness, link_key, writer, health }
     }
 
     /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
     pub(super) async fn reconcile(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
         let (mut backoff, mut reported) = (Backoff::new(), String::new());
         let mut rivals = RivalWatch::default();
+        self.health.set_witness(None);
         loop {
             match self.attempt(phase, &mut rivals).await {
                 Ok(link) => return Ok(link),
@@ -63,7 +64,9 @@ impl WitnessDialer {
                     reported = reason;
                 }
             }
-            self.monitor
+            self.health.set_witness(None);
+            self.health
+                .monitor
                 .set_not_ready(format!("waiting for the witness at {}: {reported}", self.witness.address));
             backoff.wait().await;
         }
@@ -73,7 +76,7 @@ impl WitnessDialer {
         let WitnessAddress { address, link_key } = &self.witness;
         let (mut receiver, mut sender) =
             connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
-        self.monitor.set_not_ready("comparing logs with the witness");
+        self.health.monitor.set_not_ready("comparing logs with the witness");
         let ((mut reconciler, mut request), local) =
             self.writer.borrow(move |chain| (Reconciler::start(phase, chain), chain.extent())).await;
         loop {
@@ -84,7 +87,8 @@ impl WitnessDialer {
             let reply = tokio::time::timeout(PATIENCE, exchange)
                 .await
                 .unwrap_or(Err(tallyline_link::Error::TimedOut))?;
-            if let FromWitness::Holds { extent, .. } = reply {
+            if let FromWitness::Holds { extent, ref version, .. } = reply {
+                self.health.set_witness(Some(version.clone()));
                 rivals.handle_extents(local, extent)?;
             }
             let step;

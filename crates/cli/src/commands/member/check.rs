@@ -1,0 +1,199 @@
+//! `tallyline member check`: finds, offline, what would stop a member's nodes from starting or from being let in.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tallyline_protocol::{Network, PublicKey, ServiceInfo};
+use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network, read_private};
+
+use super::PUBLIC_PART;
+use crate::commands::network::Part;
+use crate::exit::Usage;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline member check --dir /etc/tallyline
+  tallyline member check --dir /etc/tallyline --network proposed.toml
+
+It checks whichever roles have a config in the folder, so run it on each machine, as the user who runs the nodes.
+Exits with 1 if anything is wrong. A warning is about something that a proxy or a firewall may explain.")]
+pub struct Args {
+    /// The folder with the keys and configs
+    #[arg(long)]
+    dir: PathBuf,
+    /// Check against this network file, and not the one that is in the folder
+    #[arg(long)]
+    network: Option<PathBuf>,
+    /// Print it as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    file: &'static str,
+    ok: bool,
+    detail: String,
+    warnings: Vec<String>,
+}
+
+/// The check of one file. Each method says who the file makes this member in the network, or what is wrong.
+struct Check<'a> {
+    args: &'a Args,
+    network: &'a Network,
+    path: PathBuf,
+    warnings: Vec<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let network = load_network(args.network.clone().unwrap_or(args.dir.join("network.toml")))?;
+    let check = |file, method: fn(&mut Check) -> Result<String>| {
+        let mut check =
+            Check { args: &args, network: &network, path: args.dir.join(file), warnings: Vec::new() };
+        let outcome = check.path.exists().then(|| method(&mut check))?;
+        let (ok, detail) = (outcome.is_ok(), outcome.unwrap_or_else(|error| error.to_string()));
+        Some(Verdict { file, ok, detail, warnings: check.warnings })
+    };
+    let verdicts = [
+        check("validator.toml", |check| check.validator()),
+        check("witness.toml", |check| check.witness()),
+        check("gateway.toml", |check| check.gateway()),
+        check("archive.toml", |check| check.archive()),
+        check("bank.toml", |check| check.bank()),
+        check(PUBLIC_PART, |check| check.public_part()),
+    ];
+    let verdicts: Vec<_> = verdicts.into_iter().flatten().collect();
+    if verdicts.is_empty() {
+        bail!(Usage(format!("{} has no configs; `tallyline member init` makes them", args.dir.display())));
+    }
+
+    let ok = verdicts.iter().all(|verdict| verdict.ok);
+    if args.json {
+        println!("{}", json!({"ok": ok, "network": network.id(), "files": verdicts}));
+    } else {
+        println!("Network {:?}, id {}", network.file().name, network.id());
+        for Verdict { file, ok, detail, warnings } in &verdicts {
+            println!("  {file:<14}  {:<7}  {detail}", if *ok { "ok" } else { "WRONG" });
+            warnings.iter().for_each(|warning| println!("  {:<14}  warning  {warning}", ""));
+        }
+    }
+    ensure!(ok, "these files do not fit this network");
+    Ok(())
+}
+
+impl Check<'_> {
+    fn validator(&mut self) -> Result<String> {
+        let config = tallyline_validator::Config::load(&self.path)?;
+        let keys = self.keys(&config.network, &config.keys, &config.http)?;
+        let (index, listed) = (self.network.validators().find(|(_, info)| info.key == keys.signing.public()))
+            .context("no validator in the network file has its signing key")?;
+        ensure!(listed.link_key == keys.link.public(), "the network file gives it another link key");
+        let archives = &self.network.file().archives;
+        let awaited = config.awaited_archives(self.network)?;
+        if let Some(key) = awaited.iter().find(|&&key| archives.iter().all(|archive| archive.link_key != key))
+        {
+            bail!(
+                "`prune_after_archives` has {key}, which is no archive's, so the log would never be pruned"
+            );
+        }
+        if awaited.is_empty() {
+            self.warnings.push("it waits for no archive before pruning, so history may be lost".into());
+        }
+        self.compare_ports(config.listen, &listed.address);
+
+        if let Ok(witness) = tallyline_witness::Config::load(&self.args.dir.join("witness.toml")) {
+            ensure!(witness.validator == listed.key, "witness.toml names another validator");
+            if let Ok(witness_keys) = NodeKeys::load(&witness.keys) {
+                let expected = config.witness.link_key == witness_keys.link.public();
+                ensure!(expected, "`witness.link_key` is not the link key in {}", witness.keys.display());
+            }
+            self.compare_ports(witness.listen, &config.witness.address);
+        }
+        Ok(format!("validator {index}, at {}", listed.address))
+    }
+
+    fn witness(&mut self) -> Result<String> {
+        let config = tallyline_witness::Config::load(&self.path)?;
+        self.keys(&config.network, &config.keys, &config.http)?;
+        Ok(format!("the witness of validator {}", config.validator_in(self.network)?.0))
+    }
+
+    fn gateway(&mut self) -> Result<String> {
+        let config = tallyline_gateway::Config::load(&self.path)?;
+        let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
+        self.service("gateway", &self.network.file().gateways, key, config.listen, &config.http)
+    }
+
+    fn archive(&mut self) -> Result<String> {
+        let config = tallyline_archive::Config::load(&self.path)?;
+        let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
+        self.service("archive", &self.network.file().archives, key, config.listen, &config.http)
+    }
+
+    fn bank(&mut self) -> Result<String> {
+        let config = tallyline_bank::Config::load(&self.path)?;
+        let key = self.keys(&config.network, &config.keys, &config.http)?.signing.public();
+        let (index, listed) = (self.network.banks().find(|(_, info)| info.key == key))
+            .context("no bank in the network file has its signing key")?;
+        read_private(&config.operator_token)?;
+        ensure!(config.mirror != config.data, "`mirror` must be another folder than `data`");
+        let url =
+            listed.http.as_ref().context("the network file gives it no `http`, so no wallet can reach it")?;
+        self.compare_ports(config.http.listen, url);
+        if url.starts_with("http://") {
+            self.warnings.push("its API has no TLS, and the operator's token travels in a header".into());
+        }
+        Ok(format!("bank {index}, at {url}"))
+    }
+
+    /// Addresses and link keys are outside the network id, so comparing ids would not show that one was changed.
+    fn public_part(&mut self) -> Result<String> {
+        let (part, file): (Part, _) = (config::load(&self.path)?, self.network.file());
+        for (role, unchanged) in [
+            ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
+            ("bank", part.banks.iter().all(|entry| file.banks.contains(entry))),
+            ("gateway", part.gateways.iter().all(|entry| file.gateways.contains(entry))),
+            ("archive", part.archives.iter().all(|entry| file.archives.contains(entry))),
+        ] {
+            ensure!(unchanged, "the network file lacks or has changed the entry of this member's {role}");
+        }
+        Ok("every entry is in the network file, unchanged".into())
+    }
+
+    fn service(
+        &mut self,
+        role: &str,
+        listed: &[ServiceInfo],
+        key: PublicKey,
+        listen: SocketAddr,
+        http: &HttpConfig,
+    ) -> Result<String> {
+        let index = (listed.iter().position(|service| service.link_key == key))
+            .with_context(|| format!("no {role} in the network file has its link key"))?;
+        self.compare_ports(listen, &listed[index].address);
+        self.compare_ports(http.listen, &listed[index].http);
+        Ok(format!("{role} {index}, at {} and {}", listed[index].address, listed[index].http))
+    }
+
+    /// Reads the files that every config names, and returns the node's keys.
+    fn keys(&self, network: &Path, keys: &Path, http: &HttpConfig) -> Result<NodeKeys> {
+        if self.args.network.is_none() {
+            let same = load_network(network)?.file() == self.network.file();
+            ensure!(same, "it reads {}, which is another network file", network.display());
+        }
+        if let Some(tls) = &http.tls {
+            ensure!(tls.certificate.exists(), "there is no {}", tls.certificate.display());
+            read_private(&tls.key)?;
+        }
+        Ok(NodeKeys::load(keys)?)
+    }
+
+    fn compare_ports(&mut self, listen: SocketAddr, published: &str) {
+        if !published.ends_with(&format!(":{}", listen.port())) {
+            self.warnings.push(format!("{published} must lead to {listen}, which is another port"));
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! `tallyline member init`: writes a member's folder. It never replaces a secret, so it is safe to run again.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use tallyline_protocol::{BankInfo, SecretKey, ServiceInfo, ValidatorInfo};
+use tallyline_service::{NodeKeys, create_private, write_atomic};
+use toml::{Table, toml};
+
+use super::PUBLIC_PART;
+use crate::commands::network::Part;
+use crate::exit::Usage;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("roles").required(true).multiple(true)))]
+#[command(after_help = "Example:
+  tallyline member init --dir /etc/tallyline --name north \\
+      --validator validator.north.example --witness witness.internal --bank bank.north.example \\
+      --gateway gateway.north.example --archive archive.north.example --tls-certificate chain.pem --tls-key tls.key
+
+Each HOST is where others reach that node, and may end in :PORT. A node serves HTTP on the port after that one, except
+for a bank, which has nothing else. Run it again, with --overwrite, to add a role or to move a node. Keys are always kept.")]
+pub struct Args {
+    /// The folder for the keys and configs
+    #[arg(long)]
+    dir: PathBuf,
+    /// The member's name, as others see it
+    #[arg(long)]
+    name: String,
+    /// Run a validator here [port: 7100]
+    #[arg(long, value_name = "HOST", group = "roles", requires = "witness")]
+    validator: Option<Host>,
+    /// Run its witness here, on another machine, which only the validator needs to reach [port: 7200]
+    #[arg(long, value_name = "HOST", requires = "validator")]
+    witness: Option<Host>,
+    /// Run a gateway here [port: 7300]
+    #[arg(long, value_name = "HOST", group = "roles")]
+    gateway: Option<Host>,
+    /// Run an archive here [port: 7400]
+    #[arg(long, value_name = "HOST", group = "roles")]
+    archive: Option<Host>,
+    /// Run a bank's service here [port: 7501]
+    #[arg(long, value_name = "HOST", group = "roles")]
+    bank: Option<Host>,
+    /// The folder in which each node keeps its data. This and the next two start from --dir if they are relative
+    #[arg(long, default_value = "/var/lib/tallyline")]
+    data: String,
+    /// Serve the public APIs over HTTPS, with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<String>,
+    /// The certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<String>,
+    /// Replace configs that differ from what the options say, edits included
+    #[arg(long)]
+    overwrite: bool,
+    /// Print the files' names as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Where others reach a node.
+#[derive(Clone)]
+struct Host {
+    name: String,
+    port: Option<u16>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    fs::create_dir_all(&args.dir).map_err(|error| Usage(format!("{}: {error}", args.dir.display())))?;
+    let mut member = Member { args: &args, part: Part::default(), files: Vec::new(), secrets: Vec::new() };
+    if let Some((validator, witness)) = args.validator.as_ref().zip(args.witness.as_ref()) {
+        member.add_validator(validator, witness)?;
+    }
+    if let Some(host) = &args.gateway {
+        member.part.gateways = vec![member.add_service("gateway", host, 7300)?];
+    }
+    if let Some(host) = &args.archive {
+        member.part.archives = vec![member.add_service("archive", host, 7400)?];
+    }
+    if let Some(host) = &args.bank {
+        member.add_bank(host)?;
+    }
+    let Member { part, mut files, secrets, .. } = member;
+    files.push((PUBLIC_PART.to_owned(), toml::to_string(&part)?));
+
+    for (name, text) in &files {
+        let path = args.dir.join(name);
+        if !args.overwrite && fs::read_to_string(&path).is_ok_and(|old| old != *text) {
+            bail!(Usage(format!(
+                "{} is there already, and differs; --overwrite replaces it",
+                path.display()
+            )));
+        }
+    }
+    for (name, text) in &files {
+        write_atomic(args.dir.join(name), text).context(name.clone())?;
+    }
+    report(&args, &files.into_iter().map(|(name, _)| name).collect::<Vec<_>>(), &secrets);
+    Ok(())
+}
+
+fn report(args: &Args, files: &[String], secrets: &[String]) {
+    let (dir, public) = (args.dir.display(), args.dir.join(PUBLIC_PART));
+    if args.json {
+        return println!("{}", json!({"public": public, "files": files, "secrets": secrets}));
+    }
+    println!("{dir} has {}.", files.join(", "));
+    println!("It also has the secrets {}. Back them up, and never share them.\n", secrets.join(", "));
+    println!("Next:\n  1. Send {} to the other members, and collect theirs.", public.display());
+    println!("  2. tallyline network assemble --name NAME --out {dir}/network.toml PARTS...");
+    println!("  3. tallyline member check --dir {dir}");
+}
+
+/// What has been made so far. Secrets are on disk at once, and the other files only when all are known.
+struct Member<'a> {
+    args: &'a Args,
+    part: Part,
+    files: Vec<(String, String)>,
+    secrets: Vec<String>,
+}
+
+impl Member<'_> {
+    fn add_validator(&mut self, host: &Host, witness: &Host) -> Result<()> {
+        let (keys, witness_keys) = (self.keys("validator")?, self.keys("witness")?);
+        let (port, witness_port) = (host.port.unwrap_or(7100), witness.port.unwrap_or(7200));
+        // A validator's HTTP is for its operator alone, who opens it further if its monitoring is elsewhere.
+        let local = SocketAddr::from((Ipv4Addr::LOCALHOST, port + 1));
+        self.configure(
+            "validator",
+            toml! {
+                listen = (host.listen(port))
+                [http]
+                listen = (local.to_string())
+                [witness]
+                address = (witness.address(witness_port))
+                link_key = (witness_keys.link.public().to_string())
+            },
+        );
+        self.configure(
+            "witness",
+            toml! {
+                listen = (witness.listen(witness_port))
+                validator = (keys.signing.public().to_string())
+                [http]
+                listen = (witness.listen(witness_port + 1))
+            },
+        );
+        let (name, key, link_key) = (self.args.name.clone(), keys.signing.public(), keys.link.public());
+        self.part.validators.push(ValidatorInfo {
+            name,
+            key,
+            link_key,
+            address: host.address(port),
+            http: None,
+        });
+        Ok(())
+    }
+
+    fn add_service(&mut self, role: &str, host: &Host, usual_port: u16) -> Result<ServiceInfo> {
+        let (link_key, port) = (self.keys(role)?.link.public(), host.port.unwrap_or(usual_port));
+        let (table, http) = self.public_http(host, port + 1);
+        self.configure(
+            role,
+            toml! {
+                listen = (host.listen(port))
+                http = table
+            },
+        );
+        Ok(ServiceInfo { name: self.args.name.clone(), link_key, address: host.address(port), http })
+    }
+
+    fn add_bank(&mut self, host: &Host) -> Result<()> {
+        let key = self.keys("bank")?.signing.public();
+        self.secret("bank.token".into(), |path| {
+            Ok(create_private(path, hex::encode(SecretKey::generate().seed()))?)
+        })?;
+        let (table, http) = self.public_http(host, host.port.unwrap_or(7501));
+        self.configure(
+            "bank",
+            toml! {
+                mirror = (format!("{}/bank-mirror", self.args.data))
+                operator_token = "bank.token"
+                http = table
+            },
+        );
+        self.part.banks.push(BankInfo { name: self.args.name.clone(), key, http: Some(http) });
+        Ok(())
+    }
+
+    /// The `[http]` table of a public API, and the API's URL.
+    fn public_http(&self, host: &Host, port: u16) -> (Table, String) {
+        let mut table = toml! { listen = (host.listen(port)) };
+        let Some((certificate, key)) = self.args.tls_certificate.clone().zip(self.args.tls_key.clone())
+        else {
+            return (table, format!("http://{}", host.address(port)));
+        };
+        table.extend(toml! { tls = { certificate = certificate, key = key } });
+        (table, format!("https://{}", host.address(port)))
+    }
+
+    fn configure(&mut self, role: &str, mut config: Table) {
+        config.extend(toml! {
+            network = "network.toml"
+            keys = (format!("{role}.key"))
+            data = (format!("{}/{role}", self.args.data))
+        });
+        let text = format!(
+            "# Relative paths start from this folder. docs/configuration.md has every key.\n{config}"
+        );
+        self.files.push((format!("{role}.toml"), text));
+    }
+
+    fn keys(&mut self, role: &str) -> Result<NodeKeys> {
+        let path = self.secret(format!("{role}.key"), |path| Ok(NodeKeys::generate().save(path)?))?;
+        Ok(NodeKeys::load(path)?)
+    }
+
+    fn secret(&mut self, name: String, create: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
+        let path = self.args.dir.join(&name);
+        if !path.exists() {
+            create(&path).with_context(|| path.display().to_string())?;
+        }
+        self.secrets.push(name);
+        Ok(path)
+    }
+}
+
+impl Host {
+    fn address(&self, port: u16) -> String {
+        format!("{}:{port}", self.name)
+    }
+
+    /// Every interface, since a public address is often not the machine's own, unless the node is a local one.
+    fn listen(&self, port: u16) -> String {
+        let ip = match self.name.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.name == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, port).to_string()
+    }
+}
+
+/// A mistake here would otherwise show only once every member had the network file.
+impl FromStr for Host {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const EXPECTED: &str =
+            "expected a host or host:port, with no http://, and an IPv6 address in brackets";
+        let (name, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+            Some((name, port)) => {
+                (name, Some(port.parse().ok().filter(|port| (1..u16::MAX).contains(port)).ok_or(EXPECTED)?))
+            }
+            None => (text, None),
+        };
+        let sound = match name.strip_prefix('[').and_then(|name| name.strip_suffix(']')) {
+            Some(ip) => ip.parse::<Ipv6Addr>().is_ok(),
+            None => {
+                !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+            }
+        };
+        sound.then(|| Self { name: name.to_owned(), port }).ok_or(EXPECTED)
+    }
+}

@@ -1,0 +1,60 @@
+//! `status` fails just when wallets cannot pay, and says what each node runs.
+
+use serde_json::{Value, json};
+use tallyline_devnet::Role::{Archive, Bank, Gateway, Witness};
+
+use crate::program::eventually;
+use crate::rig::Rig;
+
+const STATUS: &str = "status --network network.toml";
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[test]
+fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
+    let mut rig = Rig::whole();
+    for (role, obstacle) in [(Gateway, "no gateway is ready"), (Bank, "no bank is ready")] {
+        rig.kill(role, 0..1);
+        eventually("one of two is enough", || (rig.run(STATUS).code == Some(0)).then_some(()));
+        rig.kill(role, 1..2);
+        assert!(rig.run(STATUS).expect(1).stderr.contains(obstacle));
+        rig.restart(role, 0..2);
+        rig.wait_ready();
+    }
+    rig.kill(Archive, 0..2);
+    assert!(rig.run(STATUS).stdout.contains("No archive is ready"));
+}
+
+#[test]
+fn status_shows_versions_and_witnesses_of_validators_that_publish_no_http() {
+    let mut rig = Rig::whole();
+    let mut file = rig.devnet.network().file().clone();
+    file.validators.iter_mut().for_each(|validator| validator.http = None);
+    std::fs::write(rig.devnet.dir().join("private.toml"), toml::to_string(&file).unwrap()).unwrap();
+    let nodes = |rig: &Rig| {
+        let status = rig.run("status --network private.toml --json").stdout;
+        serde_json::from_str::<Value>(&status).unwrap()["nodes"].as_array().unwrap().clone()
+    };
+    let up = json!({"connected": true, "version": VERSION});
+    for node in nodes(&rig) {
+        assert_eq!(node["version"], VERSION, "{node}");
+        assert_eq!(node["witness"] == up, node["role"] == "validator", "{node}");
+    }
+
+    rig.kill(Witness, 2..3);
+    let node = eventually("the witness is missed", || {
+        Some(nodes(&rig).remove(2)).filter(|node| node["witness"]["connected"] == false)
+    });
+    assert_eq!((&node["ready"], &node["reason"]), (&json!(false), &json!("it is waiting for its witness")));
+    rig.restart(Witness, 2..3);
+    eventually("the witness is back", || (nodes(&rig)[2]["witness"] == up).then_some(()));
+}
+
+#[test]
+fn a_gateway_whose_links_cannot_be_reached_is_not_ready() {
+    let rig = Rig::bare();
+    let mut file = rig.devnet.network().file().clone();
+    let elsewhere = file.validators[0].address.clone();
+    file.gateways.iter_mut().for_each(|gateway| gateway.address = elsewhere.clone());
+    std::fs::write(rig.devnet.dir().join("astray.toml"), toml::to_string(&file).unwrap()).unwrap();
+    assert!(rig.run("status --network astray.toml").expect(1).stdout.contains("no link to"));
+}

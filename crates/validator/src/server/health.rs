@@ -1,0 +1,30 @@
+//! What a validator tells anyone who asks how it is.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyline_protocol::wire::Description;
+use tallyline_service::{Monitor, VERSION};
+
+#[derive(Clone)]
+pub(super) struct Health {
+    pub(super) monitor: Monitor,
+    /// The witness's version, while it is connected.
+    witness: Arc<Mutex<Option<String>>>,
+}
+
+impl Health {
+    pub(super) fn new(monitor: Monitor) -> Self {
+        Self { monitor, witness: Arc::default() }
+    }
+
+    pub(super) fn set_witness(&self, version: Option<String>) {
+        *self.witness.lock() = version;
+    }
+
+    /// It leaves out why the validator is not ready, since the reason may name the member's own machines.
+    pub(super) fn describe(&self) -> Description {
+        let (ready, witness) = (self.monitor.readiness().is_ok(), self.witness.lock().clone());
+        Description { version: VERSION.to_owned(), ready, witness }
+    }
+}
