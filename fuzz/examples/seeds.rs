@@ -85,14 +85,6 @@ fn entries() -> Vec<Entry> {
     (0..2).map(|second| stamper.poll_entry(moment(second)).unwrap()).collect()
 }
 
-/// A heartbeat with one slice in its unpacked form: an account of each kind.
-fn entries_of_an_earlier_version() -> Vec<Entry> {
-    let mut entries = entries();
-    entries[1].payload =
-        [&[1, 0, 1][..], &[1; 16], &[5, 7, 9, 1], &[2; 16], &[2, 1, 2, 3, 4]].concat().into();
-    entries
-}
-
 fn write_witness_link() {
     let extent = Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
@@ -194,7 +186,7 @@ fn main() {
     write("extract", (0..4).map(|index| encode(&extract(index))));
     write("refund", (0..4).map(|index| encode(&RefundProof { payments: vec![endorsement(index)] })));
     write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
-    write("replay", [encode(&entries()), encode(&entries_of_an_earlier_version())]);
+    write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);
     write("export", tallyline_fuzz::export::seeds());
     write_witness_link();

@@ -101,7 +101,7 @@ impl Chain {
     /// Adds the next entry, which is not durable before [`Self::sync`]. A refused entry leaves the log as it was.
     pub fn append(&mut self, entry: &Entry) -> Result<(), Error> {
         let header = &entry.head.header;
-        if header.validator != self.history.validator || !entry.is_well_formed() {
+        if header.validator != self.history.validator {
             return Err(Error::Foreign(header.sequence));
         }
         let follows = |tip: Tip| header.previous == tip.hash && header.timestamp >= tip.timestamp;

@@ -1,4 +1,4 @@
-//! One group commit: a seal's header, its stamps, their bundles, and a slice of the range checkpoint.
+//! One group commit: a seal's header, its stamps, the ranges that they take, and a slice of the range checkpoint.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -7,15 +7,6 @@ use tallyline_protocol::{
 };
 use tallyline_store::Log;
 
-/// How much of an entry's payload one bundle takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
-    /// The length of its body.
-    pub bytes: u32,
-    /// The number of its payments.
-    pub payments: u16,
-}
-
 /// The small part of an entry: all that a reader's stream needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -23,8 +14,8 @@ pub struct Head {
     pub header: SealHeader,
     /// The stamps.
     pub stamps: Vec<Stamp>,
-    /// One for each stamp.
-    pub spans: Vec<Span>,
+    /// How many payments they vote for.
+    pub payments: u32,
     /// Replaying from this entry up to the present one rebuilds every range. It never goes down.
     pub replay_from: Sequence,
 }
@@ -34,23 +25,17 @@ pub struct Head {
 pub struct Entry {
     /// The seal and stamps.
     pub head: Head,
-    /// The stamps' bodies, end to end, then the checkpoint's slices.
+    /// What rebuilds the validator's ranges. Only the validator can read it.
     pub payload: Bytes,
+    /// Each stamp's body, in a new entry, and otherwise none. They go to the validator's own disk and no further.
+    #[serde(skip)]
+    pub bodies: Vec<Body>,
 }
 
 impl Head {
     /// Signs the seal. The caller answers for both copies holding it.
     pub fn sign(&self, network: &Network, key: &SecretKey) -> Record {
         Record { seal: self.header.sign(network, key), stamps: self.stamps.clone() }
-    }
-
-    /// The number of payments in the stamped bundles, those left out included.
-    pub fn payments(&self) -> usize {
-        self.spans.iter().map(|span| usize::from(span.payments)).sum()
-    }
-
-    fn body_bytes(&self) -> usize {
-        self.spans.iter().map(|span| span.bytes as usize).sum()
     }
 }
 
@@ -66,8 +51,8 @@ impl Entry {
             stamps: SealHeader::stamps_root(&[]),
             gap: None,
         };
-        let head = Head { header, stamps: Vec::new(), spans: Vec::new(), replay_from: Sequence(0) };
-        Self { head, payload: Bytes::new() }
+        let head = Head { header, stamps: Vec::new(), payments: 0, replay_from: Sequence(0) };
+        Self { head, payload: Bytes::new(), bodies: Vec::new() }
     }
 
     /// The entry's place in the log.
@@ -76,23 +61,16 @@ impl Entry {
     }
 
     pub(crate) fn append_to(&self, log: &mut Log) -> tallyline_store::Result<u64> {
-        log.append(&wire::encode(&self.head), &[&self.payload])
+        let lengths = wire::encode(&self.bodies.iter().map(|body| body.0.len()).collect::<Vec<_>>());
+        let bodies = self.bodies.iter().map(|body| &body.0[..]);
+        let attachment: Vec<_> = [&lengths[..]].into_iter().chain(bodies).collect();
+        log.append_with_attachment(&wire::encode(&self.head), &[&self.payload], &attachment)
     }
+}
 
-    /// Whether the spans fit the stamps and the payload, which the methods below rely on.
-    pub fn is_well_formed(&self) -> bool {
-        self.head.spans.len() == self.head.stamps.len() && self.head.body_bytes() <= self.payload.len()
-    }
-
-    /// Each stamp with its bundle's body.
-    pub fn bodies(&self) -> impl Iterator<Item = (&Stamp, Body)> {
-        let mut rest = self.payload.clone();
-        let bodies = self.head.spans.iter().map(move |span| Body(rest.split_to(span.bytes as usize)));
-        self.head.stamps.iter().zip(bodies)
-    }
-
-    /// The checkpoint's slices, which only the validator can read.
-    pub fn slices(&self) -> &[u8] {
-        &self.payload[self.head.body_bytes()..]
-    }
+/// The bodies that [`Entry::append_to`] attached.
+pub(crate) fn split_bodies(attachment: &Bytes) -> Option<Vec<Body>> {
+    let (lengths, rest): (Vec<usize>, _) = postcard::take_from_bytes(attachment).ok()?;
+    let mut rest = attachment.slice_ref(rest);
+    lengths.into_iter().map(|length| (length <= rest.len()).then(|| Body(rest.split_to(length)))).collect()
 }

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tallyline_protocol::{Network, SealHash, Sequence, Timestamp, ValidatorIndex, wire};
+use tallyline_protocol::{Body, Network, SealHash, Sequence, Timestamp, ValidatorIndex, wire};
 use tallyline_store::{self as store, LogReader};
 
+use crate::entry::split_bodies;
 use crate::patches::Patches;
 use crate::{Entry, Error, Head};
 
@@ -78,11 +79,18 @@ impl History {
         Ok(self.head(sequence)?.header.hash(&self.network))
     }
 
-    /// One entry.
+    /// One entry, without its bodies.
     pub fn entry(&self, sequence: Sequence) -> Result<Entry, Error> {
         let record = self.read(sequence, LogReader::read)?;
-        let entry = Entry { head: self.decode(sequence, &record.head)?, payload: record.payload };
-        if entry.is_well_formed() { Ok(entry) } else { Err(Error::Foreign(sequence)) }
+        Ok(Entry { head: self.decode(sequence, &record.head)?, payload: record.payload, bodies: Vec::new() })
+    }
+
+    /// The bodies of an entry's stamps, in order. There are none if they are damaged, or if it came from the other copy.
+    pub fn bodies(&self, sequence: Sequence) -> Result<Vec<Body>, Error> {
+        match self.reader.attachment(sequence.0) {
+            Err(store::Error::Corrupt { .. }) => Ok(Vec::new()),
+            attachment => split_bodies(&attachment?).ok_or(Error::Foreign(sequence)),
+        }
     }
 
     /// A few megabytes of consecutive entries from the start of `wanted`. It fails only if the first is damaged.
@@ -145,7 +153,6 @@ impl History {
             None => Ok(None),
         };
         let fits = header.validator == self.validator
-            && entry.is_well_formed()
             && whole(header.sequence.0.checked_sub(1))?.is_none_or(|before| hash(&before) == header.previous)
             && whole(header.sequence.0.checked_add(1))?
                 .is_none_or(|after| after.header.previous == hash(&entry.head));

@@ -3,6 +3,9 @@
 //! The log is *unsigned*. A seal may be signed only once both copies hold it, so its signature cannot be
 //! among the bytes that they write. Ed25519 is deterministic, so the validator signs again whenever it
 //! serves an old seal, and a stolen or stale copy of the log can convict nobody.
+//!
+//! The two copies are the same but for the bodies of bundles, which only the validator keeps. Safety needs only each
+//! payment's id and range, and many others hold the payments.
 
 mod chain;
 mod entry;
@@ -15,7 +18,7 @@ mod patches;
 mod scrubber;
 
 pub use chain::Chain;
-pub use entry::{Entry, Head, Span};
+pub use entry::{Entry, Head};
 pub use error::Error;
 pub use extent::Extent;
 pub use history::{History, Pruner};

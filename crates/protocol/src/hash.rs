@@ -48,6 +48,7 @@ pub enum Domain {
     Vote,
     Audit,
     Statement,
+    Loss,
 }
 
 impl Domain {
@@ -66,6 +67,7 @@ impl Domain {
             Self::Vote => b"tl/vote",
             Self::Audit => b"tl/audit",
             Self::Statement => b"tl/statement",
+            Self::Loss => b"tl/loss",
         }
     }
 

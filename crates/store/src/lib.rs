@@ -1,8 +1,8 @@
 //! The append-only log that validators, witnesses, banks and wallets keep.
 //!
 //! A [`Log`] is a run of consecutively numbered records. Each has a small head and a large payload,
-//! checksummed apart so that heads can be read without their payloads. The store knows nothing of
-//! what is in them.
+//! checksummed apart so that heads can be read without their payloads. It may also have an
+//! attachment, which is read apart from both. The store knows nothing of what is in them.
 //!
 //! The promise: once [`Log::sync`] returns, every record appended before it survives any crash, and
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the

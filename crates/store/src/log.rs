@@ -113,7 +113,12 @@ impl Log {
 
     /// Adds a record and returns its number. It is neither durable nor readable until the next sync.
     pub fn append(&mut self, head: &[u8], payload: &[&[u8]]) -> Result<u64> {
-        let mut header = Header::new(self.next(), self.synced, self.link, head, payload)?;
+        self.append_with_attachment(head, payload, &[])
+    }
+
+    /// [`append`](Self::append), with a third part that only [`LogReader::attachment`] reads.
+    pub fn append_with_attachment(&mut self, head: &[u8], payload: &[&[u8]], attachment: &[&[u8]]) -> Result<u64> {
+        let mut header = Header::new(self.next(), self.synced, self.link, [&[head], payload, attachment])?;
         self.change(|log| {
             if log.last_is_full() {
                 log.roll(log.next())?;
@@ -122,7 +127,7 @@ impl Log {
             let epoch = log.last.id.epoch;
             header.encode(epoch, &mut log.buffer);
             log.buffer.extend_from_slice(head);
-            payload.iter().for_each(|piece| log.buffer.extend_from_slice(piece));
+            payload.iter().chain(attachment).for_each(|piece| log.buffer.extend_from_slice(piece));
             log.link = header.checksum(epoch);
             log.last.push(header.record_bytes());
             if log.buffer.len() > MAX_BUFFERED_BYTES {

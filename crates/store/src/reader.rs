@@ -29,7 +29,13 @@ impl LogReader {
         self.segment_of(number)?.head(number)
     }
 
-    /// A whole record.
+    /// A record's attachment, without touching the rest.
+    pub fn attachment(&self, number: u64) -> Result<Bytes> {
+        let _numbering = self.0.numbering.read();
+        self.segment_of(number)?.attachment(number)
+    }
+
+    /// A record's head and payload.
     pub fn read(&self, number: u64) -> Result<Record> {
         let _numbering = self.0.numbering.read();
         self.segment_of(number)?.read(number)

@@ -1,4 +1,4 @@
-//! A record's bytes: a header, the head, the payload.
+//! A record's bytes: a header, the head, the payload, the attachment.
 //!
 //! The header's checksum covers the log's epoch, the record's number and the previous header's checksum.
 //! So bytes left over from another epoch, another position or a dropped tail do not pass for a record.
@@ -9,10 +9,10 @@ use crate::{Error, Result};
 
 /// The largest head.
 pub const MAX_HEAD_BYTES: usize = 32 << 20;
-/// The largest payload.
+/// The largest payload, and the largest attachment.
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 
-pub(crate) const HEADER_BYTES: usize = 40;
+pub(crate) const HEADER_BYTES: usize = 48;
 
 /// One record of a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Record {
     pub payload: Bytes,
 }
 
-/// The length and checksum of a head or a payload.
+/// The length and checksum of one part of a record.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Part {
     pub len: usize,
@@ -51,23 +51,25 @@ pub(crate) struct Header {
     pub link: u32,
     pub head: Part,
     pub payload: Part,
+    pub attachment: Part,
 }
 
 impl Header {
-    pub fn new(number: u64, synced: u64, link: u32, head: &[u8], payload: &[&[u8]]) -> Result<Self> {
-        let header = Self { number, synced, link, head: Part::of(&[head]), payload: Part::of(payload) };
+    pub fn new(number: u64, synced: u64, link: u32, parts: [&[&[u8]]; 3]) -> Result<Self> {
+        let [head, payload, attachment] = parts.map(Part::of);
+        let header = Self { number, synced, link, head, payload, attachment };
         if !header.is_within_limits() {
-            return Err(Error::TooLarge { head_bytes: header.head.len, payload_bytes: header.payload.len });
+            return Err(Error::TooLarge { head_bytes: header.head.len, payload_bytes: payload.len.max(attachment.len) });
         }
         Ok(header)
     }
 
     fn is_within_limits(&self) -> bool {
-        self.head.len <= MAX_HEAD_BYTES && self.payload.len <= MAX_PAYLOAD_BYTES && self.number < u64::MAX
+        self.head.len <= MAX_HEAD_BYTES && self.payload.len.max(self.attachment.len) <= MAX_PAYLOAD_BYTES && self.number < u64::MAX
     }
 
     pub fn record_bytes(&self) -> u64 {
-        (HEADER_BYTES + self.head.len + self.payload.len) as u64
+        (HEADER_BYTES + self.head.len + self.payload.len + self.attachment.len) as u64
     }
 
     fn fields(&self) -> [u8; HEADER_BYTES - 4] {
@@ -76,7 +78,7 @@ impl Header {
         out.put_u64_le(self.number);
         out.put_u64_le(self.synced);
         out.put_u32_le(self.link);
-        for part in [self.head, self.payload] {
+        for part in [self.head, self.payload, self.attachment] {
             out.put_u32_le(part.len as u32);
             out.put_u32_le(part.checksum);
         }
@@ -106,6 +108,7 @@ impl Header {
             link: bytes.get_u32_le(),
             head: Part { len: bytes.get_u32_le() as usize, checksum: bytes.get_u32_le() },
             payload: Part { len: bytes.get_u32_le() as usize, checksum: bytes.get_u32_le() },
+            attachment: Part { len: bytes.get_u32_le() as usize, checksum: bytes.get_u32_le() },
         };
         let intact = bytes.get_u32_le() == header.checksum(epoch);
         (intact && header.number == number && header.synced <= number && header.is_within_limits())

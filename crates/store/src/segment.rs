@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::name::SegmentId;
-use crate::record::{HEADER_BYTES, Header};
+use crate::record::{HEADER_BYTES, Header, Part};
 use crate::{Disk, Error, File, Record, Result};
 
 /// Bounds a segment's index, and the time to build it, when its records are all heartbeats.
@@ -126,15 +126,17 @@ impl Segment {
     }
 
     pub fn head(&self, number: u64) -> Result<Bytes> {
-        let header = self.header(number)?;
-        let start = self.extent(number)?.start + HEADER_BYTES as u64;
-        let head = self.read_extent(number, start..start + header.head.len as u64)?;
-        if header.head.matches(&head) { Ok(head) } else { Err(Error::Corrupt { number }) }
+        self.part(number, 0, self.header(number)?.head)
     }
 
     pub fn read(&self, number: u64) -> Result<Record> {
-        let bytes = self.read_extent(number, self.extent(number)?)?;
-        self.parse(number, bytes).ok_or(Error::Corrupt { number })
+        let Header { head, payload, .. } = self.header(number)?;
+        Ok(Record { head: self.part(number, 0, head)?, payload: self.part(number, head.len, payload)? })
+    }
+
+    pub fn attachment(&self, number: u64) -> Result<Bytes> {
+        let Header { head, payload, attachment, .. } = self.header(number)?;
+        self.part(number, head.len + payload.len, attachment)
     }
 
     /// The file up to where record `next` starts, unchecked.
@@ -155,21 +157,20 @@ impl Segment {
 
     /// Writes a record over itself if it is whole, and says whether it was.
     pub fn rewrite_if_whole(&self, number: u64) -> Result<bool> {
+        match self.read(number).and_then(|_| self.attachment(number)) {
+            Err(Error::Corrupt { .. }) => return Ok(false),
+            checked => checked?,
+        };
         let extent = self.extent(number)?;
-        let bytes = self.read_extent(number, extent.clone())?;
-        let whole = self.parse(number, bytes.clone()).is_some();
-        if whole {
-            self.file.write_at(extent.start, &bytes)?;
-        }
-        Ok(whole)
+        self.file.write_at(extent.start, &self.read_extent(number, extent)?)?;
+        Ok(true)
     }
 
-    fn parse(&self, number: u64, bytes: Bytes) -> Option<Record> {
-        let header = Header::decode(bytes.first_chunk()?, self.id.epoch, number)
-            .filter(|header| header.record_bytes() == bytes.len() as u64)?;
-        let mut payload = bytes.slice(HEADER_BYTES..);
-        let head = payload.split_to(header.head.len);
-        (header.head.matches(&head) && header.payload.matches(&payload)).then_some(Record { head, payload })
+    /// The part that starts `skipped` bytes after the header.
+    fn part(&self, number: u64, skipped: usize, part: Part) -> Result<Bytes> {
+        let start = self.extent(number)?.start + (HEADER_BYTES + skipped) as u64;
+        let bytes = self.read_extent(number, start..start + part.len as u64)?;
+        if part.matches(&bytes) { Ok(bytes) } else { Err(Error::Corrupt { number }) }
     }
 
     fn header(&self, number: u64) -> Result<Header> {

@@ -50,6 +50,7 @@ impl Model {
                 let expected = &self.records[(number - self.base) as usize];
                 log.reader().read(number).unwrap() == *expected
                     && log.reader().head(number).unwrap() == expected.head
+                    && log.reader().attachment(number).unwrap() == expected.head
             })
     }
 }
@@ -83,7 +84,8 @@ impl Checker {
                 self.model
                     .records
                     .push(Record { head: head.clone().into(), payload: payload.clone().into() });
-                log.append(&head, &[&payload[..payload_bytes / 2], &payload[payload_bytes / 2..]])?;
+                let pieces = [&payload[..payload_bytes / 2], &payload[payload_bytes / 2..]];
+                log.append_with_attachment(&head, &pieces, &[&head])?;
             }
             Step::Sync => {
                 log.sync()?;

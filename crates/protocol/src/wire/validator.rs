@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::{Body, BundleError};
 use crate::hash::{BundleRoot, NetworkId};
+use crate::lost::LossNotice;
 use crate::range::Range;
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp};
@@ -98,6 +99,8 @@ pub enum FromValidator {
     Pruned(Sequence),
     /// A bundle's body, if that seal is retained and stamps it.
     Body(BundleRoot, Option<Body>),
+    /// The seal stamps the bundle that was asked for, but the validator has lost the body. An empty [`Self::Body`] follows.
+    Lost(Box<LossNotice>),
 }
 
 /// A validator's answer to a valid bundle. Only the votes are signed; the refusals are hints.

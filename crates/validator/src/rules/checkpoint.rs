@@ -8,7 +8,7 @@ use tallyline_protocol::Sequence;
 
 use super::ranges::{Ranges, Slice};
 
-/// After a slice, the log grows by this much for each account in it before the next. That is four times the size of an
+/// After a slice, this many bytes of claims are logged for each account in it before the next. That is four times the size of an
 /// account with no holes. Lower means faster restarts and less disk held, but more written.
 const SPACING_AN_ACCOUNT: usize = 88;
 
@@ -29,8 +29,6 @@ pub(super) struct Checkpoint {
     /// Log bytes written and not yet paid for with a slice. Negative after a slice.
     owed_bytes: i64,
     least_spacing: u64,
-    /// Whether a slice was replayed that another version had sharded differently.
-    resharded: bool,
 }
 
 impl Checkpoint {
@@ -41,7 +39,6 @@ impl Checkpoint {
             cursor: 0,
             owed_bytes: 0,
             least_spacing,
-            resharded: false,
         }
     }
 
@@ -49,9 +46,9 @@ impl Checkpoint {
         self.written_at[self.cursor]
     }
 
-    /// Appends whatever slices are due to the payload of the entry `sequence`, whose stamps `ranges` already has.
-    pub(super) fn append_slices(&mut self, ranges: &Ranges, sequence: Sequence, payload: &mut Vec<u8>) {
-        self.owed_bytes += (payload.len() as u64).max(ENTRY_WEIGHT) as i64;
+    /// The slices that are due in the entry `sequence`, whose claims take `claim_bytes` and are in `ranges` already.
+    pub(super) fn slices_due(&mut self, ranges: &Ranges, sequence: Sequence, claim_bytes: usize) -> Vec<u8> {
+        self.owed_bytes += (claim_bytes as u64).max(ENTRY_WEIGHT) as i64;
         let (mut slices, mut bytes) = (Vec::new(), 0);
         while self.owed_bytes > 0 && bytes < MAX_SLICE_BYTES && slices.len() < self.written_at.len() {
             let slice = ranges.save_shard(self.cursor);
@@ -63,26 +60,11 @@ impl Checkpoint {
             self.mark(self.cursor, sequence);
         }
         self.owed_bytes = self.owed_bytes.min(0);
-        Slice::append_all(&slices, payload);
+        Slice::join(&slices)
     }
 
-    /// Notes a slice that a replay has found in the entry `sequence`.
-    pub(super) fn restore(&mut self, sequence: Sequence, slice: &Slice) {
-        self.resharded |= !slice.is_in_place;
-        self.mark(slice.number, sequence);
-    }
-
-    /// Ends a replay of a log whose checkpoint starts at `replay_from`.
-    ///
-    /// Some old slices and some new ones do not cover every account between them. So after a change of shards
-    /// nothing more may be pruned until a whole cycle has been written afresh.
-    pub(super) fn finish_replay(&mut self, replay_from: Sequence) {
-        if self.resharded {
-            self.written_at.fill(replay_from);
-        }
-    }
-
-    fn mark(&mut self, shard: usize, sequence: Sequence) {
+    /// Notes that a shard's slice is in the entry `sequence`.
+    pub(super) fn mark(&mut self, shard: usize, sequence: Sequence) {
         self.written_at[shard] = sequence;
         self.cursor = (shard + 1) % self.written_at.len();
     }

@@ -5,15 +5,17 @@
 
 use std::sync::Arc;
 
-use tallyline_chain::{Entry, Error, History};
+use bytes::Bytes;
+use tallyline_chain::{Error, Head, History};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
-    Exclusions, MAX_ISSUED_AHEAD, PaymentId, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
+    Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
 };
 
 use super::ahead::in_order;
 use super::checkpoint::Checkpoint;
-use super::ranges::{Claim, Ranges, Rebuilding, Salt, Slice};
+use super::claims::{Claim, Payload};
+use super::ranges::{Ranges, Rebuilding, Salt, Slice};
 use super::recent::{Logged, Recent, STAMP_WEIGHT};
 use super::{Identity, Pace};
 
@@ -33,16 +35,16 @@ pub struct Memory {
 /// What became of one bundle's payments.
 pub(super) struct Outcome {
     pub(super) stamp: Option<Arc<Logged>>,
+    /// The payments that the stamp votes for.
+    pub(super) claims: Vec<Claim>,
     pub(super) earlier: Vec<Arc<Logged>>,
     pub(super) refusals: Vec<(u16, Refusal)>,
 }
 
-/// An entry decoded and hashed, which is the part of replaying that needs no state.
-#[derive(Default)]
-struct Digested {
-    sequence: Sequence,
-    claims: Vec<Claim>,
-    recent: Vec<(Arc<Logged>, Vec<PaymentId>)>,
+/// An entry that has been read and decoded, which is the part of replaying that needs no state.
+struct Decoded {
+    head: Head,
+    claims: Vec<Vec<Claim>>,
     slices: Vec<Slice>,
 }
 
@@ -50,32 +52,32 @@ impl Memory {
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");
-        let mut ranges = Rebuilding::new(Ranges::new(pace.shard_bits, pace.most_holes));
-        let mut checkpoint = Checkpoint::new(1 << pace.shard_bits, pace.checkpoint_cycle_bytes);
-        let (salt, mut recent) = (Salt::new(&identity.key), Recent::new(pace.recent_payments));
+        let (shards, table) = (1 << pace.shard_bits, Ranges::new(pace.shard_bits, pace.most_holes));
+        let mut ranges = Rebuilding::new(table, newest.replay_from > Sequence(0), pace.replay_threads);
+        let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes);
+        let mut recent = Recent::new(pace.recent_payments);
         let recent_from = recent_from(history, pace.recent_payments)?;
-        let read = |sequence| {
-            let sequence = Sequence(sequence);
-            let entry = match history.entry(sequence) {
-                // Before the checkpoint it would only have told which payments are recent.
-                Err(error) if error.damaged().is_some() && sequence < newest.replay_from => {
-                    return Ok(Digested { sequence, ..Digested::default() });
-                }
-                entry => entry?,
-            };
-            digest(identity, pace, salt, &entry, sequence >= recent_from).ok_or(Error::Foreign(sequence))
+        let read = |sequence| match decode(history, Sequence(sequence), shards) {
+            // Before the checkpoint it would only have told which payments are recent.
+            Err(error) if error.damaged().is_some() && sequence < newest.replay_from.0 => Ok(None),
+            entry => entry.map(Some),
         };
-        let take = |entry: Digested| {
-            entry.recent.iter().for_each(|(logged, ids)| recent.insert(logged, ids));
-            entry.claims.into_iter().for_each(|claim| ranges.handle_claim(claim));
-            for slice in entry.slices {
-                checkpoint.restore(entry.sequence, &slice);
+        let take = |entry| {
+            let Some(Decoded { head: Head { header, stamps, .. }, claims, slices }) = entry else { return };
+            for (stamp, claims) in stamps.into_iter().zip(claims) {
+                if header.sequence >= recent_from {
+                    recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &claims);
+                }
+                claims.iter().for_each(|claim| ranges.handle_claim(claim.account, claim.floor, claim.range()));
+            }
+            for slice in slices {
+                checkpoint.mark(slice.number, header.sequence);
                 ranges.handle_slice(slice);
             }
         };
         in_order(newest.replay_from.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
-        checkpoint.finish_replay(newest.replay_from);
-        Ok(Self { tip: newest.header, salt, ranges: ranges.finish(pace.replay_threads), recent, checkpoint })
+        let ranges = ranges.finish().ok_or(Error::Foreign(newest.header.sequence))?;
+        Ok(Self { tip: newest.header, salt: Salt::new(&identity.key), ranges, recent, checkpoint })
     }
 
     /// The number of accounts with any stamped range.
@@ -95,8 +97,9 @@ impl Memory {
         sequence: Sequence,
         timestamp: Timestamp,
     ) -> Outcome {
-        let mut outcome = Outcome { stamp: None, earlier: Vec::new(), refusals: Vec::new() };
-        let (mut exclusions, mut stamped) = (Exclusions::default(), false);
+        let claims = Vec::with_capacity(bundle.ids().len());
+        let mut outcome = Outcome { stamp: None, claims, earlier: Vec::new(), refusals: Vec::new() };
+        let mut exclusions = Exclusions::default();
         let keys: Vec<_> =
             bundle.payments().iter().map(|payment| self.salt.key(&payment.terms.payer)).collect();
         self.ranges.warm(keys.iter().copied());
@@ -108,7 +111,7 @@ impl Memory {
                 self.ranges.claim(keys[index], terms)
             };
             let Err(refusal) = claimed else {
-                stamped = true;
+                outcome.claims.push(Claim::new(*id, keys[index], terms));
                 continue;
             };
             exclusions.insert(index);
@@ -118,18 +121,18 @@ impl Memory {
                 None => outcome.refusals.push((index as u16, refusal)),
             }
         }
-        if stamped {
+        if !outcome.claims.is_empty() {
             let logged = Logged::new(Stamp { bundle: bundle.root(), exclusions }, sequence, timestamp);
-            self.recent.insert(&logged, bundle.ids());
+            self.recent.insert(&logged, &outcome.claims);
             outcome.stamp = Some(logged);
         }
         outcome
     }
 
-    /// Adds the checkpoint's share to an entry's payload, and returns where a replay would then start.
-    pub(super) fn checkpoint(&mut self, sequence: Sequence, payload: &mut Vec<u8>) -> Sequence {
-        self.checkpoint.append_slices(&self.ranges, sequence, payload);
-        self.checkpoint.replay_from()
+    /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
+    pub(super) fn payload(&mut self, sequence: Sequence, claims: &[Vec<Claim>]) -> (Bytes, Sequence) {
+        let payload = Payload::encode(claims, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
+        (payload, self.checkpoint.replay_from())
     }
 }
 
@@ -141,29 +144,14 @@ fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
     while from.0 > oldest && weight < payments {
         from = Sequence(from.0 - 1);
         let head = history.head_if_whole(from)?;
-        weight += head.map_or(0, |head| head.payments() + STAMP_WEIGHT * head.stamps.len());
+        weight += head.map_or(0, |head| head.payments as usize + STAMP_WEIGHT * head.stamps.len());
     }
     Ok(from)
 }
 
-fn digest(identity: &Identity, pace: &Pace, salt: Salt, entry: &Entry, is_recent: bool) -> Option<Digested> {
-    let SealHeader { sequence, timestamp, .. } = entry.head.header;
-    let (mut claims, mut recent) = (Vec::with_capacity(entry.head.payments()), Vec::new());
-    for (stamp, body) in entry.bodies() {
-        let payments = body.payments().ok()?;
-        let stamped = payments.iter().enumerate().filter(|(index, _)| !stamp.exclusions.contains(*index));
-        claims.extend(
-            stamped.map(|(_, paid)| (salt.key(&paid.terms.payer), paid.terms.floor, paid.terms.range())),
-        );
-        if is_recent {
-            let ids = payments.iter().map(|payment| payment.id(&identity.network)).collect();
-            recent.push((Logged::new(stamp.clone(), sequence, timestamp), ids));
-        }
-    }
-    Some(Digested {
-        sequence,
-        claims,
-        recent,
-        slices: Slice::decode_all(entry.slices(), 1 << pace.shard_bits)?,
-    })
+fn decode(history: &History, sequence: Sequence, shards: usize) -> Result<Decoded, Error> {
+    let entry = history.entry(sequence)?;
+    let Payload { claims, slices } = Payload::decode(&entry)?;
+    let slices = Slice::decode_all(slices, shards).ok_or(Error::Foreign(sequence))?;
+    Ok(Decoded { head: entry.head, claims, slices })
 }

@@ -10,6 +10,7 @@
 
 mod ahead;
 mod checkpoint;
+mod claims;
 mod fair_queue;
 mod intake;
 mod memory;
@@ -27,6 +28,7 @@ mod timekeeper;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use claims::loss_notice;
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
 pub use ranges::MOST_HOLES;
@@ -74,7 +76,7 @@ pub struct Pace {
     pub recent_payments: usize,
     /// A checkpoint of few accounts is still spread over this much log.
     pub checkpoint_cycle_bytes: u64,
-    /// The range table has `1 << shard_bits` shards. It must never fall for an existing log.
+    /// The range table has `1 << shard_bits` shards. It must never change for an existing log.
     pub shard_bits: u8,
     /// How many threads share the work of a replay. The result is the same for any number.
     pub replay_threads: usize,

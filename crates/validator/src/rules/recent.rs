@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Sequence, Stamp, Timestamp, Vote};
 
 use super::Identity;
+use super::claims::Claim;
 
 /// The oldest generation is dropped whole, which costs nothing for each payment.
 const GENERATIONS: usize = 4;
@@ -63,12 +64,11 @@ impl Recent {
             .find_map(|held| held.by_payment.get(&fingerprint(id)).map(|&at| &held.stamps[at as usize]))
     }
 
-    /// Remembers a stamp. `ids` are all those of its bundle.
-    pub(super) fn insert(&mut self, logged: &Arc<Logged>, ids: &[PaymentId]) {
-        let generation = self.generation_with_room(ids.len());
+    /// Remembers a stamp. 
+    pub(super) fn insert(&mut self, logged: &Arc<Logged>, claims: &[Claim]) {
+        let generation = self.generation_with_room(claims.len());
         let at = generation.stamps.len() as u32;
-        let stamped = ids.iter().enumerate().filter(|(index, _)| !logged.stamp.exclusions.contains(*index));
-        generation.by_payment.extend(stamped.map(|(_, id)| (fingerprint(id), at)));
+        generation.by_payment.extend(claims.iter().map(|claim| (fingerprint(&claim.id), at)));
         generation.stamps.push(logged.clone());
     }
 

@@ -3,11 +3,14 @@
 //! [`Stamper::poll_release`] is the only place where a new seal or vote is signed, and it waits for both the
 //! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
 //! validator continues after it, and the ranges that it took are still taken.
+//!
+//! The witness gets an entry only once the local disk has it, since it does not get the bodies. A restart signs whatever
+//! the witness holds. So if it could be ahead, a mere power cut would leave ranges taken for payments that nobody has.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallyline_chain::{Entry, Head, MAX_UNSIGNED, Span, WitnessStatus};
+use tallyline_chain::{Entry, Head, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
     BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
@@ -54,6 +57,8 @@ pub struct Stamper {
     /// The sequence numbers after the newest entry that each copy has synced.
     synced: Sequence,
     witnessed: Sequence,
+    /// The sequence number after the newest entry that was sent to the witness.
+    sent: Sequence,
     witness_in_step: bool,
     last_entry_at: Option<Duration>,
     receiving: bool,
@@ -81,6 +86,7 @@ impl Stamper {
             unsigned: VecDeque::new(),
             synced: next,
             witnessed: next,
+            sent: next,
             witness_in_step: true,
             last_entry_at: None,
             receiving: false,
@@ -125,25 +131,23 @@ impl Stamper {
         has_room.then(|| self.last_entry_at.map_or(Duration::ZERO, |last| last + interval))
     }
 
-    /// The next entry, if one is due. The caller writes it to the disk and to the witness, side by side.
+    /// The next entry, if one is due. The caller writes it to the disk.
     ///
-    /// A crash before either has it forgets the entry and its ranges together. A crash after one has it makes
-    /// the restart copy it to the other and sign it; its senders retry and get their votes as duplicates.
+    /// A crash before the disk has it forgets the entry and its ranges together. After that, the restart copies it to the
+    /// witness and signs it; its senders retry and get their votes as duplicates.
     pub fn poll_entry(&mut self, now: Moment) -> Option<Entry> {
         if self.deadline()? > now.uptime {
             return None;
         }
         let tip = self.memory.tip;
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
-        let (mut stamps, mut spans, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
-        let bundles = self.take_bundles();
-        let mut payload = Vec::with_capacity(bundles.iter().map(|(_, bundle)| bundle.body().0.len()).sum());
-        for (client, bundle) in bundles {
-            let outcome = self.memory.stamp(&bundle, sequence, timestamp);
+        let (mut stamps, mut claims, mut bodies, mut outcomes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (client, bundle) in self.take_bundles() {
+            let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
-                spans.push(Span { bytes: bundle.body().0.len() as u32, payments: bundle.ids().len() as u16 });
-                payload.extend_from_slice(&bundle.body().0);
+                claims.push(std::mem::take(&mut outcome.claims));
+                bodies.push(bundle.body().clone());
             }
             outcomes.push((client, bundle.root(), outcome));
         }
@@ -155,12 +159,23 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        let replay_from = self.memory.checkpoint(sequence, &mut payload);
-        let entry = Entry { head: Head { header, stamps, spans, replay_from }, payload: payload.into() };
+        let (payload, replay_from) = self.memory.payload(sequence, &claims);
+        let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
+        let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);
         self.unsigned.push_back(Unsigned { entry: entry.clone(), outcomes });
         Some(entry)
+    }
+
+    /// The entries that the local disk has and the witness has not been sent, if there are any.
+    pub fn poll_witness(&mut self) -> Option<Vec<Entry>> {
+        let due = self.sent.max(self.witnessed)..self.synced;
+        (self.witness_in_step && !due.is_empty()).then(|| {
+            self.sent = due.end;
+            let entries = self.unsigned.iter().map(|unsigned| &unsigned.entry);
+            entries.filter(|entry| due.contains(&entry.sequence())).cloned().collect()
+        })
     }
 
     /// Signs the oldest unsigned entry, if both copies hold it.

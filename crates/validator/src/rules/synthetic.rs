@@ -1,19 +1,20 @@
 //! A log like that of a validator at the peak, made in a minute or two, for `bench/restart.sh` to time starts on.
 //!
-//! Its payments are not signed and its stamps name no real bundle, neither of which a replay looks at.
+//! It has no bodies and its stamps name no real bundle, neither of which a replay looks at.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tallyline_chain::{Chain, Entry, Head, Span};
+use tallyline_chain::{Chain, Entry, Head};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::*;
 use tallyline_service::{Clock, NodeConfig, NodeKeys, SystemClock, load_network};
 use tallyline_store::RealDisk;
 
 use super::checkpoint::Checkpoint;
+use super::claims::{Claim, Payload};
 use super::ranges::{Ranges, Salt};
 use crate::Config;
 
@@ -59,24 +60,22 @@ impl Payers {
         self.ranges.add(self.salt.key(&self.account(number)), &ranges);
     }
 
-    fn payment(&mut self) -> Payment {
+    fn claim(&mut self) -> Claim {
         let number = self.random.random_range(0..ACCOUNTS);
         let (payer, range) = (self.account(number), self.next_seen(number));
         self.ranges.add(self.salt.key(&payer), &[range]);
         let terms =
             Terms { payer, offset: range.start, amount: range.amount(), floor: FLOOR, ..self.template.terms };
-        Payment { terms, ..self.template }
+        Claim::new(PaymentId(self.random.random()), self.salt.key(&payer), &terms)
     }
 
     /// The entry after `tip`.
     fn entry(&mut self, network: &Network, tip: SealHeader, checkpoint: &mut Checkpoint) -> Entry {
-        let (mut stamps, mut spans, mut payload) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut stamps, mut claims) = (Vec::new(), Vec::new());
         for _ in 0..BUNDLES {
-            let body = wire::encode(&(0..PAYMENTS).map(|_| self.payment()).collect::<Vec<_>>());
+            claims.push((0..PAYMENTS).map(|_| self.claim()).collect());
             stamps
                 .push(Stamp { bundle: BundleRoot(self.random.random()), exclusions: Exclusions::default() });
-            spans.push(Span { bytes: body.len() as u32, payments: PAYMENTS as u16 });
-            payload.extend_from_slice(&body);
         }
         let header = SealHeader {
             sequence: tip.sequence.next(),
@@ -85,9 +84,9 @@ impl Payers {
             stamps: SealHeader::stamps_root(&stamps),
             ..tip
         };
-        checkpoint.append_slices(&self.ranges, header.sequence, &mut payload);
-        let head = Head { header, stamps, spans, replay_from: checkpoint.replay_from() };
-        Entry { head, payload: payload.into() }
+        let payload = Payload::encode(&claims, |bytes| checkpoint.slices_due(&self.ranges, header.sequence, bytes));
+        let (payments, replay_from) = ((BUNDLES * PAYMENTS) as u32, checkpoint.replay_from());
+        Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies: Vec::new() }
     }
 }
 
@@ -110,13 +109,13 @@ fn write_one_cycle() {
     let mut chain = Chain::open(disk, config.tuning.layout(), network.clone(), ValidatorIndex(0)).unwrap();
     chain.create().unwrap();
     let mut checkpoint = Checkpoint::new(payers.ranges.shards(), pace.checkpoint_cycle_bytes);
-    let (mut tip, mut slice_bytes) = (Entry::genesis(ValidatorIndex(0)).head.header, 0);
+    let (mut tip, mut bytes) = (Entry::genesis(ValidatorIndex(0)).head.header, 0);
     while checkpoint.replay_from() == Sequence(0) {
         let entry = payers.entry(&network, tip, &mut checkpoint);
         chain.append(&entry).unwrap();
-        (tip, slice_bytes) = (entry.head.header, slice_bytes + entry.slices().len());
+        (tip, bytes) = (entry.head.header, bytes + wire::encode(&entry).len());
     }
     chain.sync().unwrap();
     let payments = tip.sequence.0 as usize * BUNDLES * PAYMENTS;
-    println!("a cycle is {payments} payments and {} MB of slices", slice_bytes / 1_000_000);
+    println!("a cycle is {payments} payments and {} MB at the witness", bytes / 1_000_000);
 }

@@ -4,7 +4,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_chain::Entry;
 use tallyline_link::{Link, Outbox, Receiver, Toll, outbox, source};
 use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
@@ -14,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::Error;
 use super::credit::Credit;
-use super::feed::{Feed, Standing};
+use super::feed::{Bodies, Feed, Standing};
 use super::health::Health;
 use super::node::Event;
 use super::pruning::Pruning;
@@ -220,14 +219,17 @@ impl Connection {
         mut requests: mpsc::Receiver<Vec<(Sequence, BundleRoot)>>,
     ) -> Result<(), Hangup> {
         while let Some(wanted) = requests.recv().await {
-            let mut held: Option<Arc<Entry>> = None;
+            let (feed, mut held) = (&self.shared.feed, None::<Arc<Bodies>>);
             for (sequence, root) in wanted {
-                if held.as_ref().is_none_or(|entry| entry.sequence() != sequence) {
-                    held = self.shared.feed.entry(sequence, self.standing()).await?;
+                if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
+                    held = feed.bodies(sequence, self.standing()).await?;
                 }
-                let found =
-                    held.as_ref().and_then(|entry| entry.bodies().find(|(stamp, _)| stamp.bundle == root));
-                self.send(&FromValidator::Body(root, found.map(|(_, body)| body))).await?;
+                if held.as_ref().is_some_and(|bodies| bodies.may_be_lost())
+                    && let Some(notice) = feed.loss_notice(sequence, root, self.standing()).await?
+                {
+                    self.send(&FromValidator::Lost(Box::new(notice))).await?;
+                }
+                self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root)))).await?;
                 // Other links, and for a listed client the seals too, wait for this thread.
                 tokio::task::yield_now().await;
             }

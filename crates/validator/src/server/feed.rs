@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tallyline_chain::{Entry, History, Scrubber};
+use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{Record, Sequence, Utterance};
+use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, Sequence, Utterance};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, check_shown};
+use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
 
 const TAIL_BYTES: usize = 48 << 20;
 const TAIL_ENTRIES: usize = 1024;
@@ -46,9 +46,39 @@ pub(super) struct Feed {
 
 #[derive(Default)]
 struct Tail {
-    /// Consecutive entries up to the newest release, each with its record as a ready frame.
-    entries: VecDeque<(Arc<Entry>, Bytes)>,
+    /// The bodies of consecutive entries up to the newest release, each with its record as a ready frame.
+    entries: VecDeque<(Arc<Bodies>, Bytes)>,
     bytes: usize,
+}
+
+/// The bodies that the validator has of one entry's stamps.
+pub(super) struct Bodies {
+    pub(super) sequence: Sequence,
+    held: Vec<(BundleRoot, Body)>,
+}
+
+impl Bodies {
+    fn new(head: &Head, bodies: Vec<Body>) -> Arc<Self> {
+        let held = head.stamps.iter().map(|stamp| stamp.bundle).zip(bodies).collect();
+        Arc::new(Self { sequence: head.header.sequence, held })
+    }
+
+    pub(super) fn get(&self, root: BundleRoot) -> Option<Body> {
+        self.held.iter().find(|(held, _)| *held == root).map(|(_, body)| body.clone())
+    }
+
+    /// An entry's bodies are lost all together or not at all.
+    pub(super) fn may_be_lost(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    fn bytes(&self) -> usize {
+        self.held.iter().map(|(_, body)| body.0.len()).sum()
+    }
+}
+
+fn unless_pruned<T>(read: Result<Option<T>, tallyline_chain::Error>) -> Result<Option<T>, tallyline_chain::Error> {
+    read.or_else(|error| if error.is_pruned() { Ok(None) } else { Err(error) })
 }
 
 fn frame(record: Record) -> Bytes {
@@ -56,8 +86,8 @@ fn frame(record: Record) -> Bytes {
 }
 
 impl Tail {
-    fn from(&self, sequence: Sequence) -> Option<impl Iterator<Item = &(Arc<Entry>, Bytes)>> {
-        let position = usize::try_from(sequence.0.checked_sub(self.entries.front()?.0.sequence().0)?).ok()?;
+    fn from(&self, sequence: Sequence) -> Option<impl Iterator<Item = &(Arc<Bodies>, Bytes)>> {
+        let position = usize::try_from(sequence.0.checked_sub(self.entries.front()?.0.sequence.0)?).ok()?;
         (position < self.entries.len()).then(|| self.entries.range(position..))
     }
 }
@@ -81,13 +111,13 @@ impl Feed {
     /// Must come before any answer that has a vote from the entry, or that vote could look like a forgotten one.
     pub(super) fn publish(&self, entry: Entry, record: Record) {
         let (next, frame) = (entry.sequence().next(), frame(record));
-        let mut tail = self.tail.write();
-        tail.bytes += entry.payload.len();
-        tail.entries.push_back((Arc::new(entry), frame));
+        let (bodies, mut tail) = (Bodies::new(&entry.head, entry.bodies), self.tail.write());
+        tail.bytes += bodies.bytes();
+        tail.entries.push_back((bodies, frame));
         // Moved under the lock, so that nobody can hold a seal that is not yet counted as released.
         self.released.send_replace(next);
         while tail.bytes > TAIL_BYTES || tail.entries.len() > TAIL_ENTRIES {
-            tail.bytes -= tail.entries.pop_front().map_or(0, |(oldest, _)| oldest.payload.len());
+            tail.bytes -= tail.entries.pop_front().map_or(0, |(oldest, _)| oldest.bytes());
         }
     }
 
@@ -137,22 +167,31 @@ impl Feed {
         .await
     }
 
-    /// An entry, if it is released and retained.
-    pub(super) async fn entry(
+    /// An entry's bodies, if it is released and retained.
+    pub(super) async fn bodies(
         &self,
         sequence: Sequence,
         standing: Standing,
-    ) -> Result<Option<Arc<Entry>>, tallyline_chain::Error> {
+    ) -> Result<Option<Arc<Bodies>>, tallyline_chain::Error> {
         if sequence >= self.released() {
             return Ok(None);
         }
-        if let Some((entry, _)) = self.tail.read().from(sequence).and_then(|mut entries| entries.next()) {
-            return Ok(Some(entry.clone()));
+        if let Some((bodies, _)) = self.tail.read().from(sequence).and_then(|mut entries| entries.next()) {
+            return Ok(Some(bodies.clone()));
         }
-        match self.read(standing, move |history| history.entry(sequence)).await {
-            Err(error) if error.is_pruned() => Ok(None),
-            entry => entry.map(|entry| Some(Arc::new(entry))),
-        }
+        let read = move |history: &History| Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)));
+        unless_pruned(self.read(standing, read).await)
+    }
+
+    /// What a released entry says of a bundle whose body is not with it.
+    pub(super) async fn loss_notice(
+        &self,
+        sequence: Sequence,
+        root: BundleRoot,
+        standing: Standing,
+    ) -> Result<Option<LossNotice>, tallyline_chain::Error> {
+        let identity = self.identity.clone();
+        unless_pruned(self.read(standing, move |history| loss_notice(&identity, history, sequence, root)).await)
     }
 
     async fn read<T: Send + 'static>(

@@ -121,17 +121,16 @@ impl Node {
     }
 
     fn act(&mut self) {
+        if let Some((witness, entries)) = self.witness.as_ref().zip(self.parts.stamper.poll_witness()) {
+            witness.send(&ToWitness::Append(entries));
+        }
         while let Some(release) = self.parts.stamper.poll_release() {
             self.release(release);
         }
         let now = self.parts.clocks.now();
         if let Some(entry) = self.parts.stamper.poll_entry(now) {
             self.made_at.push_back((entry.sequence(), Instant::now()));
-            self.parts.writer.append(entry.clone());
-            self.witness
-                .as_ref()
-                .expect("no entry is made without the witness")
-                .send(&ToWitness::Append(vec![entry]));
+            self.parts.writer.append(entry);
         }
         while self.can_check()
             && let Some(batch) = self.parts.intake.poll_batch(now.uptime)
@@ -171,8 +170,7 @@ impl Node {
 
     fn release(&mut self, Release { entry, record, answers }: Release) {
         let metrics = &self.parts.metrics;
-        let left_out: usize = record.stamps.iter().map(|stamp| stamp.exclusions.iter().count()).sum();
-        metrics.payments.inc_by((entry.head.payments() - left_out) as u64);
+        metrics.payments.inc_by(entry.head.payments.into());
         metrics.stamps.inc_by(record.stamps.len() as u64);
         metrics.seals.inc();
         metrics.gaps.inc_by(u64::from(record.seal.header.gap.is_some()));

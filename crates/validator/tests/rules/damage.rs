@@ -10,7 +10,7 @@ use tallyline_store::{MemoryDisk, Options};
 use crate::rig::{Running, Site, open};
 
 /// The length of a record's header in the store.
-const HEADER_BYTES: usize = 40;
+const HEADER_BYTES: usize = 48;
 
 /// A validator that has stamped the first ten points of forty accounts, and its records from 1 on.
 fn unpruned_site() -> (Site, Vec<Record>) {

@@ -4,7 +4,7 @@ use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{Sequence, Utterance};
 use tallyline_store::MemoryDisk;
 use tallyline_validator::rules::{
-    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
+    Amnesia, Memory, Phase, ReconcileError, Reconciler, Release, RivalWatch, check_shown, loss_notice,
 };
 
 use crate::rig::{PACE, Running, Site, open};
@@ -220,8 +220,8 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
     let mut entry = site.entry(&mut running, &[]);
-    // One slice, of shard 9, with no accounts of either kind.
-    entry.payload = vec![1, 9, 0, 0].into();
+    // No claims, and one slice, of shard 9 of 4, with no accounts of either kind.
+    entry.payload = vec![0, 6, 1, 9, 4, 1, 0, 0].into();
     site.save_locally(&mut running, &entry);
     let replayed = Memory::replay(&site.identity, &PACE, running.chain.history());
     assert!(matches!(replayed, Err(tallyline_chain::Error::Foreign(_))));
@@ -276,19 +276,39 @@ fn a_witness_discards_only_a_short_tail_and_only_for_a_later_term() {
 }
 
 #[test]
-fn a_change_of_shards_loses_no_account_however_soon_the_log_is_pruned() {
-    for (earlier, later) in [(0, 3), (2, 5), (3, 9), (5, 6), (8, 20)] {
-        let (mut site, mut running) = busy_site();
-        (0..earlier).for_each(|_| _ = site.heartbeat(&mut running));
-        let mut last = site.commit(&mut running, &[]);
-        site.pace.shard_bits += 1;
-        running = site.start().unwrap();
-        for _ in 0..later {
-            let next = site.commit(&mut running, &[]);
-            assert!(next.entry.head.replay_from >= last.entry.head.replay_from);
-            last = next;
-        }
-        running.chain.pruner().prune(last.entry.head.replay_from.0).unwrap();
-        assert_remembers(&mut site, last.record);
-    }
+fn a_log_is_refused_by_a_table_with_other_shards() {
+    let (site, running) = busy_site();
+    let pace = tallyline_validator::rules::Pace { shard_bits: PACE.shard_bits + 1, ..PACE };
+    assert!(Memory::replay(&site.identity, &pace, running.chain.history()).is_err());
+}
+
+#[test]
+fn the_witness_is_sent_an_entry_only_once_its_bodies_are_on_disk() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+    assert_eq!(running.stamper.poll_witness(), None);
+    site.save_locally(&mut running, &entry);
+    assert_eq!(running.stamper.poll_witness(), Some(vec![entry.clone()]));
+    assert_eq!(running.stamper.poll_witness(), None);
+    site.disk.crash(1);
+    assert_eq!(site.start().unwrap().chain.history().bodies(entry.sequence()).unwrap(), entry.bodies);
+}
+
+#[test]
+fn a_body_that_only_the_lost_disk_held_is_named_by_the_ids_that_it_voted_for() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let [first, second] = [1, 2].map(|payer| site.sample.payment(payer, 0, 0, 10));
+    site.commit(&mut running, &[first]);
+    let Release { record, answers, .. } = site.commit(&mut running, &[first, second]);
+    site.disk = MemoryDisk::new();
+    let mut running = site.start().unwrap();
+
+    let (history, header) = (running.chain.history(), record.seal.header);
+    assert_eq!(history.bodies(header.sequence).unwrap(), []);
+    let notice = loss_notice(&site.identity, history, header.sequence, record.stamps[0].bundle).unwrap().unwrap();
+    let lost = notice.verify(&site.sample.network).unwrap();
+    assert_eq!((&lost.ids[..], lost.timestamp), (&[second.id(&site.sample.network)][..], header.timestamp));
+    assert_eq!(Some(&site.submit(&mut running, &[second]).earlier[0].1), answers[0].1.vote.as_ref());
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::Answer;
+use tallyline_protocol::wire::{self, Answer};
 use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
 use tallyline_store::{MemoryDisk, Options};
 use tallyline_validator::rules::{
@@ -47,6 +47,10 @@ pub struct Running {
 pub fn open(identity: &Identity, disk: &MemoryDisk) -> Chain {
     let options = Options { segment_bytes: 2048 };
     Chain::open(Arc::new(disk.clone()), options, identity.network.clone(), identity.index).unwrap()
+}
+
+fn over_link(request: &ToWitness) -> ToWitness {
+    wire::decode(&wire::encode(request)).unwrap()
 }
 
 impl Site {
@@ -103,7 +107,7 @@ impl Site {
         let (mut reconciler, mut request) = Reconciler::start(phase, chain);
         for _ in 0..steps {
             match reconciler
-                .handle(chain, self.witness.handle(session, request, self.witness_clock).unwrap())?
+                .handle(chain, self.witness.handle(session, over_link(&request), self.witness_clock).unwrap())?
             {
                 Step::Send(next) => request = next,
                 Step::Done(_, status) => return Ok(Some((session, status))),
@@ -142,7 +146,7 @@ impl Site {
     }
 
     pub fn tell_witness(&mut self, running: &Running, request: ToWitness) -> FromWitness {
-        self.witness.handle(running.session, request, self.witness_clock).unwrap()
+        self.witness.handle(running.session, over_link(&request), self.witness_clock).unwrap()
     }
 
     pub fn commit(&mut self, running: &mut Running, payments: &[Payment]) -> Release {

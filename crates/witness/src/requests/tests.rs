@@ -14,8 +14,8 @@ fn append(sequences: std::ops::Range<u64>) -> ToWitness {
             stamps: SealHeader::stamps_root(&[]),
             gap: None,
         };
-        let head = Head { header, stamps: Vec::new(), spans: Vec::new(), replay_from: Sequence(0) };
-        Entry { head, payload: Default::default() }
+        let head = Head { header, stamps: Vec::new(), payments: 0, replay_from: Sequence(0) };
+        Entry { head, payload: Default::default(), bodies: Vec::new() }
     };
     ToWitness::Append(sequences.map(entry).collect())
 }

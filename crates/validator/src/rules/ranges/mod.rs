@@ -22,7 +22,7 @@ use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Account, Domain, Range, SecretKey, Terms};
 
 pub use holes::MOST_HOLES;
-pub(super) use rebuilding::{Claim, Rebuilding};
+pub(super) use rebuilding::Rebuilding;
 use shard::Shard;
 pub(super) use slice::Slice;
 

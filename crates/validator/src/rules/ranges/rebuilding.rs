@@ -1,8 +1,8 @@
-//! Rebuilding the table from the stamps and slices of a log, given in the log's order.
+//! Rebuilding the table from the claims and slices of a log, given in the log's order.
 //!
-//! Adding a stamp costs a few waits for memory, and half of those in a replay need not be added at all: a slice was
-//! copied from a table that had every stamp before it. So stamps wait beside their shard. They are dropped only for a
-//! slice that is known to be of exactly that shard. The rest are added at the end, to several shards at once.
+//! Adding a claim costs a few waits for memory, and half of those in a replay need not be added at all: a slice was
+//! copied from a table that had every claim before it. The rest wait beside their shard, and are added to several shards
+//! at once.
 
 use parking_lot::Mutex;
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Offset, Range};
@@ -10,57 +10,62 @@ use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Offset, Range};
 use super::shard::Shard;
 use super::{AccountKey, Ranges, Slice, touch};
 
-/// No more wait for one shard. At the peak, that is more than come between two of its slices.
-const MAX_WAITING: usize = 4096;
+/// No more claims wait, at 40 bytes each.
+const MAX_WAITING: usize = 1 << 20;
 
 /// A stamped payment's account, floor and range.
-pub(in crate::rules) type Claim = (AccountKey, Offset, Range);
+type Waiting = (AccountKey, Offset, Range);
 
 pub(in crate::rules) struct Rebuilding {
     ranges: Ranges,
-    /// For each shard.
-    waiting: Vec<Vec<Claim>>,
+    /// For each shard, the claims that it lacks, or `None` while its slice is still to come.
+    waiting: Vec<Option<Vec<Waiting>>>,
+    count: usize,
+    threads: usize,
 }
 
 impl Rebuilding {
-    pub(in crate::rules) fn new(ranges: Ranges) -> Self {
-        Self { waiting: vec![Vec::new(); ranges.shards()], ranges }
+    /// A replay `from_checkpoint` meets a slice of every shard. The result is the same for any number of `threads`.
+    pub(in crate::rules) fn new(ranges: Ranges, from_checkpoint: bool, threads: usize) -> Self {
+        Self { waiting: vec![(!from_checkpoint).then(Vec::new); ranges.shards()], ranges, count: 0, threads }
     }
 
-    pub(in crate::rules) fn handle_claim(&mut self, claim: Claim) {
-        let index = self.ranges.index(claim.0);
-        self.waiting[index].push(claim);
-        if self.waiting[index].len() == MAX_WAITING {
-            add(&mut self.ranges.shards[index], &std::mem::take(&mut self.waiting[index]));
+    pub(in crate::rules) fn handle_claim(&mut self, account: AccountKey, floor: Offset, range: Range) {
+        let Some(waiting) = &mut self.waiting[self.ranges.index(account)] else { return };
+        waiting.push((account, floor, range));
+        self.count += 1;
+        if self.count == MAX_WAITING {
+            self.add_waiting();
         }
     }
 
-    pub(in crate::rules) fn handle_slice(&mut self, mut slice: Slice) {
-        if slice.is_in_place {
-            // It is usually much the larger, so it becomes the shard.
-            std::mem::swap(&mut self.ranges.shards[slice.number], &mut slice.shard);
-        }
-        if slice.is_whole {
-            self.waiting[slice.number] = Vec::new();
-        } else {
-            slice.shard.for_each(|key, ranges| self.ranges.add(key, ranges));
-        }
+    pub(in crate::rules) fn handle_slice(&mut self, slice: Slice) {
+        self.ranges.shards[slice.number] = slice.shard;
+        self.waiting[slice.number] = Some(Vec::new());
     }
 
-    /// The result is the same for any number of `threads`.
-    pub(in crate::rules) fn finish(mut self, threads: usize) -> Ranges {
-        let shards = Mutex::new(self.ranges.shards.iter_mut().zip(self.waiting));
-        let work =
-            || std::iter::from_fn(|| shards.lock().next()).for_each(|(shard, claims)| add(shard, &claims));
+    /// `None` if a slice that was to come has not.
+    pub(in crate::rules) fn finish(mut self) -> Option<Ranges> {
+        self.add_waiting();
+        self.waiting.iter().all(Option::is_some).then_some(self.ranges)
+    }
+
+    fn add_waiting(&mut self) {
+        let shards = Mutex::new(self.ranges.shards.iter_mut().zip(&mut self.waiting));
+        let work = || {
+            for (shard, waiting) in std::iter::from_fn(|| shards.lock().next()) {
+                add(shard, &waiting.as_mut().map(std::mem::take).unwrap_or_default());
+            }
+        };
         std::thread::scope(|scope| {
-            (1..threads).for_each(|_| drop(scope.spawn(work)));
+            (1..self.threads).for_each(|_| drop(scope.spawn(work)));
             work();
         });
-        self.ranges
+        self.count = 0;
     }
 }
 
-fn add(shard: &mut Shard, claims: &[Claim]) {
+fn add(shard: &mut Shard, claims: &[Waiting]) {
     for claims in claims.chunks(MAX_BUNDLE_PAYMENTS) {
         touch(claims.iter().map(|&(key, ..)| shard.searched(key)));
         claims.iter().for_each(|&(key, floor, range)| shard.add(key, &[Range::below(floor), range]));

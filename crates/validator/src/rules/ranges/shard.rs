@@ -23,12 +23,6 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub(super) fn with_room_for(accounts: usize) -> Self {
-        let mut shard = Self::default();
-        shard.few.make_room_for(accounts);
-        shard
-    }
-
     /// `None` unless [`Self::save`] could have made this.
     pub(super) fn load(saved: &Saved) -> Option<Self> {
         let is_few = |packed: &[u8]| count_packed(packed).is_some_and(|count| count <= MAX_PACKED);
@@ -71,6 +65,7 @@ impl Shard {
         self.few.iter().map(|(key, _)| key).chain(self.many.keys().copied())
     }
 
+    #[cfg(test)]
     pub(super) fn for_each(&self, mut take: impl FnMut(AccountKey, &[Range])) {
         let mut ranges = Vec::new();
         for (key, packed) in self.few.iter() {

@@ -22,16 +22,14 @@ fn contents(ranges: &Ranges) -> std::collections::BTreeMap<[u8; 16], RangeSet> {
 
 /// An entry's bytes for the first shard's slice.
 fn save(ranges: &Ranges) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    Slice::append_all(&[ranges.save_shard(0)], &mut bytes);
-    bytes
+    Slice::join(&[ranges.save_shard(0)])
 }
 
-/// A table of `1 << shard_bits` shards, from one entry's slices.
-fn restore(shard_bits: u8, bytes: &[u8]) -> Option<Ranges> {
-    let mut table = Rebuilding::new(Ranges::new(shard_bits, usize::MAX));
-    Slice::decode_all(bytes, 1 << shard_bits)?.into_iter().for_each(|slice| table.handle_slice(slice));
-    Some(table.finish(2))
+/// A table of one shard, from one entry's slices.
+fn restore(bytes: &[u8]) -> Option<Ranges> {
+    let mut table = Rebuilding::new(Ranges::new(0, usize::MAX), true, 2);
+    Slice::decode_all(bytes, 1)?.into_iter().for_each(|slice| table.handle_slice(slice));
+    table.finish()
 }
 
 /// A payer at 4,000 a second whose validator misses every other bundle, and whose floor lags by an hour.
@@ -56,39 +54,27 @@ fn slice(buckets: &[&[(u8, &[u8])]], paged: &[(u8, &[u8])]) -> Vec<u8> {
     let buckets: Vec<Vec<u8>> =
         buckets.iter().map(|bucket| bucket.iter().flat_map(record).collect()).collect();
     let paged: Vec<_> = paged.iter().map(|&(key, packed)| ([key; 16], packed)).collect();
-    wire::encode(&([0u8, 1, 0, 1], buckets, paged)).to_vec()
+    wire::encode(&([1u8, 0, 1], buckets, paged)).to_vec()
 }
 
-/// Logs that earlier versions wrote must still be read.
 #[test]
-fn a_slice_keeps_its_form_and_the_earlier_one_is_still_read() {
+fn a_slice_keeps_its_form() {
     let mut ranges = Ranges::new(0, MOST_HOLES);
     ranges.add(AccountKey([1; 16]), &[range(0, 5), range(7, 300)]);
     ranges.add(AccountKey([2; 16]), &[range(1, 2), range(3, 4)]);
     ranges.add(AccountKey([3; 16]), &(0..33).map(|at| range(2 * at + 1, 2 * at + 2)).collect::<Vec<_>>());
     let packed = slice(&[&[(1, &[0, 5, 2, 0xa5, 2]), (2, &[1; 4])]], &[(3, &[1; 66])]);
     assert_eq!(save(&ranges), packed);
-
-    let compact = [&[1][..], &[1; 16], &[5, 7, 0xac, 2]].concat();
-    let scattered = [&[2][..], &[2; 16], &[2, 1, 2, 3, 4], &[3; 16], &[33], &Vec::from_iter(1..=66)].concat();
-    for bytes in [packed, [vec![1, 0], compact, scattered].concat()] {
-        let again = restore(0, &bytes).unwrap();
-        assert_eq!((contents(&again), again.busy_holes()), (contents(&ranges), 33));
-    }
+    let again = restore(&packed).unwrap();
+    assert_eq!((contents(&again), again.busy_holes()), (contents(&ranges), 33));
 }
 
-/// An empty slice has no account out of place, whatever table it is of.
 #[test]
-fn a_stamp_is_kept_unless_a_later_slice_is_of_exactly_its_shard() {
-    let (of_two_shards, in_the_earlier_form) = (vec![0, 1, 1, 2, 1, 0, 0], vec![1, 1, 0, 0]);
-    for bytes in [of_two_shards, in_the_earlier_form] {
-        let mut table = Rebuilding::new(Ranges::new(2, MOST_HOLES));
-        for payers in [0..50, 50..20_000] {
-            payers.for_each(|payer| table.handle_claim((key(payer), Offset(0), range(1, 2))));
-            table.handle_slice(Slice::decode_all(&bytes, 4).unwrap().remove(0));
-        }
-        assert_eq!(table.finish(2).accounts(), 20_000);
-    }
+fn a_checkpoint_that_lacks_a_shard_makes_no_table() {
+    let mut table = Rebuilding::new(Ranges::new(1, MOST_HOLES), true, 2);
+    let slice = Slice::join(&[Ranges::new(1, MOST_HOLES).save_shard(1)]);
+    table.handle_slice(Slice::decode_all(&slice, 2).unwrap().remove(0));
+    assert!(table.finish().is_none());
 }
 
 #[test]
@@ -113,9 +99,10 @@ fn a_slice_that_would_mislead_the_table_is_refused() {
         ("ranges that touch", only(&[1, 1, 0, 1])),
         ("a distance too long", only(&[&[0][..], &[0x80; 10], &[1]].concat())),
         ("a point too high", only(&[&highest, few].concat())),
-        ("half a record", vec![0, 1, 0, 1, 1, 3, 7, 7, 7, 0]),
-        ("a record beyond its bucket", [&[0, 1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
-        ("a shard that does not exist", vec![0, 1, 1, 2, 1, 0, 0]),
+        ("half a record", vec![1, 0, 1, 1, 3, 7, 7, 7, 0]),
+        ("a record beyond its bucket", [&[1, 0, 1, 1, 18][..], &[1; 16], &[2, 0], &[0]].concat()),
+        ("a shard that does not exist", vec![1, 1, 1, 1, 0, 0]),
+        ("a table of another size", vec![1, 0, 2, 1, 0, 0]),
     ] {
         assert!(Slice::decode_all(&bytes, 1).is_none(), "{flaw}");
     }
@@ -146,7 +133,7 @@ proptest! {
         let mut bytes = save(&ranges);
         let len = bytes.len();
         damage.into_iter().for_each(|(at, byte)| bytes[at % len] = byte);
-        if let Some(again) = restore(0, &bytes) {
+        if let Some(again) = restore(&bytes) {
             for (key, set) in contents(&again) {
                 let probe = |&held: &Range| again.shards[0].check(AccountKey(key), Offset(0), held, MOST_HOLES);
                 prop_assert!(set.ranges().iter().all(|held| probe(held) == Err(Refusal::Overlaps)));
@@ -162,7 +149,7 @@ proptest! {
     ) {
         let (mut ranges, template) = (Ranges::new(0, usize::MAX), Sample::new(1, 1).terms(0, 1, 0, 1));
         let mut sets = <[RangeSet; 3]>::default();
-        let mut replayed = Rebuilding::new(Ranges::new(0, usize::MAX));
+        let mut replayed = Rebuilding::new(Ranges::new(0, usize::MAX), false, 2);
         for (payer, offset, amount, action) in steps {
             let amount = Amount(stride * if action < 10 { 40 * amount } else { amount });
             let floor = Offset(if action == 10 { stride * (offset * 9 / 10) } else { 0 });
@@ -175,7 +162,7 @@ proptest! {
             if is_free || action == 0 {
                 set.insert(Range::below(floor));
                 set.insert(terms.range());
-                replayed.handle_claim((key(payer), floor, terms.range()));
+                replayed.handle_claim(key(payer), floor, terms.range());
             }
             if action == 11 {
                 replayed.handle_slice(Slice::decode_all(&save(&ranges), 1).unwrap().remove(0));
@@ -185,8 +172,8 @@ proptest! {
         let busy_holes = busy.map(|set| set.missing(Range::below(set.end())).count()).sum::<usize>();
         let expected = (0..).zip(sets).filter(|(_, set)| !set.ranges().is_empty());
         let expected = expected.map(|(payer, set)| (key(payer).0, set)).collect();
-        let restarted = restore(2, &save(&ranges)).unwrap();
-        for table in [ranges, replayed.finish(2), restarted] {
+        let restarted = restore(&save(&ranges)).unwrap();
+        for table in [ranges, replayed.finish().unwrap(), restarted] {
             prop_assert_eq!((&contents(&table), table.busy_holes()), (&expected, busy_holes));
         }
     }

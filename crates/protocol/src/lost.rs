@@ -1,0 +1,65 @@
+//! What a validator says of a stamp whose bundle it has lost.
+//!
+//! A witness keeps each stamped payment's id and range, and not the payment. So after losing its disk a validator may have
+//! a stamp in its log whose body nobody holds, and no reader may pass a stamp without knowing what it voted for. A notice
+//! tells it. The reader lists those payments as pending, and never takes the validator's head for more than the stamp's
+//! time where they are concerned. The bounds and the past-perfect point then hold just as if it had the body.
+//!
+//! A notice is not a vote: it confirms nothing. A liar gains nothing by one, since it could as well have left the stamp
+//! out of its log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::bundle::MAX_BUNDLE_PAYMENTS;
+use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
+use crate::network::Network;
+use crate::receipt::ProofError;
+use crate::signature::{Claim, SecretKey, Signature};
+use crate::units::{Sequence, Timestamp, ValidatorIndex};
+
+/// A stamp whose body its validator no longer has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostBody {
+    /// Whose stamp.
+    pub validator: ValidatorIndex,
+    /// The seal that it is under.
+    pub sequence: Sequence,
+    /// That seal's time.
+    pub timestamp: Timestamp,
+    /// The bundle.
+    pub bundle: BundleRoot,
+    /// Every payment of the bundle that the seal voted for.
+    pub ids: Vec<PaymentId>,
+}
+
+/// A validator's word for a [`LostBody`]. The signature may be false.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossNotice {
+    /// What was signed.
+    pub lost: LostBody,
+    /// The validator's signature over its hash.
+    pub signature: Signature,
+}
+
+impl LostBody {
+    /// The hash that is signed.
+    pub fn hash(&self, network: &Network) -> Digest {
+        Domain::Loss.hash(&(network.id(), self))
+    }
+
+    /// Signs it.
+    pub fn sign(self, network: &Network, validator: &SecretKey) -> LossNotice {
+        LossNotice { signature: validator.sign(Domain::Loss, &self.hash(network)), lost: self }
+    }
+}
+
+impl LossNotice {
+    /// Checks the signature, and that one bundle could hold the payments.
+    pub fn verify(&self, network: &Network) -> Result<&LostBody, ProofError> {
+        let (lost, validator) = (&self.lost, self.lost.validator);
+        let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
+        let claim = || Claim { key, domain: Domain::Loss, digest: lost.hash(network), signature: self.signature };
+        let holds = lost.ids.len() <= MAX_BUNDLE_PAYMENTS && claim().holds();
+        holds.then_some(lost).ok_or(ProofError::BadSignature(validator))
+    }
+}

@@ -1,0 +1,71 @@
+//! Votes that the reader knows of only from loss notices.
+//!
+//! Such a vote confirms nothing. But somebody may hold it, so its validator's head must not stand in for it, and its
+//! payment counts as listed from the moment of the notice. Both hold until the horizon has passed the payment.
+
+use std::collections::BTreeMap;
+
+use tallyline_protocol::{LostBody, MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex, ValidatorSet};
+
+/// Eight full bundles. All liars together can then take some tens of megabytes.
+const MOST_FOR_A_VALIDATOR: usize = 8192;
+
+#[derive(Debug, Default)]
+pub(super) struct LostVotes {
+    payments: BTreeMap<PaymentId, Lost>,
+    /// Each validator's, by the latest `issued_at` that they can have.
+    by_validator: BTreeMap<ValidatorIndex, Vec<(Timestamp, PaymentId)>>,
+    horizon: Option<Timestamp>,
+    /// The latest `issued_at` that any notice can have been about.
+    latest: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lost {
+    pub voters: ValidatorSet,
+    /// The past-perfect point when the first notice came.
+    pub listed_at: Timestamp,
+}
+
+impl LostVotes {
+    /// Fails if there is no room, with the time that the horizon must pass before that validator's head is used again.
+    pub fn insert(&mut self, lost: &LostBody, past_perfect: Timestamp) -> Result<(), Timestamp> {
+        let issued_by = lost.timestamp + MAX_ISSUED_AHEAD;
+        self.latest = self.latest.max(Some(issued_by));
+        let held = self.by_validator.entry(lost.validator).or_default();
+        if held.len() + lost.ids.len() > MOST_FOR_A_VALIDATOR {
+            return Err(issued_by);
+        }
+        for &id in &lost.ids {
+            held.push((issued_by, id));
+            let first = Lost { voters: ValidatorSet::default(), listed_at: past_perfect };
+            self.payments.entry(id).or_insert(first).voters.insert(lost.validator);
+        }
+        Ok(())
+    }
+
+    pub fn get(&self, id: &PaymentId) -> Option<Lost> {
+        self.payments.get(id).copied()
+    }
+
+    /// A payment issued at or before this time may have a lost vote that is no longer remembered.
+    pub fn forgotten_until(&self) -> Option<Timestamp> {
+        self.horizon.min(self.latest)
+    }
+
+    /// Forgets the votes for payments below the horizon.
+    pub fn handle_horizon(&mut self, horizon: Option<Timestamp>) {
+        if std::mem::replace(&mut self.horizon, horizon) == horizon {
+            return;
+        }
+        for (&validator, held) in &mut self.by_validator {
+            for (_, id) in held.extract_if(.., |&mut (issued_by, _)| Some(issued_by) <= horizon) {
+                let Some(lost) = self.payments.get_mut(&id) else { continue };
+                lost.voters = lost.voters.iter().filter(|&voter| voter != validator).collect();
+                if lost.voters.is_empty() {
+                    self.payments.remove(&id);
+                }
+            }
+        }
+    }
+}
