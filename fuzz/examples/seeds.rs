@@ -98,10 +98,7 @@ fn write_witness_link() {
 
 /// The first has a receipt and an empty cut, and the second has every log.
 fn statements() -> Vec<Statement> {
-    let whole = Cut {
-        network: network().id(),
-        heads: HISTORY.logs.iter().map(|[_, last]| Some(last.seal)).collect(),
-    };
+    let whole = Cut::new(network(), HISTORY.logs.iter().map(|[_, last]| Some(last.seal)).collect());
     let (mut statements, mut books) = (Vec::new(), Books::temporary(network()));
     for cut in [Cut::empty(network()), whole] {
         let inputs = (&cut, &[Receipt(endorsement(0))][..]);

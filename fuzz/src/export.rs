@@ -44,7 +44,7 @@ impl Source for Forked {
 /// An export of the whole history, one of the fork, and one that stops early.
 pub fn seeds() -> Vec<Vec<u8>> {
     let heads = HISTORY.logs.iter().map(|[first, _]| Some(first.seal)).take(4).chain([None, None]).collect();
-    let early = Cut { network: network().id(), heads };
+    let early = Cut::new(network(), heads);
     let pack = |(source, goal): (&dyn Source, Goal)| {
         let folder = tempfile::tempdir().unwrap();
         let mut export = Export::open_or_create(network(), folder.path()).unwrap();

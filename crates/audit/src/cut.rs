@@ -1,10 +1,13 @@
 //! Cuts: how much of each validator's log counts.
 //!
 //! A head names the seal before it by hash, and its stamps name their bundles by root. So a cut fixes every
-//! byte that the log is computed from, even where a validator has forked.
+//! byte that the log is computed from, even where a validator has forked. Where a body is lost, the cut says so
+//! with its validator's notice. That stamp then counts for nobody, not even for an auditor who could find the body.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, NetworkId, Seal, SealHash, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    BundleRoot, LossNotice, Network, NetworkId, Seal, SealHash, Sequence, Timestamp, ValidatorIndex,
+};
 
 use crate::error::{Error, Fault};
 
@@ -16,12 +19,32 @@ pub struct Cut {
     pub network: NetworkId,
     /// By validator. Where there is no head, none of that validator's log counts.
     pub heads: Vec<Option<Seal>>,
+    /// The stamps under those heads whose bodies are lost, by validator, seal and bundle.
+    #[serde(default)]
+    pub losses: Vec<LossNotice>,
 }
 
 impl Cut {
     /// The cut before anything was sealed.
     pub fn empty(network: &Network) -> Self {
-        Self { network: network.id(), heads: vec![None; network.quorum().validators()] }
+        Self::new(network, vec![None; network.quorum().validators()])
+    }
+
+    /// A cut under which no body is lost.
+    pub fn new(network: &Network, heads: Vec<Option<Seal>>) -> Self {
+        Self { network: network.id(), heads, losses: Vec::new() }
+    }
+
+    /// Adds notices for stamps that have none yet.
+    pub fn add_losses(&mut self, notices: impl IntoIterator<Item = LossNotice>) {
+        self.losses.extend(notices);
+        self.losses.sort_by_key(stamp_of);
+        self.losses.dedup_by_key(|notice| stamp_of(notice));
+    }
+
+    /// Whether it gives up the body of this stamp.
+    pub(crate) fn has_lost(&self, validator: ValidatorIndex, sequence: Sequence, bundle: BundleRoot) -> bool {
+        self.losses.binary_search_by_key(&(validator, sequence, bundle), stamp_of).is_ok()
     }
 
     /// Checks that each head was signed by the validator in whose place it stands.
@@ -39,6 +62,15 @@ impl Cut {
             }
             head.verify(network)
                 .map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
+        }
+        let is_under = |notice: &LossNotice| notice.lost.sequence < self.end(notice.lost.validator);
+        if !self.losses.iter().all(is_under) || !self.losses.iter().map(stamp_of).is_sorted_by(|a, b| a < b) {
+            return Err(Error::MisshapenCut);
+        }
+        for notice @ LossNotice { lost, .. } in &self.losses {
+            notice
+                .verify(network)
+                .map_err(|error| Fault::Changed(error).at(lost.validator, lost.sequence))?;
         }
         Ok(())
     }
@@ -73,6 +105,10 @@ impl Cut {
     pub(crate) fn hashes(&self, network: &Network) -> Vec<Option<SealHash>> {
         self.heads.iter().map(|head| head.map(|head| head.header.hash(network))).collect()
     }
+}
+
+fn stamp_of(LossNotice { lost, .. }: &LossNotice) -> (ValidatorIndex, Sequence, BundleRoot) {
+    (lost.validator, lost.sequence, lost.bundle)
 }
 
 /// The sequence number that follows a head.

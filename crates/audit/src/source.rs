@@ -1,7 +1,7 @@
 //! Where signed output comes from. A source may lie, so an audit's result never depends on which one it was.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Network, Record, Sequence, ValidatorIndex};
 
 use crate::error::{Fault, Flaw};
 
@@ -26,6 +26,11 @@ pub trait Source: Sync {
 
     /// The body of each bundle, in order, where the source has it. All are wanted for the same validator.
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault>;
+
+    /// The validator's word that it has lost this body, if the source has that.
+    fn loss(&self, _wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        Ok(None)
+    }
 }
 
 impl Wanted {
@@ -33,6 +38,11 @@ impl Wanted {
     pub(crate) fn check(&self, network: &Network, body: Option<Body>) -> Result<Bundle, Flaw> {
         let body = body.ok_or_else(|| self.flaw(Fault::MissingBody(self.bundle)))?;
         Bundle::decode_as(network, self.bundle, body).map_err(|_| self.flaw(Fault::ChangedBody(self.bundle)))
+    }
+
+    /// Whether `notice` says that it is about this stamp.
+    pub(crate) fn is_named_by(&self, LossNotice { lost, .. }: &LossNotice) -> bool {
+        (lost.validator, lost.sequence, lost.bundle) == (self.validator, self.sequence, self.bundle)
     }
 
     /// Asks `source` for this bundle alone.

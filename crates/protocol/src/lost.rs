@@ -58,7 +58,8 @@ impl LossNotice {
     pub fn verify(&self, network: &Network) -> Result<&LostBody, ProofError> {
         let (lost, validator) = (&self.lost, self.lost.validator);
         let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
-        let claim = || Claim { key, domain: Domain::Loss, digest: lost.hash(network), signature: self.signature };
+        let claim =
+            || Claim { key, domain: Domain::Loss, digest: lost.hash(network), signature: self.signature };
         let holds = lost.ids.len() <= MAX_BUNDLE_PAYMENTS && claim().holds();
         holds.then_some(lost).ok_or(ProofError::BadSignature(validator))
     }

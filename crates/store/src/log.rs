@@ -117,7 +117,12 @@ impl Log {
     }
 
     /// [`append`](Self::append), with a third part that only [`LogReader::attachment`] reads.
-    pub fn append_with_attachment(&mut self, head: &[u8], payload: &[&[u8]], attachment: &[&[u8]]) -> Result<u64> {
+    pub fn append_with_attachment(
+        &mut self,
+        head: &[u8],
+        payload: &[&[u8]],
+        attachment: &[&[u8]],
+    ) -> Result<u64> {
         let mut header = Header::new(self.next(), self.synced, self.link, [&[head], payload, attachment])?;
         self.change(|log| {
             if log.last_is_full() {

@@ -59,13 +59,18 @@ impl Header {
         let [head, payload, attachment] = parts.map(Part::of);
         let header = Self { number, synced, link, head, payload, attachment };
         if !header.is_within_limits() {
-            return Err(Error::TooLarge { head_bytes: header.head.len, payload_bytes: payload.len.max(attachment.len) });
+            return Err(Error::TooLarge {
+                head_bytes: header.head.len,
+                payload_bytes: payload.len.max(attachment.len),
+            });
         }
         Ok(header)
     }
 
     fn is_within_limits(&self) -> bool {
-        self.head.len <= MAX_HEAD_BYTES && self.payload.len.max(self.attachment.len) <= MAX_PAYLOAD_BYTES && self.number < u64::MAX
+        self.head.len <= MAX_HEAD_BYTES
+            && self.payload.len.max(self.attachment.len) <= MAX_PAYLOAD_BYTES
+            && self.number < u64::MAX
     }
 
     pub fn record_bytes(&self) -> u64 {

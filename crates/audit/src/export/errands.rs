@@ -35,7 +35,9 @@ impl<'a> Needs<'a> {
                 (from.0..).map(Sequence).zip(records.map_err(|it| it.at(validator, from))?)
             {
                 for stamp in record.map_err(|fault| fault.at(validator, sequence))?.stamps {
-                    sorter.push(Need(Wanted { validator, sequence, bundle: stamp.bundle }))?;
+                    if !copied.has_lost(validator, sequence, stamp.bundle) {
+                        sorter.push(Need(Wanted { validator, sequence, bundle: stamp.bundle }))?;
+                    }
                 }
             }
             Ok::<_, Error>(())
@@ -58,6 +60,22 @@ impl<'a> Needs<'a> {
     /// Gives each missing body to every validator that stamped it.
     pub fn for_everyone(&self) -> Result<Errands<'a>, Error> {
         self.errands(|stamps, errands| stamps.iter().try_for_each(|&wanted| errands.push(Errand(wanted))))
+    }
+
+    /// Gives each missing body to every seal that stamps it, for the few that nobody has.
+    pub fn for_every_seal(&self) -> Result<Errands<'a>, Error> {
+        let (Self(export, needs), errands) = (self, Sorter::new());
+        needs.map_shards(|mut shard| {
+            shard.try_for_each(|need| {
+                let Need(wanted) = need?;
+                if export.bodies.read().holds(&wanted.bundle)? {
+                    Ok(())
+                } else {
+                    errands.push(Errand(wanted))
+                }
+            })
+        })?;
+        Ok(Errands(export, errands.finish()?))
     }
 
     /// `assign` gets each validator's first stamp of one missing bundle.

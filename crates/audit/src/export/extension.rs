@@ -3,11 +3,12 @@
 //! 1. Copy the records, checking the chain.
 //! 2. Fetch the bodies that they stamp, each for one log, which spreads the load. That is usually all.
 //! 3. Share out what was withheld among the logs that withheld nothing, and then ask for the rest everywhere.
-//! 4. Put each head at the last record that has all its bodies, and those of every record before it.
+//! 4. Put each head at the last record that has all its bodies, and those of every record before it. A body that nobody
+//!    has is given up if its validator says that it has lost it.
 
 use std::io::BufWriter;
 
-use tallyline_protocol::{Network, Seal, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{LossNotice, Network, Seal, Sequence, ValidatorIndex, wire};
 
 use super::errands::{Errands, Needs};
 use super::stragglers::{Hurried, Stragglers};
@@ -20,6 +21,10 @@ use crate::source::{Source, Wanted};
 
 /// A thread holds at most this many bodies, which is 19 MB of the largest.
 const BATCH_BODIES: usize = 64;
+
+/// One extension takes notices for about this many payments of each log, since a liar can sign any number, and they stay
+/// in every later cut. The next extension takes more.
+const LOST_PAYMENTS: usize = 8192;
 
 pub(super) struct Extension<'a> {
     export: &'a Export,
@@ -38,6 +43,7 @@ struct Strand<'a> {
     sources: Vec<&'a dyn Source>,
     /// Why the last body that could not be had could not be had.
     withheld: Option<Flaw>,
+    losses: Vec<LossNotice>,
 }
 
 impl<'a> Extension<'a> {
@@ -55,14 +61,24 @@ impl<'a> Extension<'a> {
         let this = Self { export, network, goal, progress };
         let strand = |(validator, _)| {
             let head = export.cut().head(validator).copied();
-            Strand { validator, head, flaw: None, sources: sources.to_vec(), withheld: None }
+            Strand {
+                validator,
+                head,
+                flaw: None,
+                sources: sources.to_vec(),
+                withheld: None,
+                losses: Vec::new(),
+            }
         };
         let mut strands: Vec<_> = network.validators().map(strand).collect();
 
         this.round(&mut strands, |strand, stragglers| this.copy_records(strand, stragglers))?;
         this.fetch_all_bodies(&mut strands)?;
 
-        let cut = Cut { network: network.id(), heads: strands.iter().map(|strand| strand.head).collect() };
+        let mut cut = this.cut_of(&strands);
+        // Another log may have brought a body since it was given up. If the index cannot say, the notice stays.
+        let is_lost = |it: &LossNotice| !export.bodies.read().holds(&it.lost.bundle).unwrap_or(false);
+        cut.add_losses(strands.iter_mut().flat_map(|strand| strand.losses.drain(..)).filter(is_lost));
         let flaws: Vec<_> = strands.into_iter().filter_map(|strand| strand.flaw).collect();
         let (read, needed) = (network.quorum().validators() - flaws.len(), network.quorum().size());
         match (goal, flaws.first().cloned()) {
@@ -72,9 +88,20 @@ impl<'a> Extension<'a> {
         }
     }
 
+    /// The strands' heads, with the losses that were settled before this extension began.
+    fn cut_of(&self, strands: &[Strand]) -> Cut {
+        let mut cut = Cut::new(self.network, strands.iter().map(|strand| strand.head).collect());
+        cut.add_losses(self.export.cut().losses.iter().cloned());
+        if let Goal::Cut(goal) = self.goal {
+            let is_new =
+                |notice: &&LossNotice| notice.lost.sequence >= self.export.cut().end(notice.lost.validator);
+            cut.add_losses(goal.losses.iter().filter(is_new).cloned());
+        }
+        cut
+    }
+
     fn fetch_all_bodies(&self, strands: &mut [Strand<'a>]) -> Result<(), Error> {
-        let heads = strands.iter().map(|strand| strand.head).collect();
-        let needs = Needs::up_to(self.export, &Cut { network: self.network.id(), heads })?;
+        let needs = Needs::up_to(self.export, &self.cut_of(strands))?;
         let fetch = |strands: &mut [Strand<'a>], errands: &Errands| {
             self.round(strands, |strand, stragglers| self.fetch_bodies(strand, stragglers, errands))
         };
@@ -82,9 +109,9 @@ impl<'a> Extension<'a> {
         let obliging: Vec<_> = strands.iter().map(|strand| strand.withheld.is_none()).collect();
         if obliging.contains(&false) {
             fetch(strands, &needs.shared_out(&obliging)?)?;
-            let errands = needs.for_everyone()?;
-            fetch(strands, &errands)?;
-            self.round(strands, |strand, _| self.trim(strand, &errands))?;
+            fetch(strands, &needs.for_everyone()?)?;
+            let errands = needs.for_every_seal()?;
+            self.round(strands, |strand, stragglers| self.trim(strand, stragglers, &errands))?;
         }
         Ok(())
     }
@@ -220,9 +247,41 @@ impl<'a> Extension<'a> {
         Ok(wanted.first().and_then(|first| flaws.into_iter().find(|flaw| flaw.sequence == first.sequence)))
     }
 
-    fn trim(&self, strand: &mut Strand, errands: &Errands) -> Result<(), Error> {
+    /// Takes the log past the bodies that its validator has lost, and returns the first that still stops it.
+    fn pass_losses(
+        &self,
+        strand: &mut Strand,
+        stragglers: &Stragglers,
+        errands: &Errands,
+    ) -> Result<Option<Wanted>, Error> {
+        let mut payments = 0;
+        for wanted in errands.still_missing(strand.validator)? {
+            let wanted = wanted?;
+            // The earlier rounds stopped at the first lost body, and have not asked for those after it.
+            if payments > 0 && self.fetch_batch(&strand.sources, vec![wanted], stragglers)?.is_none() {
+                continue;
+            }
+            // A seal's notices are taken together, or one with many would never be passed.
+            let is_begun = strand.losses.last().is_some_and(|last| last.lost.sequence == wanted.sequence);
+            let may_lose = matches!(self.goal, Goal::Newest)
+                && (payments < LOST_PAYMENTS || is_begun && payments < 3 * LOST_PAYMENTS);
+            let sources = strand.sources.iter().filter(|_| may_lose);
+            let mut notices = sources.filter_map(|source| Hurried(*source, stragglers).loss(&wanted).ok()?);
+            let Some(notice) = notices.find(|it| wanted.is_named_by(it) && it.verify(self.network).is_ok())
+            else {
+                strand.losses.retain(|notice| notice.lost.sequence < wanted.sequence);
+                return Ok(Some(wanted));
+            };
+            // The rest of a notice takes as much room as four ids.
+            payments += notice.lost.ids.len() + 4;
+            strand.losses.push(notice);
+        }
+        Ok(None)
+    }
+
+    fn trim(&self, strand: &mut Strand, stragglers: &Stragglers, errands: &Errands) -> Result<(), Error> {
         let validator = strand.validator;
-        let Some(wanted) = errands.still_missing(validator)?.next().transpose()? else { return Ok(()) };
+        let Some(wanted) = self.pass_losses(strand, stragglers, errands)? else { return Ok(()) };
         let known = strand.withheld.take().filter(|flaw| flaw.sequence == wanted.sequence);
         if strand.flaw.as_ref().is_none_or(|flaw| flaw.evidence().is_none()) {
             strand.flaw = known.or(Some(wanted.flaw(Fault::MissingBody(wanted.bundle))));

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Network, Sequence, ValidatorIndex};
 use tallyline_store::FolderLock;
 
 use self::bodies::Bodies;
@@ -148,5 +148,9 @@ impl Source for Export {
             .map(read)
             .collect::<Result<_, _>>()
             .map_err(|error| Fault::Unavailable(error.to_string()))
+    }
+
+    fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        Ok(self.cut().losses.iter().find(|notice| wanted.is_named_by(notice)).cloned())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{Body, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Sequence, ValidatorIndex};
 
 use crate::error::Fault;
 use crate::source::{Records, Source, Wanted};
@@ -53,5 +53,9 @@ impl Source for Hurried<'_> {
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         self.1.check().and_then(|()| self.0.bodies(wanted))
+    }
+
+    fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        self.1.check().and_then(|()| self.0.loss(wanted))
     }
 }

@@ -4,12 +4,11 @@
 //! payments nor a liar who stamps millions of rivals costs any memory. A confirmed payment is done with here.
 //! One that is not is left to the sweep back down, with a mark for each later payment that bears on it.
 
-use tallyline_protocol::{
-    Account, FirstVotes, Offset, Quorum, Range, Timestamp, ValidatorIndex, ValidatorSet,
-};
+use tallyline_protocol::{Account, FirstVotes, Offset, Quorum, Range, ValidatorIndex, ValidatorSet};
 
 use super::Entry;
 use super::fate::Mark;
+use super::heads::Heads;
 use super::offence::{Ballot, Offence, Offences};
 use super::sightings::Sighting;
 use super::tally::{Standing, ballots};
@@ -18,7 +17,7 @@ use crate::scratch::{Merge, Sorter, Spool};
 
 pub(super) struct Sweep<'a> {
     pub quorum: Quorum,
-    pub heads: &'a [Timestamp],
+    pub heads: &'a Heads,
     pub shelf: &'a Spool,
     pub entries: &'a Sorter<Entry>,
     pub marks: &'a Sorter<Mark>,
@@ -88,7 +87,8 @@ impl Sweep<'_> {
     ) -> Result<(), Error> {
         let &Sighting { payer, range, id, floor, .. } = payment;
         let against = behind.rivalries(range, tally, offences);
-        let entry = Standing::of(self.quorum, &tally.timestamps(), self.heads).entry(payment);
+        let entry =
+            Standing::of(self.quorum, &tally.timestamps(), &self.heads.for_payment(&id)).entry(payment);
         let unconfirmed = entry.timestamp.is_none().then_some((entry, against));
         if unconfirmed.is_none() {
             self.entries.push(entry)?;

@@ -8,6 +8,7 @@
 //! result. None holds more than a buffer for each thread, and the log itself stays on disk.
 
 mod fate;
+mod heads;
 mod line;
 mod offence;
 mod sightings;
@@ -22,6 +23,7 @@ use tallyline_protocol::{
     ValidatorIndex,
 };
 
+use self::heads::Heads;
 use self::line::Sweep;
 use self::offence::Offences;
 use self::sightings::Sighting;
@@ -72,7 +74,7 @@ impl Log {
     pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
         let (stamps, Remarks { gaps, reversals }) =
             stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
-        let heads = cut.timestamps();
+        let heads = Heads::of(cut);
         let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
         let (entries, offences) = judge(network.quorum(), &heads, sightings)?;
 
@@ -80,10 +82,12 @@ impl Log {
         evidence.extend(reversals);
         evidence.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
 
-        let (past_perfect, (runs, counts)) = (network.quorum().past_perfect(&heads), summarise(&entries)?);
+        let (past_perfect, (runs, counts)) =
+            (network.quorum().past_perfect(&heads.times), summarise(&entries)?);
         let convictions: Vec<_> =
             evidence.iter().map(|evidence| (evidence.accused(), evidence.kind())).collect();
-        let content = (network.id(), cut.hashes(network), past_perfect, runs, &gaps, convictions);
+        let losses: Vec<_> = cut.losses.iter().map(|notice| notice.lost.hash(network)).collect();
+        let content = (network.id(), cut.hashes(network), losses, past_perfect, runs, &gaps, convictions);
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, past_perfect, gaps, evidence })
     }
 
@@ -116,7 +120,7 @@ impl Log {
         Ok(sway(first)?.order(&sway(second)?))
     }
 
-    /// The time below which no payment that is not in this log can ever be confirmed.
+    /// The time below which no payment can ever be confirmed that is neither in this log nor in its cut's loss notices.
     pub fn past_perfect(&self) -> Timestamp {
         self.past_perfect
     }
@@ -160,7 +164,7 @@ impl Item for Entry {
 
 fn judge(
     quorum: Quorum,
-    heads: &[Timestamp],
+    heads: &Heads,
     (sightings, shelf): (Sorted<Sighting>, Spool),
 ) -> Result<(Sorted<Entry>, Offences), Error> {
     let (entries, marks) = (Sorter::new(), Sorter::new());

@@ -2,8 +2,9 @@
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Network, Offset, PaymentId, Range, Timestamp};
+use tallyline_protocol::{Account, Network, Offset, PaymentId, Range};
 
+use super::heads::Heads;
 use super::tally::Standing;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -43,7 +44,7 @@ impl Item for Sighting {
 /// Returns the sightings, and the stamps that they point to.
 pub(super) fn read(
     network: &Network,
-    (stamps, heads): (Stamps, &[Timestamp]),
+    (stamps, heads): (Stamps, &Heads),
     source: &dyn Source,
     progress: &Progress,
 ) -> Result<(Sorted<Sighting>, Spool), Error> {
@@ -51,13 +52,13 @@ pub(super) fn read(
     let visit = |stamped: &Stamped, payments: &[Checked]| {
         let (address, once_each) = (shelf.lock().push(stamped)?, stamped.is_once_each());
         let standing = |index| {
-            let standing = Standing::of(quorum, &stamped.votes(quorum.validators(), index), heads);
+            let standing = Standing::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
             (once_each && standing.timestamp.is_some()).then_some(standing)
         };
         let shared = stamped.is_whole().then(|| standing(0));
         payments.iter().try_for_each(|&Checked { index, id, terms, valid }| {
             let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
-            let alone = shared.unwrap_or_else(|| standing(index));
+            let alone = shared.unwrap_or_else(|| standing(index)).filter(|_| !heads.has_lost_vote(&id));
             sorter.push(Sighting { valid, payer, range, id, payee, floor, stamped: address, index, alone })
         })
     };

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Body, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
 use tokio::runtime::Handle;
 
 use super::call::{Call, reuse};
@@ -75,10 +75,19 @@ impl Source for Archive<'_> {
         let request = ToArchive::Bodies(wanted.iter().map(|one| one.bundle).collect());
         self.ask(first.validator, |call| {
             call.send(&request)?;
-            call.receive_bodies(wanted, |message| match message {
-                FromArchive::Body(root, body) => Some((root, body)),
-                _ => None,
+            call.receive_bodies(wanted, |call| match call.receive()? {
+                FromArchive::Body(root, body) => Ok(Some((root, body))),
+                _ => Ok(None),
             })
+        })
+    }
+
+    fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        self.heads()?;
+        self.ask(wanted.validator, |call| {
+            call.send(&ToArchive::Losses(wanted.validator, wanted.sequence))?;
+            let FromArchive::Losses(notices) = call.receive()? else { return Err(call.unexpected()) };
+            Ok(notices.into_iter().find(|notice| wanted.is_named_by(notice)))
         })
     }
 }

@@ -42,14 +42,14 @@ impl Call {
         wait(&self.runtime, &self.peer, self.receiver.next())
     }
 
-    /// Receives one body for each of `wanted`, in order. `unpack` knows the peer's kind of message.
-    pub fn receive_bodies<T: DeserializeOwned>(
+    /// Receives one body for each of `wanted`, in order. `receive` knows the peer's kind of message.
+    pub fn receive_bodies(
         &mut self,
         wanted: &[Wanted],
-        unpack: impl Fn(T) -> Option<(BundleRoot, Option<Body>)>,
+        mut receive: impl FnMut(&mut Self) -> Result<Option<(BundleRoot, Option<Body>)>, Fault>,
     ) -> Result<Vec<Option<Body>>, Fault> {
         let deadline = Instant::now() + BODIES_PATIENCE;
-        let receive = |wanted: &Wanted| match unpack(self.receive()?) {
+        let receive = |wanted: &Wanted| match receive(self)? {
             _ if Instant::now() > deadline => Err(blame(&self.peer, tallyline_link::Error::TimedOut)),
             Some((root, body)) if root == wanted.bundle => Ok(body),
             _ => Err(self.unexpected()),

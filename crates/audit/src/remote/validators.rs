@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromValidator, Greeting, Start, ToValidator};
-use tallyline_protocol::{Body, Network, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Network, Sequence, ValidatorIndex};
 use tokio::runtime::Handle;
 
 use super::call::{Call, reuse};
@@ -34,6 +34,26 @@ impl<'a> Validators<'a> {
             _ => Err(call.unexpected()),
         }
     }
+
+    /// The bodies, and the last notice that came in place of one.
+    fn ask(&self, wanted: &[Wanted]) -> Result<(Vec<Option<Body>>, Option<LossNotice>), Fault> {
+        let Some(&Wanted { validator, .. }) = wanted.first() else { return Ok((Vec::new(), None)) };
+        let request = ToValidator::GetBodies(wanted.iter().map(|one| (one.sequence, one.bundle)).collect());
+        let exchange = |call: &mut Call| {
+            call.send(&request)?;
+            let mut loss = None;
+            let bodies = call.receive_bodies(wanted, |call| {
+                let mut message = call.receive()?;
+                if let FromValidator::Lost(notice) = message {
+                    (loss, message) = (Some(*notice), call.receive()?);
+                }
+                Ok(if let FromValidator::Body(root, body) = message { Some((root, body)) } else { None })
+            })?;
+            Ok((bodies, loss))
+        };
+        let slot = self.calls.get(validator.as_usize()).ok_or(Fault::Missing)?;
+        reuse(&mut slot.lock(), || self.greet(validator).map(|(call, _)| call), exchange)
+    }
 }
 
 impl Source for Validators<'_> {
@@ -51,16 +71,10 @@ impl Source for Validators<'_> {
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
-        let Some(&Wanted { validator, .. }) = wanted.first() else { return Ok(Vec::new()) };
-        let request = ToValidator::GetBodies(wanted.iter().map(|one| (one.sequence, one.bundle)).collect());
-        let exchange = |call: &mut Call| {
-            call.send(&request)?;
-            call.receive_bodies(wanted, |message| match message {
-                FromValidator::Body(root, body) => Some((root, body)),
-                _ => None,
-            })
-        };
-        let slot = self.calls.get(validator.as_usize()).ok_or(Fault::Missing)?;
-        reuse(&mut slot.lock(), || self.greet(validator).map(|(call, _)| call), exchange)
+        Ok(self.ask(wanted)?.0)
+    }
+
+    fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        Ok(self.ask(&[*wanted])?.1)
     }
 }

@@ -61,7 +61,9 @@ pub(crate) fn read(
         let mut chain = Chain::new(network, source, validator, previous);
         while let Some(record) = chain.take_until(to.head(validator))? {
             remarks.note(previous.replace(record.seal), record.seal);
-            casts(record.into_record()).try_for_each(|cast| sorter.push(cast))?;
+            casts(record.into_record())
+                .filter(|(bundle, cast)| !to.has_lost(validator, cast.sequence, *bundle))
+                .try_for_each(|cast| sorter.push(cast))?;
             progress.records_checked.add(1);
         }
         Ok::<_, Error>(remarks)

@@ -65,7 +65,7 @@ impl Transcript {
 
     pub fn cut(&self) -> Cut {
         let heads = self.logs.iter().map(|log| log.last().map(|record| record.seal)).collect();
-        Cut { network: self.network().id(), heads }
+        Cut::new(self.network(), heads)
     }
 
     pub fn audit_at(&self, cut: &Cut) -> Result<Log, Error> {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::bundle::Body;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::receipt::Receipt;
+use crate::lost::LossNotice;
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 
@@ -42,4 +43,6 @@ pub enum FromArchive {
     /// Receipts for some of the payments asked for, and for at least one if any is confirmed; and the bundles that their
     /// votes are on, as far as they fit. A payment in one of those bundles gets no receipt of its own.
     Receipts(Vec<Receipt>, Vec<Body>),
+    /// A notice about a bundle that was asked for and that the archive lacks. Any others, and an empty [`Self::Body`], follow.
+    Lost(Box<LossNotice>),
 }

@@ -10,17 +10,24 @@
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
 //! its own log. Honest ones overspend too, when payments that the others had already are sent to them again. So
 //! while a quorum cannot do without the logs that are in debt, those share a reserve.
+//!
+//! A validator that has lost its disk sends a notice in place of a body. If nobody else gives the body either, its log
+//! goes on without it.
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Bundle, BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Bundle, BundleRoot, LossNotice, LostBody, Network, Quorum, Sequence, Timestamp, ValidatorIndex,
+};
 
 use super::charges::{Charge, Charges};
 use super::held::Held;
+use super::losses::Losses;
 use super::source::{Peer, Source};
 
 /// How long a bundle first shown by a slow validator waits for a quicker one to show it.
@@ -44,6 +51,7 @@ pub(super) struct Bodies {
     wanted: HashMap<BundleRoot, Wanted>,
     timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
     held: Held,
+    losses: Losses,
     charges: Charges,
     /// What the reserve gives at each upkeep.
     reserve_bytes: usize,
@@ -80,6 +88,7 @@ impl Bodies {
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
             held: Held::new(),
+            losses: Losses::default(),
             charges: Charges::default(),
             reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * UPKEEP.as_secs_f64()) as usize,
             near: Duration::ZERO,
@@ -109,6 +118,60 @@ impl Bodies {
 
     pub(super) fn is_wanted_by(&self, root: &BundleRoot, validator: ValidatorIndex) -> bool {
         self.wanted.get(root).is_some_and(|wanted| wanted.stampers.iter().any(|it| it.0 == validator))
+    }
+
+    /// Whether a log may go on past its stamp on `root`. It does not wait for stampers that may all be liars.
+    pub(super) fn may_pass(
+        &self,
+        stamper: (ValidatorIndex, Sequence),
+        root: BundleRoot,
+        now: Timestamp,
+    ) -> bool {
+        let holders =
+            |wanted: &Wanted| wanted.stampers.iter().filter(|&&it| !self.losses.contains(it, root)).count();
+        self.holds(&root)
+            || (self.losses.is_ripe(stamper, root, now)
+                && self.wanted.get(&root).map_or(0, holders) <= self.byzantine)
+    }
+
+    /// Takes a notice, which may be forged, if `peer` owes its body and that is wanted for that very stamp.
+    pub(super) fn handle_loss(&mut self, network: &Network, peer: Peer, notice: LossNotice, now: Timestamp) {
+        let LostBody { validator, sequence, bundle, .. } = notice.lost;
+        if !self.source(peer).owes(&bundle) {
+            return;
+        }
+        let Some(Wanted { stampers, .. }) = self.wanted.get(&bundle) else { return };
+        let stamper = (validator, sequence);
+        if !stampers.contains(&stamper) || self.losses.contains(stamper, bundle) {
+            return;
+        }
+        if notice.verify(network).is_err() {
+            // One signature check for each request is all that a forger gets.
+            self.source(peer).answered(&bundle, now);
+            return self.source(peer).disgrace();
+        }
+        if stampers.len() <= self.byzantine {
+            self.sources[validator.as_usize()].lone_budget.spend(size_of_val(&notice.lost.ids[..]));
+        }
+        self.losses.insert(notice, now);
+    }
+
+    /// The notices that stand in for bodies of a record that has just been taken.
+    pub(super) fn take_losses(
+        &mut self,
+        validator: ValidatorIndex,
+        sequence: Sequence,
+    ) -> Vec<Arc<LossNotice>> {
+        let mut notices = self.losses.remove(validator, sequence);
+        notices.retain(|notice| !self.holds(&notice.lost.bundle));
+        for root in notices.iter().map(|notice| notice.lost.bundle) {
+            let Entry::Occupied(mut wanted) = self.wanted.entry(root) else { continue };
+            wanted.get_mut().stampers.retain(|&(stamper, _)| stamper != validator);
+            if wanted.get().stampers.is_empty() {
+                wanted.remove();
+            }
+        }
+        notices
     }
 
     pub(super) fn is_lone(&self, root: &BundleRoot) -> bool {
@@ -163,6 +226,7 @@ impl Bodies {
 
     /// Forgets all that `validator` made the reader want.
     pub(super) fn withdraw(&mut self, validator: ValidatorIndex) {
+        self.losses.remove(validator, Sequence(u64::MAX));
         self.wanted.retain(|_, wanted| {
             wanted.stampers.retain(|&(stamper, _)| stamper != validator);
             !wanted.stampers.is_empty()
@@ -274,7 +338,7 @@ impl Bodies {
         let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
             let source = &self.sources[stamper.as_usize()];
             let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
-            source.can_be_asked(root, lone).then_some(offer)
+            (source.can_be_asked(root, lone) && !self.losses.contains((stamper, sequence), *root)).then_some(offer)
         });
         offers.min_by_key(|offer| offer.latency)
     }

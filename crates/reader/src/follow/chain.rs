@@ -255,10 +255,11 @@ impl Chain {
     pub(super) fn take(&mut self, bodies: &mut Bodies, now: Timestamp) -> Option<Arc<VerifiedRecord>> {
         self.waits_alone = false;
         let (record, _) = self.queue.front().filter(|_| self.looked_at.0 > 0)?;
+        let stamper = (self.validator, record.header().sequence);
         let stamps = if self.needs_votes_of(record) { &record.stamps[..] } else { &[] };
         // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.
         for from in [self.stamps_ready].into_iter().chain((self.stamps_ready > 0).then_some(0)) {
-            if let Some(missing) = stamps[from..].iter().position(|stamp| !bodies.holds(&stamp.bundle)) {
+            if let Some(missing) = stamps[from..].iter().position(|stamp| !bodies.may_pass(stamper, stamp.bundle, now)) {
                 self.stamps_ready = from + missing;
                 let root = record.stamps[self.stamps_ready].bundle;
                 if !bodies.is_wanted_by(&root, self.validator) {

@@ -15,6 +15,7 @@ mod chain;
 mod charges;
 mod checks;
 mod held;
+mod losses;
 mod opening;
 mod source;
 #[cfg(test)]
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Evidence, Network, PaymentId, Receipt, Record, Seal, Sequence, Timestamp,
+    Body, Bundle, BundleRoot, Evidence, LossNotice, Network, PaymentId, Receipt, Record, Seal, Sequence, Timestamp,
     ValidatorIndex, VerifiedRecord,
 };
 
@@ -50,6 +51,9 @@ pub enum Followed {
     /// A bundle that some validator stamped. Its payments' signatures are not checked. It comes before any
     /// record that names it, and comes again only if it was released or is very old.
     Bundle(Arc<Bundle>),
+    /// A verified notice that comes just before its record, in place of a bundle that nobody has. That bundle may yet
+    /// come, if another log stamps it.
+    Lost(Arc<LossNotice>),
     /// The next record of its validator's log. If it breaks the chain or turns time back, evidence says so.
     Record(Arc<VerifiedRecord>),
     /// A broken link or a reversed time, once for each kind and validator.
@@ -181,6 +185,9 @@ impl Follower {
                 let bundle = self.bodies.handle_body(Peer::Validator(validator), (root, bytes), decode, now);
                 self.followed.extend(bundle.map(Followed::Bundle));
             }
+            (Link::Up, FromValidator::Lost(notice)) => {
+                self.bodies.handle_loss(&self.network, Peer::Validator(validator), *notice, now);
+            }
             (Link::Up, FromValidator::Answer(answer)) => {
                 chain.owes_answer = false;
                 self.followed.push_back(Followed::Answer(validator, answer));
@@ -218,6 +225,7 @@ impl Follower {
                 let bundle = self.bodies.handle_body(Peer::Archive(archive), (root, bytes), decode, now);
                 self.followed.extend(bundle.map(Followed::Bundle));
             }
+            FromArchive::Lost(notice) => self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now),
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(Followed::Receipts(receipts, bodies));
             }
@@ -264,6 +272,8 @@ impl Follower {
             }
             chain.look_ahead(&mut self.bodies, self.until, now);
             while let Some(record) = chain.take(&mut self.bodies, now) {
+                let notices = self.bodies.take_losses(chain.validator, record.header().sequence);
+                self.followed.extend(notices.into_iter().map(Followed::Lost));
                 self.followed.push_back(Followed::Record(record));
             }
         }

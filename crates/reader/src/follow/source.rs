@@ -93,6 +93,10 @@ impl Source {
         self.owed.insert(root, now);
     }
 
+    pub(super) fn owes(&self, root: &BundleRoot) -> bool {
+        self.owed.contains_key(root)
+    }
+
     /// Notes an answer, and says whether it was asked for.
     pub(super) fn answered(&mut self, root: &BundleRoot, now: Timestamp) -> bool {
         let Some(asked_at) = self.owed.remove(root) else { return false };

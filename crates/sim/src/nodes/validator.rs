@@ -11,7 +11,7 @@ use tallyline_protocol::{
 };
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
-    check_batch, check_shown, prunable,
+    check_batch, check_shown, loss_notice, prunable,
 };
 
 use super::dialer::{Dialer, News};
@@ -82,6 +82,7 @@ impl Node for Validator {
         self.feed_readers(context)?;
         self.check_bundles(context);
         self.seal(context)?;
+        self.tell_witness(context);
         if self.keeps_house_at <= context.now {
             self.keeps_house_at = context.now + HOUSEKEEPING;
             self.prune(context)?;
@@ -243,7 +244,7 @@ impl Validator {
                 for (sequence, root) in wanted {
                     let body = match context.is_under_load() {
                         true => Ok(context.meter().body(&root)),
-                        false => self.body(sequence, root),
+                        false => self.body(context, link, sequence, root),
                     };
                     if body.as_ref().is_err_and(|error| self.chain.scrubber().note(error)) {
                         context.close(link);
@@ -268,12 +269,26 @@ impl Validator {
         })
     }
 
-    fn body(&mut self, sequence: Sequence, root: BundleRoot) -> Result<Option<Body>, tallyline_chain::Error> {
+    /// Sends a notice first if the body is lost.
+    fn body(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        sequence: Sequence,
+        root: BundleRoot,
+    ) -> Result<Option<Body>, tallyline_chain::Error> {
         if !(self.chain.history().first()..self.servable()).contains(&sequence) {
             return Ok(None);
         }
-        let entry = self.chain.history().entry(sequence)?;
-        Ok(entry.bodies().find(|(stamp, _)| stamp.bundle == root).map(|(_, body)| body))
+        let history = self.chain.history();
+        let (stamps, bodies) = (history.head(sequence)?.stamps, history.bodies(sequence)?);
+        if bodies.is_empty()
+            && let Some(notice) = loss_notice(&self.identity, history, sequence, root)?
+        {
+            context.judge().lost(&notice.lost);
+            context.send(link, &FromValidator::Lost(Box::new(notice)));
+        }
+        Ok(stamps.iter().zip(bodies).find(|(stamp, _)| stamp.bundle == root).map(|(_, body)| body))
     }
 
     fn servable(&mut self) -> Sequence {
@@ -376,22 +391,25 @@ impl Validator {
     fn seal(&mut self, context: &mut Context) -> Result<(), Exit> {
         let moment = Moment { wall: context.wall(), uptime: uptime(context) };
         if let Some(mut entry) = self.stamper().poll_entry(moment) {
-            let (me, now, payment_bytes) = (context.me, context.now, entry.payload.len());
+            let (me, now) = (context.me, context.now);
             match context.judge_of_logs() {
                 Some(judge) => judge.made(&entry.head.header, me, now),
                 None => drop_payments(&mut entry),
-            }
-            if let Some(link) = self.witness.link(0) {
-                context.send_payments(
-                    link,
-                    wire::encode(&ToWitness::Append(vec![entry.clone()])),
-                    payment_bytes,
-                );
             }
             self.chain.append(&entry)?;
             self.sync_ends = self.sync_ends.or_else(|| Some(context.sync_ends()));
         }
         Ok(())
+    }
+
+    fn tell_witness(&mut self, context: &mut Context) {
+        if let Some((link, mut entries)) = self.witness.link(0).zip(self.stamper().poll_witness()) {
+            let payment_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+            if context.is_under_load() {
+                entries.iter_mut().for_each(drop_payments);
+            }
+            context.send_payments(link, wire::encode(&ToWitness::Append(entries)), payment_bytes);
+        }
     }
 
     fn prune(&mut self, context: &mut Context) -> Result<(), Exit> {
@@ -414,7 +432,7 @@ impl Validator {
 
 /// Under load, 300 copies of every payment would not fit in memory. See [`crate::host::Host::stamper`].
 fn drop_payments(entry: &mut Entry) {
-    entry.head.spans.iter_mut().for_each(|span| span.bytes = 0);
+    entry.bodies.clear();
     (entry.head.replay_from, entry.payload) = (entry.sequence(), Bytes::new());
 }
 

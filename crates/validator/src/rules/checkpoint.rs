@@ -34,12 +34,7 @@ pub(super) struct Checkpoint {
 impl Checkpoint {
     pub(super) fn new(shards: usize, cycle_bytes: u64) -> Self {
         let least_spacing = cycle_bytes / shards as u64;
-        Self {
-            written_at: vec![Sequence(0); shards],
-            cursor: 0,
-            owed_bytes: 0,
-            least_spacing,
-        }
+        Self { written_at: vec![Sequence(0); shards], cursor: 0, owed_bytes: 0, least_spacing }
     }
 
     pub(super) fn replay_from(&self) -> Sequence {

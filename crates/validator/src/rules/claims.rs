@@ -51,8 +51,11 @@ impl<'a> Payload<'a> {
     }
 
     pub fn decode(entry: &'a Entry) -> Result<Self, Error> {
-        let payload = if entry.payload.is_empty() { Some(Self::default()) } else { wire::decode(&entry.payload).ok() };
-        payload.filter(|it| it.claims.len() == entry.head.stamps.len()).ok_or(Error::Foreign(entry.sequence()))
+        let payload =
+            if entry.payload.is_empty() { Some(Self::default()) } else { wire::decode(&entry.payload).ok() };
+        payload
+            .filter(|it| it.claims.len() == entry.head.stamps.len())
+            .ok_or(Error::Foreign(entry.sequence()))
     }
 }
 

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyline_chain::{Error, Head, History};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{
-    Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
-};
+use tallyline_protocol::{Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle};
 
 use super::ahead::in_order;
 use super::checkpoint::Checkpoint;
@@ -68,7 +66,9 @@ impl Memory {
                 if header.sequence >= recent_from {
                     recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &claims);
                 }
-                claims.iter().for_each(|claim| ranges.handle_claim(claim.account, claim.floor, claim.range()));
+                claims
+                    .iter()
+                    .for_each(|claim| ranges.handle_claim(claim.account, claim.floor, claim.range()));
             }
             for slice in slices {
                 checkpoint.mark(slice.number, header.sequence);
@@ -131,7 +131,8 @@ impl Memory {
 
     /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
     pub(super) fn payload(&mut self, sequence: Sequence, claims: &[Vec<Claim>]) -> (Bytes, Sequence) {
-        let payload = Payload::encode(claims, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
+        let payload =
+            Payload::encode(claims, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
         (payload, self.checkpoint.replay_from())
     }
 }

@@ -64,7 +64,7 @@ impl Recent {
             .find_map(|held| held.by_payment.get(&fingerprint(id)).map(|&at| &held.stamps[at as usize]))
     }
 
-    /// Remembers a stamp. 
+    /// Remembers a stamp.
     pub(super) fn insert(&mut self, logged: &Arc<Logged>, claims: &[Claim]) {
         let generation = self.generation_with_room(claims.len());
         let at = generation.stamps.len() as u32;

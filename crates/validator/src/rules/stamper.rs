@@ -141,7 +141,8 @@ impl Stamper {
         }
         let tip = self.memory.tip;
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
-        let (mut stamps, mut claims, mut bodies, mut outcomes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut stamps, mut claims, mut bodies, mut outcomes) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (client, bundle) in self.take_bundles() {
             let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {

@@ -229,7 +229,8 @@ impl Connection {
                 {
                     self.send(&FromValidator::Lost(Box::new(notice))).await?;
                 }
-                self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root)))).await?;
+                self.send(&FromValidator::Body(root, held.as_ref().and_then(|bodies| bodies.get(root))))
+                    .await?;
                 // Other links, and for a listed client the seals too, wait for this thread.
                 tokio::task::yield_now().await;
             }

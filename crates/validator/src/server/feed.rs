@@ -77,7 +77,9 @@ impl Bodies {
     }
 }
 
-fn unless_pruned<T>(read: Result<Option<T>, tallyline_chain::Error>) -> Result<Option<T>, tallyline_chain::Error> {
+fn unless_pruned<T>(
+    read: Result<Option<T>, tallyline_chain::Error>,
+) -> Result<Option<T>, tallyline_chain::Error> {
     read.or_else(|error| if error.is_pruned() { Ok(None) } else { Err(error) })
 }
 
@@ -179,7 +181,9 @@ impl Feed {
         if let Some((bodies, _)) = self.tail.read().from(sequence).and_then(|mut entries| entries.next()) {
             return Ok(Some(bodies.clone()));
         }
-        let read = move |history: &History| Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)));
+        let read = move |history: &History| {
+            Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
+        };
         unless_pruned(self.read(standing, read).await)
     }
 
@@ -191,7 +195,9 @@ impl Feed {
         standing: Standing,
     ) -> Result<Option<LossNotice>, tallyline_chain::Error> {
         let identity = self.identity.clone();
-        unless_pruned(self.read(standing, move |history| loss_notice(&identity, history, sequence, root)).await)
+        unless_pruned(
+            self.read(standing, move |history| loss_notice(&identity, history, sequence, root)).await,
+        )
     }
 
     async fn read<T: Send + 'static>(

@@ -307,7 +307,8 @@ fn a_body_that_only_the_lost_disk_held_is_named_by_the_ids_that_it_voted_for() {
 
     let (history, header) = (running.chain.history(), record.seal.header);
     assert_eq!(history.bodies(header.sequence).unwrap(), []);
-    let notice = loss_notice(&site.identity, history, header.sequence, record.stamps[0].bundle).unwrap().unwrap();
+    let notice =
+        loss_notice(&site.identity, history, header.sequence, record.stamps[0].bundle).unwrap().unwrap();
     let lost = notice.verify(&site.sample.network).unwrap();
     assert_eq!((&lost.ids[..], lost.timestamp), (&[second.id(&site.sample.network)][..], header.timestamp));
     assert_eq!(Some(&site.submit(&mut running, &[second]).earlier[0].1), answers[0].1.vote.as_ref());

@@ -106,9 +106,10 @@ impl Site {
         let session = Session(self.sessions);
         let (mut reconciler, mut request) = Reconciler::start(phase, chain);
         for _ in 0..steps {
-            match reconciler
-                .handle(chain, self.witness.handle(session, over_link(&request), self.witness_clock).unwrap())?
-            {
+            match reconciler.handle(
+                chain,
+                self.witness.handle(session, over_link(&request), self.witness_clock).unwrap(),
+            )? {
                 Step::Send(next) => request = next,
                 Step::Done(_, status) => return Ok(Some((session, status))),
             }

@@ -39,7 +39,11 @@ impl Serialize for Raw<'_> {
 impl Slice {
     /// Joins slices that [`super::Ranges::save_shard`] made, for one entry.
     pub(in crate::rules) fn join(slices: &[Bytes]) -> Vec<u8> {
-        if slices.is_empty() { Vec::new() } else { [&[wire::encode(&slices.len())], slices].concat().concat() }
+        if slices.is_empty() {
+            Vec::new()
+        } else {
+            [&[wire::encode(&slices.len())], slices].concat().concat()
+        }
     }
 
     /// An entry's slices. `None` unless they are well formed, and of a table with so many `shards`.

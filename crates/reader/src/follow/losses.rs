@@ -1,0 +1,46 @@
+//! Validators' notices that they have lost a body, held until their records are taken.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{BundleRoot, LossNotice, LostBody, Sequence, Timestamp, ValidatorIndex};
+
+/// Nearly every body that one validator loses is held by others, or by an archive. They get this long to give it.
+const SEARCH: Duration = Duration::from_secs(3);
+
+/// Each notice is for a body that is wanted, so there are no more than a log's lookahead allows.
+#[derive(Debug, Default)]
+pub(super) struct Losses(BTreeMap<(ValidatorIndex, Sequence, BundleRoot), (Arc<LossNotice>, Timestamp)>);
+
+impl Losses {
+    pub(super) fn insert(&mut self, notice: LossNotice, now: Timestamp) {
+        let LostBody { validator, sequence, bundle, .. } = notice.lost;
+        self.0.insert((validator, sequence, bundle), (Arc::new(notice), now));
+    }
+
+    pub(super) fn contains(
+        &self,
+        (validator, sequence): (ValidatorIndex, Sequence),
+        root: BundleRoot,
+    ) -> bool {
+        self.0.contains_key(&(validator, sequence, root))
+    }
+
+    /// Whether there is a notice, and the body has been looked for elsewhere for long enough.
+    pub(super) fn is_ripe(
+        &self,
+        (validator, sequence): (ValidatorIndex, Sequence),
+        root: BundleRoot,
+        now: Timestamp,
+    ) -> bool {
+        self.0.get(&(validator, sequence, root)).is_some_and(|&(_, came_at)| now.since(came_at) >= SEARCH)
+    }
+
+    /// Removes a validator's notices about the seals up to and including `last`.
+    pub(super) fn remove(&mut self, validator: ValidatorIndex, last: Sequence) -> Vec<Arc<LossNotice>> {
+        let seals =
+            (validator, Sequence(0), BundleRoot([0; 32]))..=(validator, last, BundleRoot([u8::MAX; 32]));
+        self.0.extract_if(seals, |_, _| true).map(|(_, (notice, _))| notice).collect()
+    }
+}
