@@ -26,6 +26,7 @@ fn small_networks_keep_every_promise_and_meet_every_kind_of_trouble() {
         "receipts from the archive",
         "refusals for holes",
         "restarts from a checkpoint",
+        "stamps passed without their bodies",
         "stops for a failed disk",
         "stops for another copy",
     ] {

@@ -87,7 +87,7 @@ fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
 fn each_copy_mends_the_other_though_both_are_damaged_in_one_file() {
     let (disks, mut log) = filled();
     let (name, length) = files(&disks[0]).remove(1);
-    flip(&disks[0], &name, 41);
+    flip(&disks[0], &name, 49);
     flip(&disks[1], &name, length - 30);
     flip(&disks[0], &files(&disks[0]).pop().unwrap().0, 3);
     scrub(&mut log).unwrap();

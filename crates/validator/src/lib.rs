@@ -5,8 +5,8 @@
 //! A bundle passes through:
 //!
 //! ```text
-//! Intake ──► signature checks ──► Stamper ──► own disk ─┬─► sign and release
-//! (quotas)   (worker threads)     (ranges)  └► witness ─┘   (answers, readers' streams)
+//! Intake ──► signature checks ──► Stamper ──► own disk ──► witness ──► sign and release
+//! (quotas)   (worker threads)     (ranges)                 (no bodies) (answers, readers' streams)
 //! ```
 
 mod config;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
-use tallyline_protocol::{Body, Fate, Network, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, Fate, LossNotice, LostBody, Network, Record, Sequence, ValidatorIndex};
 use tempfile::tempdir;
 
 use crate::transcript::{Transcript, named};
@@ -248,4 +248,52 @@ fn an_export_can_be_extended_again_at_once_while_children_are_being_started() {
         done.store(true, Relaxed);
         reopened.unwrap();
     });
+}
+
+/// A source for which validator 3 has lost the body of its second seal, and says so.
+struct Bereft<'a>(&'a Transcript, LossNotice);
+
+impl Source for Bereft<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.0.records(validator, from)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        let bodies = self.0.bodies(wanted)?.into_iter().zip(wanted);
+        Ok(bodies.map(|(body, wanted)| body.filter(|_| wanted.bundle != self.1.lost.bundle)).collect())
+    }
+
+    fn loss(&self, _: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        Ok(Some(self.1.clone()))
+    }
+}
+
+#[test]
+fn a_log_goes_on_past_a_lost_body_and_its_head_does_not_stand_in_for_that_vote() {
+    let (mut transcript, folder) = (Transcript::busy(1), tempdir().unwrap());
+    let (network, payment) = (transcript.network().clone(), transcript.sample.payment(7, 1, 0, 10));
+    let (id, companion) = (payment.id(&network), transcript.sample.payment(8, 1, 0, 10));
+    let bundle = transcript.submit(&[payment, companion], [3]);
+    let (validator, sequence, timestamp) = (ValidatorIndex(3), Sequence(1), transcript.clock);
+    let lost = LostBody { validator, sequence, timestamp, bundle: bundle.root(), ids: bundle.ids().to_vec() };
+    transcript.submit(&[payment], [0]);
+    transcript.confirm_more();
+
+    let forged = Bereft(&transcript, lost.clone().sign(&network, &transcript.sample.validators[2]));
+    assert_eq!(extend(&network, folder.path(), &[&forged], Goal::Newest).unwrap().len(), 1);
+    let source = Bereft(&transcript, lost.sign(&network, &transcript.sample.validators[3]));
+    assert_eq!(extend(&network, folder.path(), &[&source], Goal::Newest).unwrap(), []);
+    let (cut, log) = (
+        Export::open(&network, folder.path()).unwrap().cut().clone(),
+        audit(&network, folder.path()).unwrap(),
+    );
+    assert_eq!((&cut.heads, cut.losses.len()), (&transcript.cut().heads, 1));
+    let (entry, truth) = (log.entry(&id).unwrap().unwrap(), transcript.audit().entry(&id).unwrap().unwrap());
+    assert_eq!((entry.votes, entry.sway.min), (1, truth.sway.min));
+
+    // An auditor who has the body, or who copies that cut from anywhere, comes to the same log.
+    assert_eq!(transcript.audit_at(&cut).unwrap(), log);
+    let copy = tempdir().unwrap();
+    extend(&network, copy.path(), &[&forged], Goal::Cut(&cut)).unwrap();
+    assert_eq!(audit(&network, copy.path()).unwrap(), log);
 }

@@ -99,16 +99,18 @@ fn segments(data: &Path) -> Vec<std::path::PathBuf> {
     segments
 }
 
-/// Flips one bit of a payment in a node's log.
-fn rot(rig: &Rig, id: NodeId, payment: &Payment) {
-    let signature = wire::encode(&payment.signature);
-    for file in fs::read_dir(&rig.node(id).data).unwrap().map(|entry| entry.unwrap().path()) {
-        if let Some(at) = fs::read(&file).unwrap().windows(signature.len()).position(|it| it == signature) {
-            let file = File::options().write(true).open(file).unwrap();
-            return file.write_all_at(&[signature[0] ^ 1], at as u64).unwrap();
-        }
-    }
-    panic!("{id} has no whole copy of the payment");
+/// The files of a node's log that hold some bytes, and where.
+fn find(rig: &Rig, id: NodeId, bytes: &[u8]) -> Option<(std::path::PathBuf, u64)> {
+    fs::read_dir(&rig.node(id).data).unwrap().map(|entry| entry.unwrap().path()).find_map(|file| {
+        let at = fs::read(&file).ok()?.windows(bytes.len()).position(|it| it == bytes)?;
+        Some((file, at as u64))
+    })
+}
+
+/// Flips one bit of some bytes in a node's log.
+fn rot(rig: &Rig, id: NodeId, bytes: &[u8]) {
+    let (file, at) = find(rig, id, bytes).expect("the log has a whole copy");
+    File::options().write(true).open(file).unwrap().write_all_at(&[bytes[0] ^ 1], at).unwrap();
 }
 
 #[test]
@@ -116,13 +118,9 @@ fn damage_at_a_witness_is_mended_though_nobody_reads_it() {
     let mut rig = Rig::bare();
     let (witness, payment) = (Witness.node(0), rig.payment(0, 10));
     rig.stamp_at(0..6, payment);
-    rot(&rig, witness, &payment);
-    let signature = wire::encode(&payment.signature);
-    eventually("the witness has the payment again", || {
-        let files = fs::read_dir(&rig.node(witness).data).unwrap();
-        let mut contents = files.filter_map(|file| fs::read(file.ok()?.path()).ok());
-        contents.any(|bytes| bytes.windows(signature.len()).any(|it| it == signature)).then_some(())
-    });
+    let id = payment.id(rig.devnet.network()).0;
+    rot(&rig, witness, &id);
+    eventually("the witness has the entry again", || find(&rig, witness, &id));
     rig.kill(Validator, 0..1);
     rig.wipe(Validator, 0..1);
     rig.restart(Validator, 0..1);
@@ -154,22 +152,27 @@ fn a_damaged_entry_is_mended_from_the_witness_or_else_named() {
     // Well behind the end of the log, where it could pass for a torn write.
     (10..14).for_each(|offset| rig.stamp_at(0..6, rig.payment(offset, 1)));
 
+    let id = payment.id(rig.devnet.network());
     rig.kill(Validator, 0..1);
-    rot(&rig, validator, &payment);
+    rot(&rig, validator, &id.0);
     rig.restart(Validator, 0..1);
     rig.wait_ready();
     rig.assert_taken(0, 1);
 
     // Since that restart the entry is on disk alone, among the patches.
-    rot(&rig, validator, &payment);
+    rot(&rig, validator, &id.0);
+    eventually("the entry is mended again", || find(&rig, validator, &id.0));
     let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
-    assert_eq!(ask(&rig, &request), None, "it served a damaged body");
-    let mended = eventually("the body is served", || ask(&rig, &request));
-    assert!(matches!(mended, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));
+    let served = ask(&rig, &request).unwrap();
+    assert!(matches!(served, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));
+
+    rot(&rig, validator, &wire::encode(&payment.signature));
+    let served = ask(&rig, &request).unwrap();
+    assert!(matches!(&served, FromValidator::Lost(notice) if notice.lost.ids == [id]), "{served:?}");
     rig.assert_audit(5);
 
     rig.kill(Validator, 0..1);
-    [validator, Witness.node(0)].into_iter().for_each(|id| rot(&rig, id, &payment));
+    [validator, Witness.node(0)].into_iter().for_each(|node| rot(&rig, node, &id.0));
     rig.restart(Validator, 0..1);
     assert!(rig.last_words(validator).contains(&format!("record {sequence} is damaged")));
 }

@@ -135,7 +135,7 @@ impl View {
             }
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.handle_inquiry_answer(&receipts, bodies, now),
-            Followed::Bundle(_) | Followed::Pruned(..) => {}
+            Followed::Bundle(_) | Followed::Pruned(..) | Followed::Lost(_) => {}
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
-    Body, BundleRoot, Fate, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex, VerifiedRecord,
+    Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex, VerifiedRecord,
 };
 use tallyline_reader::Followed;
 
@@ -20,6 +20,7 @@ pub(super) struct Archived {
     logs: BTreeMap<ValidatorIndex, Vec<Arc<VerifiedRecord>>>,
     bodies: BTreeMap<BundleRoot, Body>,
     receipts: BTreeMap<PaymentId, Receipt>,
+    losses: Vec<LossNotice>,
 }
 
 impl Archived {
@@ -43,6 +44,10 @@ impl Judge {
     pub fn archived(&mut self, followed: &Followed) {
         match followed {
             Followed::Bundle(bundle) => _ = self.archived.bodies.insert(bundle.root(), bundle.body().clone()),
+            Followed::Lost(notice) => {
+                self.count("stamps passed without their bodies");
+                self.archived.losses.push(LossNotice::clone(notice));
+            }
             Followed::Record(record) => {
                 let log = self.archived.logs.entry(record.header().validator).or_default();
                 if record.header().previous == log.last().map_or(SealHash::GENESIS, |last| last.hash()) {
@@ -59,7 +64,7 @@ impl Judge {
 
     /// What the archive answers a reader.
     pub fn ask_archive(&mut self, question: ToArchive) -> Vec<FromArchive> {
-        let Archived { logs, bodies, receipts } = &self.archived;
+        let Archived { logs, bodies, receipts, losses } = &self.archived;
         let log = |validator| logs.get(&validator).map_or(&[][..], Vec::as_slice);
         let page = |validator, from| {
             let records = log(validator).iter().skip(from).take(64);
@@ -76,8 +81,13 @@ impl Judge {
                 ("logs opened from the archive", page(validator, later.saturating_sub(1)))
             }
             ToArchive::Bodies(roots) => {
-                let body = |root| FromArchive::Body(root, bodies.get(&root).cloned());
-                ("bodies asked of the archive", roots.into_iter().map(body).collect())
+                let answer = |root| {
+                    let body = bodies.get(&root).cloned();
+                    let is_lost = |notice: &&LossNotice| body.is_none() && notice.lost.bundle == root;
+                    let notices = losses.iter().filter(is_lost).cloned().map(Box::new).map(FromArchive::Lost);
+                    notices.chain([FromArchive::Body(root, body.clone())]).collect::<Vec<_>>()
+                };
+                ("bodies asked of the archive", roots.into_iter().flat_map(answer).collect())
             }
             ToArchive::Receipts(ids) => {
                 let found = ids.iter().find_map(|id| Some((id, receipts.get(id)?)));
@@ -103,11 +113,24 @@ impl Judge {
         answers
     }
 
+    /// How many honest votes for a payment cannot be proved, because their bundle is on no disk any more.
+    pub(super) fn unprovable(&self, id: &PaymentId) -> usize {
+        self.votes.lost_bundles(id).filter(|bundle| !self.archived.bodies.contains_key(bundle)).count()
+    }
+
+    pub(super) fn has_honest_quorum(&self, id: &PaymentId) -> bool {
+        self.votes.honest(id) - self.unprovable(id) >= self.scenario.network.quorum().size()
+    }
+
     pub(super) fn check_audit(&mut self) {
         let scenario = self.scenario.clone();
         let head = |index| Some(self.archived.logs.get(&index)?.last()?.seal);
-        let cut =
-            Cut { network: scenario.network.id(), heads: scenario.setting.indexes().map(head).collect() };
+        let mut cut = Cut::new(&scenario.network, scenario.setting.indexes().map(head).collect());
+        let is_lost = |LossNotice { lost, .. }: &&LossNotice| {
+            self.archived.holds(lost.validator, lost.sequence)
+                && !self.archived.bodies.contains_key(&lost.bundle)
+        };
+        cut.add_losses(self.archived.losses.iter().filter(is_lost).cloned());
         let log = match Log::at(&scenario.network, &cut, &self.archived, &Progress::default()) {
             Ok(log) => log,
             Err(error) => return self.require(false, Promise::P7, || format!("the audit failed: {error}")),
@@ -116,10 +139,12 @@ impl Judge {
         log.gaps().iter().for_each(|&(index, gap)| self.shown_gap(Address::Auditor, index, gap));
         for id in scenario.payments.iter().map(|planned| planned.id) {
             let Some(entry) = log.entry(&id).expect("so small a log is in memory") else {
-                self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect(), None)));
+                if !cut.losses.iter().any(|notice| notice.lost.ids.contains(&id)) {
+                    self.reports.push((Address::Auditor, id, Report::Unseen(log.past_perfect(), None)));
+                }
                 continue;
             };
-            let is_complete = entry.state == Fate::Confirmed || !self.votes.is_honest_quorum(&id);
+            let is_complete = entry.state == Fate::Confirmed || !self.has_honest_quorum(&id);
             self.require(is_complete, Promise::P7, || format!("the audit has {entry:?}"));
             match entry.timestamp {
                 Some(timestamp) => self.timed(Address::Auditor, id, timestamp, entry.sway),

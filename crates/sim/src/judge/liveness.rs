@@ -65,6 +65,12 @@ impl Judge {
     fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
         let is_served =
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
+        // A validator that has lost the only copy of a bundle is as good as silent about its payments.
+        let (setting, unprovable) = (&self.scenario.setting, self.unprovable(&id));
+        let voters = setting.indexes().filter(|&index| setting.is_honest(index)).count() - unprovable;
+        if unprovable > 0 && voters < self.scenario.network.quorum().size() {
+            return None;
+        }
         if kind.must_confirm() && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
         }
@@ -78,7 +84,7 @@ impl Judge {
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.
         let must_confirm =
-            (kind.must_confirm() && self.votes.honest(&id) > 0) || self.votes.is_honest_quorum(&id);
+            (kind.must_confirm() && self.votes.honest(&id) > unprovable) || self.has_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
+    Body, Bundle, BundleRoot, Gap, LostBody, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
     Timestamp, ValidatorIndex,
 };
 
@@ -84,6 +84,13 @@ impl Judge {
         self.count("seals");
         self.dated((validator, sequence, timestamp));
         record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp));
+    }
+
+    pub fn lost(&mut self, lost: &LostBody) {
+        if self.scenario.setting.is_honest(lost.validator) {
+            let is_true = self.votes.lose(lost);
+            self.require(is_true, Promise::P3, || format!("it voted for other payments than {lost:?}"));
+        }
     }
 
     pub fn answered(&mut self, answer: &Answer) {

@@ -1,8 +1,8 @@
 //! Every honest vote, and what liars could make of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, LostBody, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
 
 use super::logs::Position;
 use crate::Scenario;
@@ -12,6 +12,8 @@ pub(super) struct Votes {
     liars: usize,
     terms: BTreeMap<PaymentId, Terms>,
     cast: BTreeMap<PaymentId, BTreeMap<ValidatorIndex, (Sequence, Timestamp, BundleRoot)>>,
+    /// The stamps whose validators have lost their bodies.
+    lost: BTreeSet<(ValidatorIndex, BundleRoot)>,
 }
 
 impl Votes {
@@ -22,6 +24,7 @@ impl Votes {
             liars: setting.indexes().filter(|&index| !setting.is_honest(index)).count(),
             terms: scenario.payments.iter().map(|planned| (planned.id, planned.payment.terms)).collect(),
             cast: BTreeMap::new(),
+            lost: BTreeSet::new(),
         }
     }
 
@@ -40,6 +43,25 @@ impl Votes {
         Ok(())
     }
 
+    /// Says whether the notice names just the payments that the stamp voted for.
+    pub fn lose(&mut self, &LostBody { validator, sequence, timestamp, bundle, ref ids }: &LostBody) -> bool {
+        self.lost.insert((validator, bundle));
+        let voted = self
+            .cast
+            .iter()
+            .filter(|(_, votes)| votes.get(&validator) == Some(&(sequence, timestamp, bundle)));
+        voted.map(|(id, _)| id).eq(BTreeSet::from_iter(ids))
+    }
+
+    /// The bundles of those votes for a payment whose validators have lost them.
+    pub fn lost_bundles(&self, id: &PaymentId) -> impl Iterator<Item = BundleRoot> {
+        let votes = self.cast.get(id).into_iter().flatten();
+        votes
+            .map(|(&validator, &(_, _, bundle))| (validator, bundle))
+            .filter(|it| self.lost.contains(it))
+            .map(|it| it.1)
+    }
+
     /// Each vote's validator and seal.
     pub fn seals(&self) -> impl Iterator<Item = Position> {
         self.cast.values().flatten().map(|(&validator, &(sequence, at, _))| (validator, sequence, at))
@@ -52,10 +74,6 @@ impl Votes {
 
     pub fn honest(&self, id: &PaymentId) -> usize {
         self.cast.get(id).map_or(0, BTreeMap::len)
-    }
-
-    pub fn is_honest_quorum(&self, id: &PaymentId) -> bool {
-        self.honest(id) >= self.quorum
     }
 
     /// Whether the honest votes so far make a quorum with the liars' help.
