@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, BundleRoot, Evidence, Network, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
+    Body, BundleRoot, Evidence, LossNotice, Network, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
 };
 
 use crate::address::{Address, Bitmap, Spot};
@@ -28,6 +28,8 @@ pub(crate) enum Entry<'a> {
     Void(VoidReport),
     /// Votes from a receipt that lie beyond the heads of their logs, kept to be compared with those later.
     Awaited(Vec<(BundleRoot, Vote)>),
+    /// It comes before its record, in place of a bundle. If that comes after all, the stamp is counted then.
+    Lost(Cow<'a, LossNotice>),
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

@@ -14,6 +14,7 @@ use tallyline_protocol::{
 };
 use tallyline_store::sync_folders;
 
+use super::losses::Losses;
 use super::table::{Layered, Table};
 use super::{Direction, Outcome, VoidReport};
 use crate::address::{Address, Bitmap, Spot};
@@ -46,6 +47,7 @@ pub(crate) struct Index {
     pub outcomes: Table<1, Vec<BankIndex>>,
     /// The bundles that have ever been open when the docket had no room for them.
     pub parked: Table<1, ()>,
+    pub losses: Losses,
 }
 
 /// A bundle that has got stamps, with what [`Tally::add_all`] said.
@@ -99,6 +101,7 @@ impl Index {
             incoming: Table::open(&database, "incoming", false)?,
             outcomes: Table::open(&database, "outcomes", false)?,
             parked: Table::open(&database, "parked", false)?,
+            losses: Losses::open(&database)?,
         };
         // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
         Ok(sync_folders(folder).map(|()| index)?)
@@ -221,15 +224,45 @@ impl Index {
                     .push(ballot);
             }
         }
-        let add = |(root, ballots): (_, Vec<_>)| {
-            let bundle = self.bundle(root)?.ok_or(Error::DamagedIndex)?;
-            let (voted, unvoted) = self.tallies.update([bundle.0], |tally| tally.add_all(ballots))?;
-            Ok(Stamped { bundle, voted, unvoted })
-        };
-        let bundles = gathered.into_iter().map(add).collect::<Result<_>>()?;
+        let mut bundles = Vec::with_capacity(gathered.len());
+        for (root, mut ballots) in gathered {
+            let bundle = self.bundle(root)?;
+            // A stamp that comes before its bundle has a notice, and waits for [`Self::add_late_stamps`].
+            for early in ballots.extract_if(.., |ballot| bundle.is_none_or(|bundle| ballot.source < bundle)) {
+                let (_, record) =
+                    records.iter().find(|(source, _)| *source == early.source).expect("it is its source");
+                if !self.losses.contains(early.validator, record.seal.header.sequence, root)? {
+                    return Err(Error::DamagedIndex);
+                }
+            }
+            if let Some(bundle) = bundle.filter(|_| !ballots.is_empty()) {
+                bundles.push(self.add_ballots(bundle, ballots)?);
+            }
+        }
         let key = |seal: &SealHeader| [u64::from(seal.validator.0), seal.sequence.0];
         self.logs.insert(records.iter().map(|&(address, record)| (key(&record.seal.header), address)));
         Ok(bundles)
+    }
+
+    /// Counts the stamps of an earlier record on a bundle that its validator had lost.
+    pub fn add_late_stamps(
+        &self,
+        (bundle, root): (Address, &BundleRoot),
+        source: Address,
+        record: &Record,
+    ) -> Result<Stamped> {
+        let SealHeader { validator, timestamp, .. } = record.seal.header;
+        let ballot =
+            |stamp: &Stamp| Ballot { validator, source, timestamp, exclusions: stamp.exclusions.clone() };
+        self.add_ballots(
+            bundle,
+            record.stamps.iter().filter(|stamp| stamp.bundle == *root).map(ballot).collect(),
+        )
+    }
+
+    fn add_ballots(&self, bundle: Address, ballots: Vec<Ballot>) -> Result<Stamped> {
+        let (voted, unvoted) = self.tallies.update([bundle.0], |tally| tally.add_all(ballots))?;
+        Ok(Stamped { bundle, voted, unvoted })
     }
 
     /// `payments` are those of the outcome's bundle. Returns the tags of the accounts that were paid.
@@ -273,8 +306,12 @@ impl Index {
     }
 
     /// Tallies are last. A replay lists a payment by id only if its tally lacks the vote, so they must never be ahead.
-    fn tables(&self) -> [&dyn Layered; 13] {
+    fn tables(&self) -> [&dyn Layered; 16] {
+        let [notices, lost_stamps, lost_votes] = self.losses.tables();
         [
+            notices,
+            lost_stamps,
+            lost_votes,
             &self.roots,
             &self.logs,
             &self.voted,

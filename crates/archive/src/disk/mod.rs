@@ -10,6 +10,7 @@ mod entry;
 mod index;
 mod journal;
 mod layer;
+mod losses;
 mod snapshot;
 mod table;
 #[cfg(test)]

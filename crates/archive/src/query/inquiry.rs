@@ -173,9 +173,12 @@ impl<'a> Inquiry<'a> {
     pub fn status(&self, dossier: &Dossier, fate: Fate) -> PaymentStatus {
         let (terms, votes) = (&dossier.payment.terms, dossier.first_votes(self.quorum).timestamps());
         let (whole, logs) = (self.whole_logs(terms), self.holdings.network.validators().zip(&self.heads));
-        let heads: Vec<_> = logs
+        let mut heads: Vec<_> = logs
             .map(|((validator, _), &head)| if whole.contains(validator) { head } else { Timestamp::ZERO })
             .collect();
+        if self.holdings.index.losses.lower_heads(&dossier.id, &mut heads).is_err() {
+            heads.fill(Timestamp::ZERO);
+        }
         let sway = self.quorum.sway(&votes, &heads);
         PaymentStatus {
             id: dossier.id,

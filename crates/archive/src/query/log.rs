@@ -1,6 +1,6 @@
 //! Giving back what the validators signed: records, bodies and evidence.
 
-use tallyline_protocol::{Body, BundleRoot, ProofFile, Record, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{Body, BundleRoot, LossNotice, ProofFile, Record, Sequence, ValidatorIndex, wire};
 use tallyline_service::api::archive::Accusation;
 use tallyline_service::api::text::Base64;
 
@@ -35,6 +35,20 @@ impl Holdings {
             }
         }
         Ok(records)
+    }
+
+    /// A validator's loss notices from a seal on, as many as one frame allows.
+    pub fn losses(&self, validator: ValidatorIndex, from: Sequence) -> Result<Vec<LossNotice>> {
+        let (mut notices, mut bytes) = (Vec::new(), 0);
+        for address in self.index.losses.from(validator, from) {
+            let Entry::Lost(notice) = self.journal.read(address?)? else { return Err(Error::DamagedIndex) };
+            bytes += wire::encode(&notice).len();
+            notices.push(notice.into_owned());
+            if bytes > PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(notices)
     }
 
     pub fn body(&self, root: &BundleRoot) -> Result<Option<Body>> {

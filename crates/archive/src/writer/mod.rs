@@ -25,7 +25,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Bundle, Evidence, Receipt, Record};
+use tallyline_protocol::{Bundle, BundleRoot, Evidence, Receipt, Record};
 use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
@@ -71,6 +71,7 @@ impl Writer {
     /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
     pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
         let (mut bundles, mut records, mut roots) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut losses = Vec::new();
         for followed in batch {
             match followed {
                 Followed::Bundle(bundle)
@@ -78,6 +79,10 @@ impl Writer {
                         && roots.insert(bundle.root()) =>
                 {
                     bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
+                }
+                Followed::Lost(notice) => {
+                    tracing::warn!(lost = ?notice.lost.bundle, validator = %notice.lost.validator, "a body is lost");
+                    losses.push((self.appender.append(&Entry::Lost(Cow::Borrowed(notice))), &notice.lost));
                 }
                 Followed::Record(record) => {
                     records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
@@ -87,8 +92,12 @@ impl Writer {
             }
         }
         self.appender.write()?;
-        bundles.into_iter().for_each(|(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()));
+        losses.into_iter().for_each(|(address, lost)| self.holdings.index.losses.add(address, lost));
+        bundles.iter().for_each(|&(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()));
         self.indexer.apply_records(&records)?;
+        bundles
+            .iter()
+            .try_for_each(|(address, bundle)| self.indexer.apply_late_stamps(*address, &bundle.root()))?;
         self.holdings.summary.write().end = self.appender.end();
         for followed in batch {
             if let Followed::Evidence(evidence) = followed {
@@ -156,8 +165,11 @@ impl Indexer {
             Entry::Opened { run, .. } => self.holdings.summary.write().runs.begin(*run, address),
             Entry::Bundle(body) => {
                 let bundle = Bundle::decode(&self.holdings.network, body.clone());
-                self.apply_bundle(address, Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?));
+                let bundle = Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?);
+                self.apply_bundle(address, bundle.clone());
+                self.apply_late_stamps(address, &bundle.root())?;
             }
+            Entry::Lost(notice) => self.holdings.index.losses.add(address, &notice.lost),
             Entry::Record(record) if !self.holdings.summary.read().lacks(&record.seal) => {
                 return Err(Error::DamagedJournal(address.0));
             }
@@ -210,15 +222,35 @@ impl Indexer {
         self.holdings.recent.write().push(address, bundle);
     }
 
-    fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
-        for stamped in self.holdings.index.add_records(records)? {
-            self.touched.insert(stamped.bundle);
-            if let Some(last) = stamped.voted.iter().chain(stamped.unvoted.iter()).max() {
-                let parcel = self.holdings.parcel(stamped.bundle)?;
-                parcel.payments().get(last).ok_or(Error::DamagedIndex)?;
-                self.holdings.index.add_ids(&stamped, |index| parcel.id(index, &self.holdings.network));
+    /// Counts the earlier stamps on a bundle that were passed as lost.
+    fn apply_late_stamps(&mut self, bundle: Address, root: &BundleRoot) -> Result<()> {
+        for (validator, sequence) in self.holdings.index.losses.seals(root)? {
+            if let Some(source) =
+                self.holdings.index.log(validator, sequence, 1)?.pop().filter(|&it| it < bundle)
+            {
+                let record = self.holdings.record(source)?;
+                self.apply_stamped(&self.holdings.index.add_late_stamps((bundle, root), source, &record)?)?;
             }
         }
+        Ok(())
+    }
+
+    fn apply_stamped(&mut self, stamped: &Stamped) -> Result<()> {
+        self.touched.insert(stamped.bundle);
+        if let Some(last) = stamped.voted.iter().chain(stamped.unvoted.iter()).max() {
+            let parcel = self.holdings.parcel(stamped.bundle)?;
+            parcel.payments().get(last).ok_or(Error::DamagedIndex)?;
+            self.holdings.index.add_ids(stamped, |index| parcel.id(index, &self.holdings.network));
+        }
+        Ok(())
+    }
+
+    fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
+        self.holdings
+            .index
+            .add_records(records)?
+            .iter()
+            .try_for_each(|stamped| self.apply_stamped(stamped))?;
         let mut summary = self.holdings.summary.write();
         for (_, Record { seal, .. }) in records {
             assert!(summary.lacks(seal), "the follower never goes back in a log");

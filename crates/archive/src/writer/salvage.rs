@@ -94,8 +94,11 @@ impl Writer {
     }
 
     fn missing_body(&self, record: &Record) -> Result<Option<BundleRoot>> {
+        let (index, SealHeader { validator, sequence, .. }) = (&self.holdings.index, record.seal.header);
         for stamp in &record.stamps {
-            if self.holdings.index.bundle(&stamp.bundle)?.is_none() {
+            if index.bundle(&stamp.bundle)?.is_none()
+                && !index.losses.contains(validator, sequence, &stamp.bundle)?
+            {
                 return Ok(Some(stamp.bundle));
             }
         }
@@ -109,6 +112,16 @@ impl Writer {
                 self.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO)
             }
             Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt).map(drop),
+            Entry::Lost(notice)
+                if let Ok(lost) = notice.verify(network)
+                    && !self.holdings.index.losses.contains(
+                        lost.validator,
+                        lost.sequence,
+                        &lost.bundle,
+                    )? =>
+            {
+                self.commit(std::slice::from_ref(entry))
+            }
             Entry::Evidence(evidence) => self.accuse(evidence),
             Entry::Awaited(votes)
                 if votes.iter().all(|(bundle, vote)| vote.verify(network, bundle).is_ok()) =>

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{
-    Bundle, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
+    Bundle, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
@@ -58,6 +58,19 @@ impl Stage {
             let record = self.sign(validator, Sample::EPOCH + self.now, vec![stamp]);
             self.writer.take(&[Followed::Bundle(bundle.clone()), record], self.now).unwrap();
         }
+    }
+
+    /// A validator stamps these payments, and loses the bundle before the archive gets it.
+    fn lose(&mut self, validator: u16, payments: &[Payment]) {
+        let (network, timestamp) = (self.sample.network.clone(), Sample::EPOCH + self.now);
+        let bundle = Bundle::new(&network, payments.to_vec());
+        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let record = self.sign(validator, timestamp, vec![stamp]);
+        let sequence = self.logs[usize::from(validator)].as_ref().unwrap().seal.header.sequence;
+        let (bundle, ids) = (bundle.root(), bundle.ids().to_vec());
+        let lost = LostBody { validator: ValidatorIndex(validator), sequence, timestamp, bundle, ids };
+        let notice = lost.sign(&network, &self.sample.validators[usize::from(validator)]);
+        self.writer.take(&[Followed::Lost(Arc::new(notice)), record], self.now).unwrap();
     }
 
     /// A log goes on at `time`, after a record that the archive never gets.
@@ -159,4 +172,24 @@ fn a_payment_that_lacks_only_a_skipped_vote_is_re_sent_and_in_doubt_until_it_con
     assert_eq!((stage.wait()[0].0.ids().len(), stage.writer.indexer.doubts.len()), (2, 1));
     stage.stamp([5], &[short]);
     assert_eq!((stage.confirmed(), stage.writer.indexer.doubts.len()), (1, 0));
+}
+
+#[test]
+fn a_lost_vote_bounds_its_payment_and_counts_once_the_bundle_comes_from_another() {
+    let mut stage = Stage::new();
+    let [payment, companion] = [0, 1].map(|payer| stage.sample.payment(payer, 2, 0, 1));
+    let status = |stage: &Stage| {
+        let mut inquiry = Inquiry::new(&stage.writer.holdings);
+        let dossier = inquiry.dossier_of(payment).unwrap();
+        inquiry.status(&dossier, tallyline_protocol::Fate::Pending)
+    };
+    (0..2).for_each(|validator| stage.lose(validator, &[payment, companion]));
+    stage.wait();
+    stage.stamp([2], &[payment]);
+    assert_eq!((status(&stage).votes, status(&stage).min), (1, Sample::EPOCH));
+    assert_eq!(stage.writer.holdings.losses(ValidatorIndex(1), Default::default()).unwrap().len(), 1);
+
+    stage.stamp(3..5, &[payment, companion]);
+    stage.wait();
+    assert_eq!((status(&stage).votes, stage.writer.holdings.summary.read().confirmed), (5, 1));
 }

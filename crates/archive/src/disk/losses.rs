@@ -1,0 +1,74 @@
+//! The index of loss notices, which stand in for bodies that no disk holds any more.
+
+use fjall::Database;
+use tallyline_protocol::{BundleRoot, LostBody, PaymentId, Sequence, Timestamp, ValidatorIndex};
+
+use super::table::{Layered, Table};
+use crate::address::Address;
+use crate::error::Result;
+
+pub(crate) struct Losses {
+    /// Validator, sequence number, root → the notice.
+    notices: Table<3, Address>,
+    /// Root, validator, sequence number.
+    stamps: Table<3, ()>,
+    /// Id, validator, the time of its lost vote.
+    votes: Table<3, ()>,
+}
+
+fn tag(hash: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(hash.as_chunks().0[0])
+}
+
+impl Losses {
+    pub fn open(database: &Database) -> Result<Self> {
+        Ok(Self {
+            notices: Table::open(database, "losses", false)?,
+            stamps: Table::open(database, "lost_stamps", false)?,
+            votes: Table::open(database, "lost_votes", false)?,
+        })
+    }
+
+    pub fn add(&self, notice: Address, lost: &LostBody) {
+        let (validator, root) = (u64::from(lost.validator.0), tag(&lost.bundle.0));
+        self.votes.insert(lost.ids.iter().map(|id| ([tag(&id.0), validator, lost.timestamp.0], ())));
+        self.stamps.insert([([root, validator, lost.sequence.0], ())]);
+        self.notices.insert([([validator, lost.sequence.0, root], notice)]);
+    }
+
+    pub fn contains(&self, validator: ValidatorIndex, sequence: Sequence, root: &BundleRoot) -> Result<bool> {
+        Ok(self.notices.get([validator.0.into(), sequence.0, tag(&root.0)])?.is_some())
+    }
+
+    /// A validator's notices about this seal and later ones.
+    pub fn from(
+        &self,
+        validator: ValidatorIndex,
+        sequence: Sequence,
+    ) -> impl Iterator<Item = Result<Address>> {
+        let validator = u64::from(validator.0);
+        self.notices.walk([validator, sequence.0, 0]..=[validator, u64::MAX, u64::MAX]).map(|row| Ok(row?.1))
+    }
+
+    /// The seals that may have lost this bundle.
+    pub fn seals(&self, root: &BundleRoot) -> Result<Vec<(ValidatorIndex, Sequence)>> {
+        let rows = self.stamps.walk([tag(&root.0), 0, 0]..=[tag(&root.0), u64::MAX, u64::MAX]);
+        rows.map(|row| row.map(|([_, validator, at], ())| (ValidatorIndex(validator as u16), Sequence(at))))
+            .collect()
+    }
+
+    /// Moves each head back to any lost vote of its validator for this payment. It reads one row for each at most.
+    pub fn lower_heads(&self, id: &PaymentId, heads: &mut [Timestamp]) -> Result<()> {
+        let (id, mut from) = (tag(&id.0), 0);
+        while let Some(row) = self.votes.walk([id, from, 0]..=[id, u64::MAX, u64::MAX]).next() {
+            let ([_, validator, voted_at], ()) = row?;
+            heads.get_mut(validator as usize).into_iter().for_each(|head| head.0 = head.0.min(voted_at));
+            from = validator + 1;
+        }
+        Ok(())
+    }
+
+    pub fn tables(&self) -> [&dyn Layered; 3] {
+        [&self.notices, &self.stamps, &self.votes]
+    }
+}
