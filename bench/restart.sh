@@ -28,7 +28,7 @@ copy_log() {
     local files=("$dir"/log/*.log)
     mkdir -p "$dir/data/$1"
     ln "${files[@]}" "$dir/data/$1"
-    cp --remove-destination "${files[-1]}" "$dir/data/$1"
+    cp --remove-destination "${files[-1]}" "$dir"/log/*.owner "$dir/data/$1"
     sync "$dir/data/$1"/*
 }
 

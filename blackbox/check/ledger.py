@@ -12,7 +12,8 @@ from ..protocol.payment import Payment
 def stamped(export: Export, validator: int, length: int | None = None) -> Iterator[tuple[Seal, Payment]]:
     for seal, stamps in export.logs[validator][:length]:
         for stamp in stamps:
-            body = export.bodies.get(stamp.bundle, [])
+            is_lost = (validator, seal.sequence, stamp.bundle) in export.losses
+            body = [] if is_lost else export.bodies.get(stamp.bundle, [])
             yield from ((seal, payment) for index, payment in enumerate(body) if stamp.covers(index))
 
 
@@ -29,6 +30,7 @@ class Ledger:
         self.quorum = network.quorum
         lengths = lengths or [len(log) for log in export.logs]
         self.heads = [log[length - 1].seal.timestamp if length else 0 for log, length in zip(export.logs, lengths)]
+        self.losses = [loss for loss in export.losses.values() if loss.sequence < lengths[loss.validator]]
         self.payments: dict[str, Payment] = {}
         self.votes: dict[str, dict[int, int]] = defaultdict(dict)
         for validator, length in enumerate(lengths):
@@ -43,7 +45,11 @@ class Ledger:
             self.against[other.id].update(self.votes[one.id])
 
     def timing(self, id: str) -> Timing:
-        return self.quorum.timing(self.votes[id], self.heads)
+        heads = list(self.heads)
+        for loss in self.losses:
+            if id in loss.ids:
+                heads[loss.validator] = min(heads[loss.validator], loss.timestamp)
+        return self.quorum.timing(self.votes[id], heads)
 
     def is_dead(self, id: str) -> bool:
         return len(self.against[id]) >= self.quorum.fatal

@@ -21,9 +21,10 @@ def each_log_is_one_signed_chain(h: History):
         previous, time = bytes(32), 0
         for sequence, record in enumerate(log):
             seal = record.seal
+            needed = [stamp for stamp in record.stamps if (validator, sequence, stamp.bundle) not in h.export.losses]
             if (seal.validator, seal.sequence, seal.previous) != (validator, sequence, previous):
                 yield f"validator {validator} breaks its chain at {sequence}"
-            elif not record.holds(h.network) or any(stamp.bundle not in h.export.bodies for stamp in record.stamps):
+            elif not record.holds(h.network) or any(stamp.bundle not in h.export.bodies for stamp in needed):
                 yield f"validator {validator}'s record {sequence} does not hold, or lacks a body"
             elif seal.timestamp < time and validator in h.honest:
                 yield f"validator {validator} goes back in time at {sequence}"

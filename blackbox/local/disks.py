@@ -14,6 +14,8 @@ import tomllib
 from pathlib import Path
 
 from ..protocol.network import Network
+from ..protocol.payment import Payment
+from ..protocol.wire import Decoder
 from ..record.http import call, gauge
 from .pruning import receipts_of
 from .rig import Node, Rig, wait_until
@@ -107,16 +109,23 @@ def fill(rig: Rig, nodes: list[Node]) -> None:
         rig.start(nodes)
 
 
+def _a_stamped_id(rig: Rig, validator: Node) -> bytes:
+    """From about the middle of its log. A payment starts with four bytes of the network's id."""
+    network = Network.load(rig.network)
+    content = b"".join(file.read_bytes() for file in sorted(Path(validator.data).glob("*.log")))
+    starts = re.compile(re.escape(network.id[:4])).finditer(content, len(content) // 2)
+    payments = (Payment.decode(network, Decoder(content[start.start() :][:512])) for start in starts)
+    return next(id for payment in payments if content.count(id := bytes.fromhex(payment.id)) == 1)
+
+
 class Damage:
-    """One bit of a payment in a node's log. A payment starts with four bytes of the network's id."""
+    """One bit of a payment's id in a node's log. Both copies have the id, and the validator's has the payment too."""
 
     def __init__(self, rig: Rig, node: Node, like: "Damage | None" = None):
         self.rig, self.node = rig, node
-        start = like.bytes if like else Network.load(rig.network).id[:4]
-        self.file = next(file for file in sorted(Path(node.data).glob("*.log")) if start in file.read_bytes())
-        content = self.file.read_bytes()
-        self.at = content.find(start, 0 if like else len(content) // 2)
-        self.bytes = content[self.at : self.at + 100]
+        self.bytes = like.bytes if like else _a_stamped_id(rig, rig.nodes[f"validator-{node.index}"])
+        self.file = next(file for file in sorted(Path(node.data).glob("*.log")) if self.bytes in file.read_bytes())
+        self.at = self.file.read_bytes().find(self.bytes)
         with self.file.open("r+b") as file:
             file.seek(self.at + 20)
             file.write(bytes([self.bytes[20] ^ 1]))
@@ -140,7 +149,7 @@ def _read_until(rig: Rig, validator: Node, condition) -> bool:
 
 
 def damage(rig: Rig, validator: Node, running: bool) -> None:
-    """The witness's copy is good, so the entry must be mended once it is read, at the start or by a reader."""
+    """The witness's copy is good, so the entry must be mended: at the start, or once the scrubber finds it."""
     with rig.fault("damaged entry", [validator]):
         rig.kill([validator])
         if running:  # Afresh, or it would serve the entry from memory and never see the damage.

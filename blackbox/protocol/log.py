@@ -1,14 +1,14 @@
 """Stamps, seals, and the exported folders that hold them (protocol.md, section 6, and auditing.md)."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
 from .network import Network
 from .payment import Payment
 from .signatures import digest, holds, merkle_root
-from .wire import Decoder, decode, frames, integer, require, sized
+from .wire import Decoder, decode, frames, integer, listed, require, sized
 
 
 def decode_exclusions(d: Decoder) -> bytes:
@@ -63,23 +63,47 @@ class Record(NamedTuple):
         return self.seal.stamps == merkle_root([stamp.leaf() for stamp in self.stamps]) and self.seal.holds(network)
 
 
+class Loss(NamedTuple):
+    """A validator's notice that it has lost a body."""
+
+    validator: int
+    sequence: int
+    timestamp: int
+    bundle: bytes
+    ids: list[str]
+    signature: bytes
+
+    @staticmethod
+    def of(notice: dict) -> "Loss":
+        lost = notice["lost"] | {"bundle": bytes.fromhex(notice["lost"]["bundle"])}
+        return Loss(**lost, signature=bytes.fromhex(notice["signature"]))
+
+    def holds(self, network: Network) -> bool:
+        place = b"".join(map(integer, self[:3])) + self.bundle
+        signed = digest(b"tl/loss", network.id + place + listed([bytes.fromhex(id) for id in self.ids]))
+        return holds(network.validator_keys[self.validator], b"tl/loss", signed, self.signature)
+
+
 @dataclass
 class Export:
     logs: list[list[Record]]
     # By the root that each really has, whatever the export calls it.
     bodies: dict[bytes, list[Payment]]
+    # By validator, sequence number and bundle.
+    losses: dict[tuple[int, int, bytes], Loss] = field(default_factory=dict)
 
     @staticmethod
     def load(network: Network, folder: Path) -> "Export":
-        logs = []
-        for validator, length in enumerate(cut_lengths(json.loads((folder / "export.json").read_text())["cut"])):
+        logs, cut = [], json.loads((folder / "export.json").read_text())["cut"]
+        for validator, length in enumerate(cut_lengths(cut)):
             content = (folder / "logs" / f"{validator}.bin").read_bytes() if length else b""
             logs.append([decode(frame, Record.decode) for _, frame in zip(range(length), frames(content))])
         bodies = {}
         for frame in frames((folder / "bodies.bin").read_bytes()):
             payments = decode(frame[32:], lambda d: d.list(lambda d: Payment.decode(network, d)))
             bodies[merkle_root([payment.leaf(payment.signature) for payment in payments])] = payments
-        return Export(logs, bodies)
+        losses = [loss for loss in map(Loss.of, cut.get("losses", [])) if loss.holds(network)]
+        return Export(logs, bodies, {(loss.validator, loss.sequence, loss.bundle): loss for loss in losses})
 
 
 def cut_lengths(cut: dict) -> list[int]:
