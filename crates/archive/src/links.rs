@@ -88,10 +88,16 @@ async fn answer(request: ToArchive, desk: &Desk, answers: &mut Sender) -> Result
 async fn send_bodies(roots: &[BundleRoot], desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
     for roots in roots.chunks(BODIES_PER_READ).map(<[_]>::to_vec) {
         let read = desk.read(Lane::Bulk, move |held| {
-            roots
-                .into_iter()
-                .map(|root| Ok(wire::encode(&FromArchive::Body(root, held.body(&root)?))))
-                .collect()
+            let mut frames = Vec::new();
+            for root in roots {
+                let body = held.body(&root)?;
+                let notices = if body.is_none() { held.losses(&root)? } else { Vec::new() };
+                frames.extend(
+                    notices.into_iter().map(|notice| wire::encode(&FromArchive::Lost(Box::new(notice)))),
+                );
+                frames.push(wire::encode(&FromArchive::Body(root, body)));
+            }
+            Ok(frames)
         });
         let frames: Vec<_> = read.await?;
         for frame in frames {

@@ -21,6 +21,9 @@ pub enum Event {
         /// See [`Timing::historical`].
         historical: bool,
     },
+    /// A validator says that it voted for a payment in a bundle that it has lost, and that nobody has given the reader. For
+    /// [`Event::PastPerfect`] this lists the payment, which is pending in the usual way if it ever turns up. A liar's may not exist.
+    Lost(PaymentId, ValidatorIndex),
     /// A payment has a quorum. It comes again only if the payment is forgotten, and listed again as historical: whatever
     /// credits payments must deduplicate from permanent state.
     Confirmed(Seen, Timing),
@@ -105,7 +108,7 @@ impl Event {
             Self::Pending { seen, .. } | Self::Contested(seen) => Some(seen),
             Self::Confirmed(seen, _) | Self::Narrowed(seen, _) | Self::Dead(seen, _) => Some(seen),
             Self::PastPerfect(_) | Self::Horizon(_) | Self::Evidence(_) => None,
-            Self::Start(_) | Self::Gap(..) => None,
+            Self::Start(_) | Self::Gap(..) | Self::Lost(..) => None,
         }
     }
 }

@@ -18,6 +18,10 @@ pub enum Line {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         historical: bool,
     },
+    Lost {
+        id: PaymentId,
+        validator: ValidatorIndex,
+    },
     Confirmed {
         id: PaymentId,
         timestamp: Timestamp,
@@ -62,6 +66,7 @@ impl From<&Event> for Line {
                 max: timing.sway.max,
                 historical: timing.historical,
             },
+            Event::Lost(id, validator) => Self::Lost { id, validator },
             Event::Contested(ref seen) => Self::Contested { id: seen.id() },
             Event::Dead(ref seen, _) => Self::Dead { id: seen.id() },
             Event::PastPerfect(timestamp) => Self::PastPerfect { timestamp },

@@ -37,17 +37,16 @@ impl Losses {
     }
 
     pub fn contains(&self, validator: ValidatorIndex, sequence: Sequence, root: &BundleRoot) -> Result<bool> {
-        Ok(self.notices.get([validator.0.into(), sequence.0, tag(&root.0)])?.is_some())
+        Ok(self.notice(validator, sequence, root)?.is_some())
     }
 
-    /// A validator's notices about this seal and later ones.
-    pub fn from(
+    pub fn notice(
         &self,
         validator: ValidatorIndex,
         sequence: Sequence,
-    ) -> impl Iterator<Item = Result<Address>> {
-        let validator = u64::from(validator.0);
-        self.notices.walk([validator, sequence.0, 0]..=[validator, u64::MAX, u64::MAX]).map(|row| Ok(row?.1))
+        root: &BundleRoot,
+    ) -> Result<Option<Address>> {
+        self.notices.get([validator.0.into(), sequence.0, tag(&root.0)])
     }
 
     /// The seals that may have lost this bundle.

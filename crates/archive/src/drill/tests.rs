@@ -61,7 +61,7 @@ fn a_tally_with_an_impossible_validator_or_size_is_an_error_or_costs_a_rebuild()
     let (drill, folder) = drill();
     // In the first row of `tallies`, after the key: the size, the number of ballots, and the first one's validator.
     for (position, bytes) in [(8, vec![5]), (10, vec![7]), (8, vec![0xd7, 0x2e]), (10, vec![0xd7, 0x2e])] {
-        let disk = drill.files.lay_out_forged(folder.path(), &[(32, 0, position, bytes)]);
+        let disk = drill.files.lay_out_forged(folder.path(), &[(41, 0, position, bytes)]);
         // A start that meets the row rebuilds the index, and then every answer must be true.
         match drill.recover(&disk, folder.path(), true) {
             Ok(()) => assert!(!folder.path().join("checkpoint").exists(), "{position}: the row was believed"),

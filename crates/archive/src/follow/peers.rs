@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallyline_link::{Error, Receiver, Result, Sender, connect};
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{
-    Bundle, BundleRoot, Network, Record, SecretKey, Sequence, ServiceInfo, ValidatorIndex,
+    Bundle, BundleRoot, LossNotice, Network, Record, SecretKey, Sequence, ServiceInfo, ValidatorIndex,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -16,17 +16,20 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// Each archive is asked for this long at most, so that one which lies or dawdles costs only its turn.
 const TURN: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
+/// The rest come with a later order.
+const MOST_LOSSES: usize = 1024;
 
 pub(super) struct Order {
     pub records: Vec<(ValidatorIndex, Sequence)>,
     pub bodies: Vec<BundleRoot>,
 }
 
-/// The records are unchecked. The bundles have the roots that were asked for.
+/// The records and notices are unchecked. The bundles have the roots that were asked for.
 #[derive(Default)]
 pub(super) struct Delivery {
     pub records: Vec<(ValidatorIndex, Vec<Record>)>,
     pub bundles: Vec<Arc<Bundle>>,
+    pub losses: Vec<LossNotice>,
 }
 
 pub(super) struct Peers {
@@ -105,7 +108,12 @@ impl Fetcher {
             }
         }
         for root in order.bodies {
-            if let FromArchive::Body(_, Some(body)) = answers.next().await? {
+            let mut answer = answers.next().await?;
+            while let FromArchive::Lost(notice) = answer {
+                delivery.losses.extend((delivery.losses.len() < MOST_LOSSES).then_some(*notice));
+                answer = answers.next().await?;
+            }
+            if let FromArchive::Body(_, Some(body)) = answer {
                 delivery.bundles.extend(Bundle::decode_as(&self.network, root, body).ok().map(Arc::new));
             }
         }

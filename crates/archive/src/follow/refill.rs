@@ -76,6 +76,7 @@ impl Refill {
     pub fn feed(&mut self, follower: &mut Follower, now: Timestamp) {
         if let Some(delivery) = self.peers.poll() {
             delivery.bundles.into_iter().for_each(|bundle| follower.supply(bundle));
+            delivery.losses.into_iter().for_each(|notice| follower.supply_loss(notice, now));
             for (validator, records) in delivery.records {
                 let log = &mut self.logs[validator.as_usize()];
                 log.next = records.last().map_or(log.next, |last| last.seal.header.sequence.next());

@@ -37,16 +37,15 @@ impl Holdings {
         Ok(records)
     }
 
-    /// A validator's loss notices from a seal on, as many as one frame allows.
-    pub fn losses(&self, validator: ValidatorIndex, from: Sequence) -> Result<Vec<LossNotice>> {
-        let (mut notices, mut bytes) = (Vec::new(), 0);
-        for address in self.index.losses.from(validator, from) {
-            let Entry::Lost(notice) = self.journal.read(address?)? else { return Err(Error::DamagedIndex) };
-            bytes += wire::encode(&notice).len();
+    /// The loss notices about a bundle. An honest validator stamps one again only for payments that it refused for a while.
+    pub fn losses(&self, root: &BundleRoot) -> Result<Vec<LossNotice>> {
+        const MOST_FOR_A_VALIDATOR: usize = 4;
+        let (seals, mut notices) = (self.index.losses.seals(root)?, Vec::new());
+        let of_each = seals.chunk_by(|one, other| one.0 == other.0);
+        for &(validator, sequence) in of_each.flat_map(|seals| seals.iter().take(MOST_FOR_A_VALIDATOR)) {
+            let address = self.index.losses.notice(validator, sequence, root)?.ok_or(Error::DamagedIndex)?;
+            let Entry::Lost(notice) = self.journal.read(address)? else { return Err(Error::DamagedIndex) };
             notices.push(notice.into_owned());
-            if bytes > PAGE_BYTES {
-                break;
-            }
         }
         Ok(notices)
     }

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Body, LossNotice, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
 use tokio::runtime::Handle;
 
 use super::call::{Call, reuse};
@@ -75,19 +75,36 @@ impl Source for Archive<'_> {
         let request = ToArchive::Bodies(wanted.iter().map(|one| one.bundle).collect());
         self.ask(first.validator, |call| {
             call.send(&request)?;
-            call.receive_bodies(wanted, |call| match call.receive()? {
-                FromArchive::Body(root, body) => Ok(Some((root, body))),
-                _ => Ok(None),
-            })
+            call.receive_bodies(wanted, |call| receive_body(call, |_| {}))
         })
     }
 
     fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
         self.heads()?;
         self.ask(wanted.validator, |call| {
-            call.send(&ToArchive::Losses(wanted.validator, wanted.sequence))?;
-            let FromArchive::Losses(notices) = call.receive()? else { return Err(call.unexpected()) };
-            Ok(notices.into_iter().find(|notice| wanted.is_named_by(notice)))
+            call.send(&ToArchive::Bodies(vec![wanted.bundle]))?;
+            let mut found = None;
+            receive_body(call, |notice| {
+                found = found.take().or(wanted.is_named_by(&notice).then_some(notice))
+            })?
+            .ok_or_else(|| call.unexpected())?;
+            Ok(found)
         })
     }
+}
+
+/// Receives a body, and gives `note` the loss notices that come before it. An archive that sends them without end is lying.
+fn receive_body(
+    call: &mut Call,
+    mut note: impl FnMut(LossNotice),
+) -> Result<Option<(BundleRoot, Option<Body>)>, Fault> {
+    const MOST_NOTICES: usize = 4096;
+    for _ in 0..MOST_NOTICES {
+        match call.receive()? {
+            FromArchive::Lost(notice) => note(*notice),
+            FromArchive::Body(root, body) => return Ok(Some((root, body))),
+            _ => break,
+        }
+    }
+    Ok(None)
 }

@@ -126,7 +126,9 @@ impl Args {
     }
 
     fn print(&self, event: &Event, out: &mut impl Write) -> io::Result<()> {
-        if self.summary && (event.seen().is_some() || matches!(event, Event::PastPerfect(_))) {
+        if self.summary
+            && (event.seen().is_some() || matches!(event, Event::PastPerfect(_) | Event::Lost(..)))
+        {
             return Ok(());
         }
         if self.json {
@@ -139,6 +141,7 @@ impl Args {
                 writeln!(out, "confirmed  {}  {}", describe(seen), when(timing))
             }
             Event::Narrowed(seen, timing) => writeln!(out, "narrowed   {}  {}", seen.id(), when(timing)),
+            Event::Lost(id, validator) => writeln!(out, "lost       {id}  by validator {validator}"),
             Event::Contested(seen) => writeln!(out, "contested  {}", describe(seen)),
             Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(seen)),
             Event::Horizon(timestamp) => writeln!(out, "horizon    {timestamp}"),

@@ -60,6 +60,8 @@ pub struct Observer {
     horizon: Option<u64>,
     /// For each payment that it has listed again, what it has said since.
     relisted: HashMap<Id, Option<Timing>>,
+    /// The payments that a loss notice named, with the past-perfect time by then.
+    pub lost: HashMap<Id, u64>,
     pub gaps: BTreeMap<u16, BTreeSet<(u64, u64)>>,
     pub heads: BTreeMap<u16, u64>,
     pub accused: BTreeSet<u16>,
@@ -108,6 +110,7 @@ impl Observer {
             start: 0,
             horizon: None,
             relisted: HashMap::default(),
+            lost: HashMap::default(),
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
             accused: BTreeSet::new(),
@@ -142,6 +145,7 @@ impl Observer {
             "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line.at_us.unwrap_or(u64::MAX)),
             "pending" => self.handle_pending(id()?, line.historical),
             "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
+            "lost" => drop(self.lost.entry(id()?).or_insert(self.past_perfect)),
             "dead" => self.knew(id()?).dead = true,
             "past_perfect" => self.handle_past_perfect(timestamp()?),
             "horizon" => self.horizon = self.horizon.max(Some(timestamp()?)),
@@ -161,7 +165,8 @@ impl Observer {
     }
 
     fn knew(&mut self, id: Id) -> &mut Knew {
-        let first_seen = if self.role == Role::Reader { self.past_perfect } else { u64::MAX };
+        let listed_at = self.lost.get(&id).copied().unwrap_or(self.past_perfect);
+        let first_seen = if self.role == Role::Reader { listed_at } else { u64::MAX };
         self.payments.entry(id).or_insert(Knew {
             timing: None,
             dead: false,

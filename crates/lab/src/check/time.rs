@@ -72,7 +72,8 @@ impl Judge {
 
     fn past_perfection(&mut self, id: &Id, claim: Option<&Claim>, timing: Timing, (reader, knew): View) {
         let own = knew.and_then(|knew| knew.timing);
-        let closed = knew.map_or(reader.past_perfect, |knew| knew.first_seen);
+        let unlisted_until = reader.lost.get(id).copied().unwrap_or(reader.past_perfect);
+        let closed = knew.map_or(unlisted_until, |knew| knew.first_seen);
         let due_us = claim.map(|claim| claim.due_us);
         // No payment is stamped before it is due. Of one that no fleet here sent, only the ranges say when it was.
         if reader.start > 0 && due_us.unwrap_or(timing.min) <= reader.start {

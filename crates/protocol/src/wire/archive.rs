@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle::Body;
 use crate::hash::{BundleRoot, PaymentId};
-use crate::receipt::Receipt;
 use crate::lost::LossNotice;
+use crate::receipt::Receipt;
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 

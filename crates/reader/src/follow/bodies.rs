@@ -15,8 +15,8 @@
 //! goes on without it.
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
 use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -134,26 +134,31 @@ impl Bodies {
                 && self.wanted.get(&root).map_or(0, holders) <= self.byzantine)
     }
 
-    /// Takes a notice, which may be forged, if `peer` owes its body and that is wanted for that very stamp.
+    /// Takes a notice if `peer` owes its body. A forger gets one signature checked for each request.
     pub(super) fn handle_loss(&mut self, network: &Network, peer: Peer, notice: LossNotice, now: Timestamp) {
-        let LostBody { validator, sequence, bundle, .. } = notice.lost;
-        if !self.source(peer).owes(&bundle) {
-            return;
+        let root = notice.lost.bundle;
+        if self.source(peer).owes(&root) && !self.add_loss(network, notice, now) {
+            self.source(peer).answered(&root, now);
+            self.source(peer).disgrace();
         }
-        let Some(Wanted { stampers, .. }) = self.wanted.get(&bundle) else { return };
-        let stamper = (validator, sequence);
+    }
+
+    /// Keeps a notice if its body is wanted for that very stamp. Returns false if it proves to be forged.
+    pub(super) fn add_loss(&mut self, network: &Network, notice: LossNotice, now: Timestamp) -> bool {
+        let LostBody { validator, sequence, bundle, .. } = notice.lost;
+        let (stamper, stampers) =
+            ((validator, sequence), self.wanted.get(&bundle).map_or(&[][..], |it| &it.stampers));
         if !stampers.contains(&stamper) || self.losses.contains(stamper, bundle) {
-            return;
+            return true;
         }
         if notice.verify(network).is_err() {
-            // One signature check for each request is all that a forger gets.
-            self.source(peer).answered(&bundle, now);
-            return self.source(peer).disgrace();
+            return false;
         }
         if stampers.len() <= self.byzantine {
             self.sources[validator.as_usize()].lone_budget.spend(size_of_val(&notice.lost.ids[..]));
         }
         self.losses.insert(notice, now);
+        true
     }
 
     /// The notices that stand in for bodies of a record that has just been taken.
@@ -338,7 +343,8 @@ impl Bodies {
         let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
             let source = &self.sources[stamper.as_usize()];
             let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
-            (source.can_be_asked(root, lone) && !self.losses.contains((stamper, sequence), *root)).then_some(offer)
+            (source.can_be_asked(root, lone) && !self.losses.contains((stamper, sequence), *root))
+                .then_some(offer)
         });
         offers.min_by_key(|offer| offer.latency)
     }

@@ -259,7 +259,9 @@ impl Chain {
         let stamps = if self.needs_votes_of(record) { &record.stamps[..] } else { &[] };
         // The consumer may have dropped a body that it held a moment ago, so the last pass covers them all.
         for from in [self.stamps_ready].into_iter().chain((self.stamps_ready > 0).then_some(0)) {
-            if let Some(missing) = stamps[from..].iter().position(|stamp| !bodies.may_pass(stamper, stamp.bundle, now)) {
+            if let Some(missing) =
+                stamps[from..].iter().position(|stamp| !bodies.may_pass(stamper, stamp.bundle, now))
+            {
                 self.stamps_ready = from + missing;
                 let root = record.stamps[self.stamps_ready].bundle;
                 if !bodies.is_wanted_by(&root, self.validator) {

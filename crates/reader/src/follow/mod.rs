@@ -27,8 +27,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Evidence, LossNotice, Network, PaymentId, Receipt, Record, Seal, Sequence, Timestamp,
-    ValidatorIndex, VerifiedRecord,
+    Body, Bundle, BundleRoot, Evidence, LossNotice, Network, PaymentId, Receipt, Record, Seal, Sequence,
+    Timestamp, ValidatorIndex, VerifiedRecord,
 };
 
 use self::backfill::{Backfill, Need};
@@ -225,7 +225,9 @@ impl Follower {
                 let bundle = self.bodies.handle_body(Peer::Archive(archive), (root, bytes), decode, now);
                 self.followed.extend(bundle.map(Followed::Bundle));
             }
-            FromArchive::Lost(notice) => self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now),
+            FromArchive::Lost(notice) => {
+                self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now)
+            }
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(Followed::Receipts(receipts, bodies));
             }
@@ -492,6 +494,11 @@ impl Follower {
         if self.bodies.hold(bundle.root()) {
             self.followed.push_back(Followed::Bundle(bundle));
         }
+    }
+
+    /// Takes a loss notice from elsewhere, which is checked like any other.
+    pub fn supply_loss(&mut self, notice: LossNotice, now: Timestamp) {
+        self.bodies.add_loss(&self.network, notice, now);
     }
 
     /// Takes a record of `validator` from elsewhere, as if it had come on its link, even if that is down.

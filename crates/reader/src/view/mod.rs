@@ -15,6 +15,7 @@ mod disputes;
 mod heads;
 mod index;
 mod inquiries;
+mod lost_votes;
 mod pending;
 mod proofs;
 mod ranking;
@@ -29,9 +30,9 @@ mod validity;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, CastVote, Confirmation, DeathProof, Evidence, Fate, Network, Order, PaymentId,
-    Place, ProofError, Quorum, Receipt, Seal, Sway, Timestamp, Utterance, ValidatorIndex, ValidatorSet,
-    VerifiedRecord,
+    Body, Bundle, BundleRoot, CastVote, Confirmation, DeathProof, Evidence, Fate, LostBody, Network, Order,
+    PaymentId, Place, ProofError, Quorum, Receipt, Seal, Sway, Timestamp, Utterance, ValidatorIndex,
+    ValidatorSet, VerifiedRecord,
 };
 
 use self::crosscheck::Crosscheck;
@@ -39,6 +40,7 @@ use self::disputes::Dispute;
 use self::heads::Heads;
 use self::index::{BundleKey, Key};
 use self::inquiries::Inquiries;
+use self::lost_votes::LostVotes;
 use self::proofs::Backing;
 use self::ranking::Bounds;
 use self::report::Report;
@@ -66,6 +68,7 @@ pub struct View {
     catching_up: bool,
     heads: Heads,
     store: Store,
+    lost_votes: LostVotes,
     /// Bundles that have come, or whose payments have gained votes, since the last turn.
     changed: Vec<BundleKey>,
     unchecked: Unchecked,
@@ -102,6 +105,7 @@ impl View {
             catching_up: false,
             heads: Heads::new(quorum),
             store: Store::new(quorum),
+            lost_votes: LostVotes::default(),
             changed: Vec::new(),
             unchecked: Unchecked::default(),
             reviews: Reviews::default(),
@@ -128,6 +132,7 @@ impl View {
             Followed::Bundle(bundle) if self.store.key_of(&bundle.root()).is_none() => {
                 self.take_bundle(&bundle, None, now);
             }
+            Followed::Lost(notice) => self.take_loss(&notice.lost),
             Followed::Record(record) => self.take_record(&record, now),
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
             Followed::Answer(validator, answer) => {
@@ -135,7 +140,7 @@ impl View {
             }
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
             Followed::Receipts(receipts, bodies) => self.handle_inquiry_answer(&receipts, bodies, now),
-            Followed::Bundle(_) | Followed::Pruned(..) | Followed::Lost(_) => {}
+            Followed::Bundle(_) | Followed::Pruned(..) => {}
         }
     }
 
@@ -186,6 +191,7 @@ impl View {
     /// Does all the work that is due. `now` need only be steady, not right.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.heads.refresh(self.horizon());
+        self.lost_votes.handle_horizon(self.horizon());
         self.report.raise_horizon(self.horizon());
         let mut checked = 0;
         while checked < CHECKS_PER_TURN
@@ -312,6 +318,17 @@ impl View {
         self.heads.handle_seal(header);
         self.crosscheck.handle_record(record, &mut self.report);
         self.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
+    }
+
+    fn take_loss(&mut self, lost: &LostBody) {
+        if let Err(issued_by) = self.lost_votes.insert(lost, self.report.past_perfect()) {
+            self.heads.set_aside(lost.validator, issued_by);
+        }
+        for &id in &lost.ids {
+            if self.reported(&id).is_none() {
+                self.report.push(Event::Lost(id, lost.validator));
+            }
+        }
     }
 
     fn take_receipt(&mut self, receipt: &Receipt, id: PaymentId, now: Timestamp) {
@@ -456,9 +473,11 @@ impl View {
 
     fn list(&mut self, key: Key) {
         let (historical, seen) = (self.is_historical(key), self.store.seen(key));
+        let listed_at =
+            self.lost_votes.get(&seen.id()).map_or(self.report.past_perfect(), |lost| lost.listed_at);
         let entry = self.store.entry_mut(key);
         entry.fate = Some(Fate::Pending);
-        entry.sway.min = if historical { Timestamp::ZERO } else { self.report.past_perfect() };
+        entry.sway.min = if historical { Timestamp::ZERO } else { listed_at };
         self.report.push(Event::Pending { seen, historical });
     }
 
@@ -484,7 +503,20 @@ impl View {
         let (historical, recent): (Vec<_>, _) =
             positions.into_iter().partition(|&position| self.is_historical(Key { bundle, position }));
         let zeros = vec![Timestamp::ZERO; if historical.is_empty() { 0 } else { self.quorum.validators() }];
-        for (positions, heads) in [(historical, &zeros[..]), (recent, self.heads.usable())] {
+        let (mut recent, mut with_lost_votes): (Vec<_>, Vec<_>) = (recent, Vec::new());
+        recent.retain(|&position| {
+            let Some(lost) = self.lost_votes.get(&self.store.id(Key { bundle, position })) else {
+                return true;
+            };
+            let mut heads = self.heads.usable().to_vec();
+            lost.voters.iter().for_each(|voter| heads[voter.as_usize()] = Timestamp::ZERO);
+            with_lost_votes.push((position, heads));
+            false
+        });
+        let alone = with_lost_votes.iter().map(|(position, heads)| (vec![*position], &heads[..]));
+        for (positions, heads) in
+            [(historical, &zeros[..]), (recent, self.heads.usable())].into_iter().chain(alone)
+        {
             for (&position, (timestamp, sway)) in
                 positions.iter().zip(self.store.bounds(bundle, &positions, heads))
             {
@@ -497,13 +529,18 @@ impl View {
 
     /// Whether the payment may have votes that the reader does not hold, although it has read past them.
     fn is_historical(&self, key: Key) -> bool {
-        self.store.entry(key).is_partial || Some(self.store.terms(key).issued_at) <= self.heads.horizon()
+        let horizon = self.heads.horizon().max(self.lost_votes.forgotten_until());
+        self.store.entry(key).is_partial || Some(self.store.terms(key).issued_at) <= horizon
+    }
+
+    fn may_have_unseen_votes(&self, key: Key) -> bool {
+        self.is_historical(key) || self.lost_votes.get(&self.store.id(key)).is_some()
     }
 
     /// Whether someone else may hold a receipt, with votes that liars hide or that the reader has missed.
     fn may_be_final(&self, key: Key) -> bool {
         !self.network.file().archives.is_empty()
-            && (self.is_historical(key)
+            && (self.may_have_unseen_votes(key)
                 || self.store.voters(key).len() + self.quorum.byzantine() >= self.quorum.size())
     }
 }
@@ -593,8 +630,8 @@ impl View {
                     proofs::death(&self.store, self.quorum, key, &dispute.rivals),
                 )
             }
-            // Those who seem to have ruled out a historical payment may have voted for it first.
-            Fate::Contested if reported == Some(Fate::Pending) && !self.is_historical(key) => {
+            // Those who seem to have ruled out such a payment may have voted for it first.
+            Fate::Contested if reported == Some(Fate::Pending) && !self.may_have_unseen_votes(key) => {
                 Event::Contested(self.store.seen(key))
             }
             _ => return,

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tallyline_audit::{Cut, Fault, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{
-    Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex, VerifiedRecord,
+    Body, BundleRoot, Fate, LossNotice, PaymentId, Receipt, SealHash, Sequence, ValidatorIndex,
+    VerifiedRecord,
 };
 use tallyline_reader::Followed;
 

@@ -29,6 +29,8 @@ pub(super) struct Reporter {
     horizon: Option<Timestamp>,
     /// The past-perfect point at which each payment was first seen.
     seen: BTreeMap<PaymentId, Timestamp>,
+    /// The same for payments that a loss notice named first.
+    lost: BTreeMap<PaymentId, Timestamp>,
     /// With the range that it has given since it last listed the payment.
     confirmed: BTreeMap<PaymentId, Option<Sway>>,
 }
@@ -74,6 +76,11 @@ impl Judge {
         match event {
             Event::Start(start) => self.reader(by).start = Some(start),
             Event::Pending { seen, historical } => self.pending(by, &seen, historical),
+            Event::Lost(id, _) => {
+                self.count("payments listed from a loss notice");
+                let reader = self.reader(by);
+                reader.lost.entry(id).or_insert(reader.past_perfect);
+            }
             Event::Confirmed(seen, timing) => {
                 self.count(if timing.historical { "historical confirmations" } else { "confirmations" });
                 let reader = self.reader(by);
@@ -146,7 +153,8 @@ impl Judge {
         let reader = self.reader(by);
         let is_again = reader.seen.contains_key(&seen.id());
         let is_old = Some(seen.payment().terms.issued_at) <= reader.horizon;
-        reader.seen.entry(seen.id()).or_insert(reader.past_perfect);
+        let point = reader.lost.get(&seen.id()).copied().unwrap_or(reader.past_perfect);
+        reader.seen.entry(seen.id()).or_insert(point);
         reader.confirmed.entry(seen.id()).and_modify(|sway| *sway = None);
         let is_marked_rightly = if is_again { historical } else { !historical || is_old };
         self.require(is_marked_rightly, Promise::P3, || {
@@ -156,7 +164,8 @@ impl Judge {
 
     fn note_unseen(&mut self, by: Address, reader: &Reporter) {
         self.reports.extend(self.scenario.payments.iter().map(|planned| {
-            let point = reader.seen.get(&planned.id).copied().unwrap_or(reader.past_perfect);
+            let point = reader.seen.get(&planned.id).or(reader.lost.get(&planned.id));
+            let point = point.copied().unwrap_or(reader.past_perfect);
             (by, planned.id, Report::Unseen(point, reader.start))
         }));
     }

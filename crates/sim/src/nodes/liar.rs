@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, Record, SealHash, Sequence, Signature, Stamp, Timestamp, ValidatorIndex,
-    VoteProof,
+    Body, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, Record, SealHash, Sequence, Signature,
+    Stamp, Timestamp, ValidatorIndex, VoteProof,
 };
 
 use super::{Exit, Input, Node, decode};
@@ -105,16 +105,34 @@ impl Liar {
         context.send(link, &FromValidator::Answer(Box::new(answer)));
     }
 
-    fn send_body(&self, context: &mut Context, link: LinkId, root: BundleRoot) {
+    fn send_body(&self, context: &mut Context, link: LinkId, (sequence, root): (Sequence, BundleRoot)) {
         let mut body = self.bodies.get(&root).cloned();
         if context.dice().percent(self.faces[self.clients[&link].0].withholds_bodies) {
-            match context.dice().roll(0..=2) {
+            match context.dice().roll(0..=3) {
                 0 => return,
                 1 => body = None,
+                2 => {
+                    self.claim_loss(context, link, sequence, root);
+                    body = None;
+                }
                 _ => body = self.bodies.values().next().cloned(),
             }
         }
         context.send(link, &FromValidator::Body(root, body));
+    }
+
+    /// The notice names any payments at all, at any time, and may be in another validator's name.
+    fn claim_loss(&self, context: &mut Context, link: LinkId, sequence: Sequence, bundle: BundleRoot) {
+        let scenario = context.scenario.clone();
+        let ids = scenario.payments.iter().map(|planned| planned.id);
+        let ids = ids.filter(|_| context.dice().percent(30)).take(MAX_BUNDLE_PAYMENTS).collect();
+        let times = [Timestamp::ZERO, context.wall(), Timestamp(u64::MAX)];
+        let timestamp = context.dice().pick(&times);
+        let validator = ValidatorIndex(self.index.0 ^ u16::from(context.dice().percent(20)));
+        let notice = LostBody { validator, sequence, timestamp, bundle, ids }
+            .sign(&scenario.network, &scenario.sample.validators[self.index.as_usize()]);
+        context.judge().count("false loss notices");
+        context.send(link, &FromValidator::Lost(Box::new(notice)));
     }
 }
 
@@ -140,7 +158,7 @@ impl Node for Liar {
             ToValidator::Follow(Start::At(from)) => *sent = Some(from.0 as usize),
             ToValidator::Follow(_) => *sent = Some(context.dice().index(next + 1)),
             ToValidator::GetBodies(wanted) => {
-                wanted.into_iter().for_each(|(_, root)| self.send_body(context, link, root))
+                wanted.into_iter().for_each(|stamp| self.send_body(context, link, stamp))
             }
             ToValidator::Archived(_) | ToValidator::Describe => {}
         }

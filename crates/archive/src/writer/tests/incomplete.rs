@@ -187,7 +187,8 @@ fn a_lost_vote_bounds_its_payment_and_counts_once_the_bundle_comes_from_another(
     stage.wait();
     stage.stamp([2], &[payment]);
     assert_eq!((status(&stage).votes, status(&stage).min), (1, Sample::EPOCH));
-    assert_eq!(stage.writer.holdings.losses(ValidatorIndex(1), Default::default()).unwrap().len(), 1);
+    let root = tallyline_protocol::Bundle::new(&stage.sample.network, vec![payment, companion]).root();
+    assert_eq!(stage.writer.holdings.losses(&root).unwrap().len(), 2);
 
     stage.stamp(3..5, &[payment, companion]);
     stage.wait();
