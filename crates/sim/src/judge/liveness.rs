@@ -36,10 +36,11 @@ impl Judge {
         self.receipts.contains_key(id)
     }
 
-    /// Whether the payer has a receipt, or could get one from the archive where validators have forgotten.
+    /// Whether the payer has a receipt, or could get one from the archive where validators have pruned or lost its bundle.
     pub fn is_settled(&self, id: &PaymentId) -> bool {
-        self.has_receipt(id)
-            || (self.scenario.setting.retention.is_some() && self.archive().has_confirmed(id))
+        let is_forgotten =
+            self.scenario.setting.retention.is_some() || self.votes.lost_bundles(id).next().is_some();
+        self.has_receipt(id) || (is_forgotten && self.archive().has_confirmed(id))
     }
 
     /// Something that a healed network has yet to do.
