@@ -8,13 +8,19 @@ use tallyline_protocol::wire::{
     ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, Offset, Range, ReceiptBatch, Record,
-    Sequence, ValidatorIndex,
+    BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, LossNotice, LostBody, Offset, Range,
+    ReceiptBatch, Record, Sequence, ValidatorIndex,
 };
 
 use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp};
 
 const HOLE: Range = Range { start: Offset(100), end: Offset(350) };
+
+fn loss(bundle: &Bundle) -> Box<LossNotice> {
+    let (validator, sequence, ids) = (ValidatorIndex(3), Sequence(300), bundle.ids().to_vec());
+    let lost = LostBody { validator, sequence, timestamp: at(10), bundle: bundle.root(), ids };
+    Box::new(lost.sign(network(), &SAMPLE.validators[3]))
+}
 
 /// The messages, then the first of them cut short, then a variant that does not exist.
 fn cases<T: Serialize + DeserializeOwned>(messages: &[T]) -> Vec<Value> {
@@ -67,6 +73,7 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         FromValidator::Record(Box::new(record.clone())),
         FromValidator::Pruned(Sequence(7)),
         FromValidator::Body(root, Some(bundle.body().clone())),
+        FromValidator::Lost(loss(bundle)),
     ])
 }
 
@@ -116,6 +123,7 @@ fn messages() {
             FromArchive::Records(vec![record.clone()]),
             FromArchive::Body(bundle.root(), None),
             FromArchive::Receipts(vec![SAMPLE.receipt(&bundle, 0)], vec![bundle.body().clone()]),
+            FromArchive::Lost(loss(&bundle)),
         ]),
     ];
     pin("messages.jsonl", &all.concat());
