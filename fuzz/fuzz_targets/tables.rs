@@ -9,7 +9,7 @@ use tallyline_store::drill::{Damage, Snapshot};
 use tallyline_store::{Batch, Layout, Tables, TablesError};
 
 /// A checkpoint comes every few writes.
-const LAYOUT: Layout = Layout { names: &["even", "odd"], cache_bytes: 1 << 20, log_bytes: 150 };
+const LAYOUT: Layout = Layout { names: &["even", "odd"], log_bytes: 150 };
 const KEYS: u8 = 16;
 
 static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| tempfile::tempdir().unwrap().keep().join("tables"));

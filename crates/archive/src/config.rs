@@ -37,15 +37,13 @@ pub struct Tuning {
     /// The indexes go to disk whenever the journal has grown by this much. It bounds the archive's memory, and
     /// how much a restart replays.
     pub checkpoint_kib: u64,
-    /// The indexes' block cache.
-    pub cache_mib: u64,
     /// About how many bundles with an undecided payment are watched from memory. The rest are looked at less often.
     pub open_bundles: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { checkpoint_kib: 256 << 10, cache_mib: 64, open_bundles: 1 << 16 }
+        Self { checkpoint_kib: 256 << 10, open_bundles: 1 << 16 }
     }
 }
 

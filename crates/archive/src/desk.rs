@@ -68,7 +68,7 @@ impl Desk {
         let _turn = turn.map_err(|_| Self::busy())?;
         tokio::task::block_in_place(|| read(&self.holdings)).map_err(|error| {
             tracing::error!(%error, "cannot read the archive's own disk");
-            // Only what the engine reports counts: no cursor that a client makes up may cost a rebuild.
+            // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
             if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
                 self.rot.trigger();
             }

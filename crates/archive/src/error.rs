@@ -4,7 +4,7 @@ use std::io;
 
 use tallyline_protocol::NetworkId;
 use tallyline_service::ConfigError;
-use tallyline_store::is_damage;
+use tallyline_store::TablesError;
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
@@ -19,7 +19,7 @@ pub enum Error {
     #[error("cannot listen for links: {0}")]
     Link(#[from] tallyline_link::Error),
     #[error("the index failed: {0}; check the disk, and start again")]
-    Index(#[from] fjall::Error),
+    Index(#[from] TablesError),
     #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
     DamagedIndex,
     #[error(
@@ -37,6 +37,6 @@ pub enum Error {
 impl Error {
     /// Whether building the index again from the journal should cure it.
     pub(crate) fn is_damage_to_index(&self) -> bool {
-        matches!(self, Self::DamagedIndex) || matches!(self, Self::Index(error) if is_damage(error))
+        matches!(self, Self::DamagedIndex | Self::Index(TablesError::Damaged(_)))
     }
 }

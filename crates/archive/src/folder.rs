@@ -11,7 +11,7 @@ use tallyline_protocol::Network;
 use tallyline_store::{FolderLock, RealDisk};
 
 use crate::Config;
-use crate::disk::{Checkpoint, Journal};
+use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
 use crate::writer::{Stall, Writer};
 
@@ -27,7 +27,7 @@ pub(crate) fn open(network: &Arc<Network>, config: &Config) -> Result<(Writer, V
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
             let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
             tracing::error!(byte, kept_as = %aside.display(), "the journal is damaged; salvaging it into a new one");
-            Checkpoint::discard(&index)?;
+            drop(Index::create(&index)?);
             rename(data, &journal, &aside)?;
             replay()
         }

@@ -13,7 +13,7 @@ use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::desk::Desk;
-use crate::disk::Checkpoint;
+use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::follow::Following;
 use crate::vitals::Vitals;
@@ -72,14 +72,15 @@ impl Node {
         let holdings = writer.holdings.clone();
         let ended = self.work(writer, stalls, server).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
-        if has_bad_index {
-            Checkpoint::discard(&self.config.data.join("index"))?;
-        }
         if has_bad_index || (ended.is_ok() && !self.shutdown.is_triggered()) {
             // A read outlives the task that began it, and keeps the old index open.
             while Arc::strong_count(&holdings) > 1 {
                 tokio::time::sleep(LAST_READ_POLL).await;
             }
+        }
+        drop(holdings);
+        if has_bad_index {
+            Index::create(&self.config.data.join("index"))?;
         }
         ended
     }

@@ -73,7 +73,7 @@ pub enum Error {
     #[error("cannot use a temporary file (TMPDIR says where they go): {0}")]
     Scratch(std::io::Error),
     #[error("cannot use an index: {0}")]
-    Index(#[from] fjall::Error),
+    Index(#[from] tallyline_store::TablesError),
     #[error("{}: {reason}", path.display())]
     Malformed { path: PathBuf, reason: serde_json::Error },
     #[error("{}: {reason}", path.display())]

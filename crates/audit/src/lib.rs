@@ -8,13 +8,14 @@
 //!
 //! Steps 3 to 5 are pure functions. They share only the rules of `tallyline_protocol` with the streaming reader, so each
 //! checks how the other finds votes.
-//! No step holds the history in memory: it is sorted in temporary files, and indexed in an embedded store.
+//! No step holds the history in memory: it is sorted in temporary files, and indexed on disk.
 
 mod books;
 mod chain;
 mod cut;
 mod error;
 mod export;
+mod index;
 pub mod json;
 pub mod listing;
 mod log;
@@ -23,7 +24,6 @@ mod remote;
 mod scratch;
 mod source;
 mod statement;
-mod table;
 mod votes;
 
 pub use books::{Books, Inquiry, Settlement};

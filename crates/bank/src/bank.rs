@@ -49,7 +49,7 @@ impl Bank {
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
         check_apart(config)?;
-        let database = Database::open(&config.data.join("books"))?;
+        let database = Database::open(&config.data.join("books"), (network.id(), index))?;
         let bank = Self { network, index, key, database, journal: Mutex::new(Some(journal)) };
         bank.in_turn(|journal| bank.replay(journal))?;
         config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;

@@ -18,10 +18,6 @@ pub enum Error {
         "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
     )]
     DamagedBooks(String),
-    #[error(
-        "the books are in an earlier version's layout, and were left as they are; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
-    )]
-    EarlierBooks,
     #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
     Journal(MirrorError),
     #[error("the bank's disk cannot be trusted: {0}")]
@@ -45,7 +41,6 @@ impl From<TablesError> for Error {
     fn from(error: TablesError) -> Self {
         match error {
             TablesError::Damaged(how) => Self::DamagedBooks(how),
-            TablesError::EarlierLayout => Self::EarlierBooks,
             error => Self::Books(error),
         }
     }

@@ -233,26 +233,20 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     let before = rig.until(0, |standing| standing.received == 30).await;
     let books = rig.config.data.join("books");
-    for keyspace in 0..6 {
+    let manifest = || std::fs::read_dir(books.join("index")).unwrap().next().unwrap().unwrap().path();
+    for part in 0..4 {
         rig.stop().await;
-        let folders = std::fs::read_dir(books.join("keyspaces")).unwrap().map(|entry| entry.unwrap().path());
-        // The first is the store's own.
-        let mut folders: Vec<_> = folders.filter(|folder| !folder.ends_with("0")).collect();
-        folders.sort();
-        match folders.get(keyspace) {
-            Some(folder) => std::fs::remove_file(folder.join("current")).unwrap(),
-            None => {
-                // Only the checksum is wrong, which the store does not notice by itself.
-                let mut current = std::fs::read(folders[0].join("current")).unwrap();
-                current[8] ^= 1;
-                std::fs::write(folders[0].join("current"), current).unwrap();
-            }
+        match part {
+            0 => std::fs::remove_dir_all(books.join("index")).unwrap(),
+            1 => std::fs::remove_dir_all(books.join("log")).unwrap(),
+            2 => std::fs::remove_file(manifest()).unwrap(),
+            _ => std::fs::write(manifest(), [0; 8]).unwrap(),
         }
         for _ in 0..2 {
             let started =
                 tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new()));
             let outcome = started.await;
-            assert!(matches!(outcome, Ok(Err(Error::DamagedBooks(_)))), "keyspace {keyspace}: {outcome:?}");
+            assert!(matches!(outcome, Ok(Err(Error::DamagedBooks(_)))), "part {part}: {outcome:?}");
         }
         rig.restart_without(&[&books]).await;
         assert_eq!(rig.standing(0).await.unwrap(), before);
@@ -260,19 +254,16 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
 }
 
 #[tokio::test]
-async fn a_bank_refuses_books_with_a_damaged_write_or_footer_and_says_how_to_rebuild_them() {
+async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_rebuild_them() {
     let mut rig = Rig::start().await;
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     let before = rig.until(0, |standing| standing.received == 30).await;
     let books = rig.config.data.join("books");
-    // The first write's header, and the length of a table of contents, which fjall would allocate.
+    // The first write's header, and the length of a list, which must not be allocated.
     type Harm = fn(&mut [u8]);
     let harm: [(_, Harm); 2] = [
         ("log", |log| log.iter_mut().take(8).for_each(|byte| *byte ^= 1)),
-        ("keyspaces/0/tables", |file| {
-            let contents = file.windows(4).rposition(|magic| magic == b"TOC!").unwrap();
-            file[contents + 4..contents + 8].fill(0xff);
-        }),
+        ("index", |manifest| manifest[6..].fill(0xff)),
     ];
     for (folder, harm) in harm {
         rig.stop().await;
@@ -407,6 +398,22 @@ async fn a_bank_refuses_another_banks_disk() {
     let config = Config { keys: rig.config.keys.with_extension("other"), ..rig.config.clone() };
     NodeKeys { signing: rig.sample.banks[1].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
     assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Inconsistent(_))));
+}
+
+#[tokio::test]
+async fn a_bank_refuses_another_banks_books_beside_its_own_journal() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let (keys, opening_deposits) = (rig.config.keys.with_extension("other"), Vec::new());
+    NodeKeys { signing: rig.sample.banks[1].clone(), ..NodeKeys::generate() }.save(&keys).unwrap();
+    let [data, mirror] = [&rig.config.data, &rig.config.mirror].map(|path| path.with_extension("other"));
+    let (other, stopped) =
+        (Config { keys, data, mirror, opening_deposits, ..rig.config.clone() }, Shutdown::new());
+    stopped.trigger();
+    tallyline_bank::run(other.clone(), stopped.clone()).await.unwrap();
+    std::fs::remove_dir_all(rig.config.data.join("books")).unwrap();
+    std::fs::rename(other.data.join("books"), rig.config.data.join("books")).unwrap();
+    assert!(matches!(tallyline_bank::run(rig.config.clone(), stopped).await, Err(Error::DamagedBooks(_))));
 }
 
 #[tokio::test]

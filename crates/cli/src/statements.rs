@@ -59,16 +59,16 @@ impl Folder {
     }
 
     /// The kept books if they are those of a statement here, and otherwise empty ones.
-    pub fn books<'a>(&self, network: &'a Network) -> Result<Books<'a>, Error> {
-        let mut books = Books::open(network, &self.path.join("index"))?;
+    pub fn books<'a>(&self, network: &'a Network) -> Books<'a> {
+        let mut books = Books::open(network, &self.path.join("index"));
         if let Some((number, hash)) = books.last() {
             let is_entered = |it: Statement| (it.hash, it.content_hash()) == (hash, hash);
             if number >= self.count || !json::read(&self.file(number)).is_ok_and(is_entered) {
                 tracing::warn!("the index is not that of these statements, so they are all being rechecked");
-                books.clear()?;
+                books.clear();
             }
         }
-        Ok(books)
+        books
     }
 
     /// Rechecks and enters the statements that `books` lack.

@@ -9,9 +9,8 @@ use tracing_subscriber::EnvFilter;
 /// `TALLYLINE_LOG` replaces the filter with another, such as `debug` or `info,tallyline_link=debug`.
 /// Calls after the first do nothing.
 pub fn init_at(filter: &str) {
-    let filter = EnvFilter::try_from_env("TALLYLINE_LOG").unwrap_or_else(|_| {
-        EnvFilter::new(format!("fjall=warn,lsm_tree=warn,rustls_platform_verifier=off,{filter}"))
-    });
+    let filter = EnvFilter::try_from_env("TALLYLINE_LOG")
+        .unwrap_or_else(|_| EnvFilter::new(format!("rustls_platform_verifier=off,{filter}")));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     let _already_started =
         if stderr().is_terminal() { logs.try_init() } else { logs.json().flatten_event(true).try_init() };

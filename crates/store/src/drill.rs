@@ -75,6 +75,7 @@ impl Snapshot {
             }
         }
         let _may_be_gone = fs::remove_dir_all(&self.root);
+        fs::create_dir_all(&self.root).unwrap();
         for File { path, bytes, zeros } in files {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(&path, &bytes).unwrap();

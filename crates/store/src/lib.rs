@@ -8,7 +8,8 @@
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
 //! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
 //!
-//! [`Tables`] puts a log in front of fjall, for a bank's books and a till's takings. [`MirroredLog`] keeps one in two folders.
+//! [`MirroredLog`] keeps a log in two folders. An [`Index`] holds ordered tables that are written in bulk, for an archive or
+//! an audit. [`Tables`] puts a log in front of one, for a bank's books and a till's takings.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -29,13 +30,12 @@ mod catalog;
 mod disk;
 #[cfg(feature = "drill")]
 pub mod drill;
-mod engine;
 mod error;
 mod folder;
+mod index;
 mod log;
 mod mark;
 mod memory_disk;
-mod merging;
 mod mirrored;
 mod name;
 mod pruner;
@@ -47,16 +47,15 @@ mod segment;
 mod tables;
 
 pub use disk::{Disk, File};
-pub use engine::{find_damage, is_damage};
 pub use error::{Error, Result};
 pub use folder::{FolderLock, create_folder_durably, sync_folders};
+pub use index::{Direction, Index, Load, TablesError, View};
 pub use log::{Log, Options};
 pub use mark::Mark;
 pub use memory_disk::{MemoryDisk, Snapshot};
-pub use merging::make_room_to_ingest;
 pub use mirrored::{MirrorError, MirroredLog, Pair};
 pub use pruner::Pruner;
 pub use reader::LogReader;
 pub use real_disk::RealDisk;
 pub use record::{MAX_HEAD_BYTES, MAX_PAYLOAD_BYTES, Record};
-pub use tables::{Batch, Layout, Tables, TablesError};
+pub use tables::{Batch, Layout, Tables};

@@ -5,12 +5,10 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use tallyline_store::drill::{Snapshot, scratch};
-use tallyline_store::{
-    Batch, Layout, MAX_PAYLOAD_BYTES, Tables, TablesError, find_damage, make_room_to_ingest,
-};
+use tallyline_store::{Batch, Layout, MAX_PAYLOAD_BYTES, Tables, TablesError};
 
 /// A checkpoint comes every few writes.
-const LAYOUT: Layout = Layout { names: &["left", "right"], cache_bytes: 1 << 20, log_bytes: 200 };
+const LAYOUT: Layout = Layout { names: &["left", "right"], log_bytes: 200 };
 const KEYS: u8 = 8;
 
 type Rows = BTreeMap<(u8, u8), u8>;
@@ -82,10 +80,7 @@ fn damage_to_any_file_is_reported_or_changes_nothing() {
     let scratch = scratch();
     let folder = scratch.path().join("tables");
     let (model, files) = (history(&folder), Snapshot::take(&folder));
-    // Of fjall's own keyspace and the second table, whose files are like the first's, only a sample.
-    let is_sampled = |path: &Path| path.starts_with("keyspaces") && !path.starts_with("keyspaces/1");
-    let sample = files.flips(is_sampled).into_iter().step_by(23);
-    for damage in files.flips(|path| !is_sampled(path)).into_iter().chain(sample).chain(files.losses()) {
+    for damage in files.flips(|_| true).into_iter().chain(files.losses()) {
         files.restore(&[damage]);
         let shown = Tables::open(&folder, LAYOUT).and_then(|tables| {
             // Rows that were not damaged must not come back wrong from a later merge either.
@@ -125,34 +120,35 @@ fn a_refusal_leaves_the_log_as_it_was() {
 }
 
 #[test]
-fn a_folder_in_the_earlier_layout_is_told_from_a_damaged_one_and_left_alone() {
+fn an_old_or_missing_half_is_damage() {
     let scratch = scratch();
-    let (earlier, damaged) = (scratch.path().join("earlier"), scratch.path().join("damaged"));
-    let database = fjall::Database::builder(&earlier).worker_threads(1).open().unwrap();
-    database.keyspace("left", Default::default).unwrap().insert([0], [1]).unwrap();
-    drop(database);
-    history(&damaged);
-    std::fs::remove_dir_all(damaged.join("log")).unwrap();
-    std::fs::write(damaged.join("0.jnl"), [1]).unwrap();
-
-    let before = Snapshot::take(scratch.path());
-    let refusals = [earlier, damaged].map(|folder| Tables::open(&folder, LAYOUT).err().unwrap());
-    assert!(Snapshot::take(scratch.path()) == before);
-    assert!(matches!(refusals, [TablesError::EarlierLayout, TablesError::Damaged(_)]), "{refusals:?}");
+    let folder = scratch.path().join("tables");
+    let mut model = history(&folder);
+    let old = ["log", "index"].map(|half| Snapshot::take(&folder.join(half)));
+    let tables = Tables::open(&folder, LAYOUT).unwrap();
+    (9..20).for_each(|number| round(&tables, &mut model, number).unwrap());
+    drop(tables);
+    let new = Snapshot::take(&folder);
+    for (half, old) in ["log", "index"].into_iter().zip(old) {
+        new.restore(&[]);
+        old.restore(&[]);
+        assert!(matches!(Tables::open(&folder, LAYOUT), Err(TablesError::Damaged(_))), "an old {half}");
+        std::fs::remove_dir_all(folder.join(half)).unwrap();
+        assert!(matches!(Tables::open(&folder, LAYOUT), Err(TablesError::Damaged(_))), "no {half}");
+    }
 }
 
 #[test]
 fn what_a_crash_leaves_is_not_damage() {
     let scratch = scratch();
     let folder = scratch.path().join("tables");
-    std::fs::create_dir_all(scratch.path().join("tables.new/draft/keyspaces/1")).unwrap();
+    std::fs::create_dir_all(scratch.path().join("tables.new/draft/index")).unwrap();
     let model = history(&folder);
-    std::fs::write(folder.join("keyspaces/1/tables/99"), "half of a merge").unwrap();
+    std::fs::write(folder.join("index/0000000000000099.run"), "half of a merge").unwrap();
     for file in std::fs::read_dir(folder.join("log")).unwrap().map(|entry| entry.unwrap().path()) {
         let bytes = std::fs::read(&file).unwrap();
         std::fs::write(file, [&bytes[..], &bytes[..bytes.len().min(30)]].concat()).unwrap();
     }
-    assert_eq!(find_damage(&folder).unwrap(), None);
     let tables = Tables::open(&folder, LAYOUT).unwrap();
     check(&tables, &model).unwrap();
     assert!(matches!(Tables::open(&folder, LAYOUT), Err(TablesError::InUse)));
@@ -163,10 +159,10 @@ fn a_checkpoint_that_a_crash_cut_short_loses_nothing() {
     let scratch = scratch();
     let folder = scratch.path().join("tables");
     let mut model = history(&folder);
-    let before = ["log", "keyspaces/2"].map(|part| Snapshot::take(&folder.join(part)));
+    let before = Snapshot::take(&folder.join("log"));
     Tables::open(&folder, Layout { log_bytes: 0, ..LAYOUT }).unwrap().write(&Batch::default()).unwrap();
-    // The first table has taken the log's rows, and the second has not.
-    before.iter().for_each(|part| part.restore(&[]));
+    // The index has taken the log's rows, and the log has not been emptied.
+    before.restore(&[]);
     let tables = Tables::open(&folder, LAYOUT).unwrap();
     for number in 9..20 {
         check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
@@ -198,47 +194,4 @@ fn a_batch_longer_than_a_record_is_still_all_or_nothing() {
         let tables = Tables::open(&folder, layout).unwrap();
         check(&tables, &model).and_then(|()| round(&tables, &mut model, number)).unwrap();
     }
-}
-
-/// With no worker, as when it is starved or the process keeps dying before a merge ends.
-#[test]
-fn ingestion_that_outruns_merging_spoils_a_keyspace_unless_room_is_made() {
-    for makes_room in [true, false] {
-        let scratch = scratch();
-        let open = || {
-            let database = fjall::Database::builder(scratch.path()).worker_threads_unchecked(0).open()?;
-            database.keyspace("sums", Default::default).map(|sums| (sums, database))
-        };
-        let (sums, database) = open().unwrap();
-        for sum in 0..300u16 {
-            if makes_room {
-                make_room_to_ingest(&database, &sums).unwrap();
-            }
-            let mut ingestion = sums.start_ingestion().unwrap();
-            ingestion.write("account", sum.to_le_bytes()).and_then(|()| ingestion.finish()).unwrap();
-        }
-        drop((sums, database));
-        assert_eq!(find_damage(scratch.path()).unwrap().is_none(), makes_room);
-        if makes_room {
-            assert_eq!(open().unwrap().0.get("account").unwrap().unwrap(), 299u16.to_le_bytes());
-        }
-    }
-}
-
-/// Why its journal is not used. If this fails, fjall has begun to check it.
-#[test]
-fn fjall_alone_lets_an_old_row_hide_a_new_one() {
-    let scratch = scratch();
-    let open = || {
-        let database = fjall::Database::builder(scratch.path()).worker_threads(1).open().unwrap();
-        (database.keyspace("sums", Default::default).unwrap(), database)
-    };
-    let (sums, database) = open();
-    ["old", "new"].into_iter().for_each(|sum| sums.insert("account", sum).unwrap());
-    drop((sums, database));
-    let journal = std::fs::File::options().write(true).open(scratch.path().join("0.jnl")).unwrap();
-    // After the first batch's tag and its count of rows comes its number.
-    std::os::unix::fs::FileExt::write_all_at(&journal, &[1], 6).unwrap();
-    assert_eq!(find_damage(scratch.path()).unwrap(), Some(scratch.path().join("0.jnl")));
-    assert_eq!(open().0.get("account").unwrap().unwrap(), "old");
 }

@@ -46,10 +46,6 @@ pub enum Error {
     )]
     DamagedTill(String),
     #[error(
-        "the till is in an earlier version's layout, and was left as it is; move it aside. A new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
-    )]
-    EarlierTill,
-    #[error(
         "the till does not have the takings that led to {0}, so its folder is new, or an old copy; it gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
     )]
     OtherTill(Mark),
@@ -75,7 +71,6 @@ impl From<TablesError> for Error {
     fn from(error: TablesError) -> Self {
         match error {
             TablesError::Damaged(how) => Self::DamagedTill(how),
-            TablesError::EarlierLayout => Self::EarlierTill,
             error => Self::Till(error),
         }
     }

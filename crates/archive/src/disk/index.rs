@@ -5,24 +5,26 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
-use fjall::Database;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, SealHeader, Sequence,
-    Stamp, Terms, Timestamp, ValidatorIndex, Vote,
+    Stamp, Terms, Timestamp, ValidatorIndex, Vote, wire,
 };
-use tallyline_store::sync_folders;
+use tallyline_store::{Disk, RealDisk};
 
 use super::losses::Losses;
 use super::table::{Layered, Table};
-use super::{Direction, Outcome, VoidReport};
+use super::{Checkpoint, Direction, Outcome, VoidReport};
 use crate::address::{Address, Bitmap, Spot};
-use crate::background;
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
+pub(crate) const TABLES: u8 = 16;
+
 pub(crate) struct Index {
+    disk: Arc<tallyline_store::Index>,
     /// Root → the bundle.
     roots: Table<4, Address>,
     /// Bundle → its stamps so far.
@@ -77,34 +79,40 @@ fn words(hash: &[u8; 32]) -> [u64; 4] {
 }
 
 impl Index {
-    pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self> {
-        // With two workers, fjall's first spins on compactions that are queued while the second is busy.
-        let open = || {
-            background::give_way();
-            Database::builder(folder).cache_size(cache_bytes).worker_threads(1).open()
-        };
-        let database =
-            std::thread::scope(|scope| scope.spawn(open).join()).expect("opening does not panic")?;
-        let index = Self {
-            roots: Table::open(&database, "roots", true)?,
-            tallies: Table::open(&database, "tallies", false)?,
-            logs: Table::open(&database, "logs", false)?,
-            voted: Table::open(&database, "voted", false)?,
-            unvoted: Table::open(&database, "unvoted", false)?,
-            deaths: Table::open(&database, "deaths", false)?,
-            awaited: [
-                Table::open(&database, "awaited", false)?,
-                Table::open(&database, "awaited_time", false)?,
-            ],
-            exceptions: Table::open(&database, "exceptions", false)?,
-            outgoing: Table::open(&database, "outgoing", false)?,
-            incoming: Table::open(&database, "incoming", false)?,
-            outcomes: Table::open(&database, "outcomes", false)?,
-            parked: Table::open(&database, "parked", false)?,
-            losses: Losses::open(&database)?,
-        };
-        // fjall does not sync the name of a new keyspace, and opens as empty one that a power cut has taken.
-        Ok(sync_folders(folder).map(|()| index)?)
+    /// Makes an empty index, durably, in place of whatever is in `folder`.
+    pub fn create(folder: &Path) -> Result<Self> {
+        Ok(Self::new(tallyline_store::Index::create(Arc::new(RealDisk::open(folder)?), TABLES)?))
+    }
+
+    /// The index in `folder` and the checkpoint that it shows, unless there has been none.
+    pub fn open(folder: &Path) -> Result<Option<(Self, Checkpoint)>> {
+        let disk = RealDisk::open(folder)?;
+        if disk.list()?.is_empty() {
+            return Ok(None);
+        }
+        let disk = tallyline_store::Index::open(Arc::new(disk), TABLES)?;
+        let checkpoint = wire::decode(disk.view().note()).ok();
+        Ok(checkpoint.map(|checkpoint| (Self::new(disk), checkpoint)))
+    }
+
+    fn new(disk: tallyline_store::Index) -> Self {
+        let disk = Arc::new(disk);
+        Self {
+            tallies: Table::new(&disk, 0),
+            roots: Table::new(&disk, 1),
+            logs: Table::new(&disk, 2),
+            voted: Table::new(&disk, 3),
+            unvoted: Table::new(&disk, 4),
+            deaths: Table::new(&disk, 5),
+            awaited: [Table::new(&disk, 6), Table::new(&disk, 7)],
+            exceptions: Table::new(&disk, 8),
+            outgoing: Table::new(&disk, 9),
+            incoming: Table::new(&disk, 10),
+            outcomes: Table::new(&disk, 11),
+            parked: Table::new(&disk, 12),
+            losses: Losses::new(&disk, [13, 14, 15]),
+            disk,
+        }
     }
 
     pub fn bundle(&self, root: &BundleRoot) -> Result<Option<Address>> {
@@ -292,21 +300,16 @@ impl Index {
         self.tables().into_iter().for_each(Layered::freeze);
     }
 
-    /// See [`Layered::ingest`]. Returns each table's last key.
-    pub fn ingest(&self) -> Result<Vec<Vec<u8>>> {
-        self.tables().into_iter().map(|table| table.ingest().and_then(|()| table.last_key())).collect()
+    /// Makes the rows that were set aside durable together with their checkpoint, and frees their memory.
+    pub fn save(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let mut load = self.disk.load()?;
+        self.tables().into_iter().try_for_each(|table| table.add_frozen(&mut load))?;
+        load.commit(&wire::encode(checkpoint))?;
+        self.tables().into_iter().for_each(Layered::drop_frozen);
+        Ok(())
     }
 
-    /// Whether no table has been lost since [`Self::ingest`] gave these. fjall opens a lost one as empty.
-    pub fn has_keys(&self, last_keys: &[Vec<u8>]) -> Result<bool> {
-        self.tables()
-            .into_iter()
-            .zip(last_keys)
-            .try_fold(true, |all, (table, key)| Ok(all && table.has_key(key)?))
-    }
-
-    /// Tallies are last. A replay lists a payment by id only if its tally lacks the vote, so they must never be ahead.
-    fn tables(&self) -> [&dyn Layered; 16] {
+    fn tables(&self) -> [&dyn Layered; TABLES as usize] {
         let [notices, lost_stamps, lost_votes] = self.losses.tables();
         [
             notices,

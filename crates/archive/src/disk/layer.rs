@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::Direction;
+use tallyline_store::Direction;
 
 /// About 200 rows each, at a checkpoint of the default size.
 const PILE_BITS: u32 = 12;
@@ -18,6 +18,16 @@ pub(super) struct Layer<const N: usize, V> {
     /// All or none.
     piles: Vec<Vec<([u64; N], V)>>,
     rows: usize,
+}
+
+/// So many of these sorted rows, from one end.
+pub(super) fn first<T>(
+    mut rows: impl DoubleEndedIterator<Item = T>,
+    direction: Direction,
+    limit: usize,
+) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if direction == Direction::Ascending { rows.next() } else { rows.next_back() })
+        .take(limit)
 }
 
 fn pile_of(key: &[u64]) -> usize {
@@ -66,8 +76,7 @@ impl<const N: usize, V: Clone> Layer<N, V> {
     ) -> impl Iterator<Item = ([u64; N], V)> {
         let piles = self.piles.get(pile_of(range.start())..=pile_of(range.end())).unwrap_or_default();
         let piled = piles.iter().flatten().filter(|(key, _)| range.contains(key)).cloned();
-        direction
-            .take(self.tree.range(range.clone()), limit)
+        first(self.tree.range(range.clone()), direction, limit)
             .map(|(key, value)| (*key, value.clone()))
             .chain(piled)
     }

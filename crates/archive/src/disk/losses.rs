@@ -1,6 +1,7 @@
 //! The index of loss notices, which stand in for bodies that no disk holds any more.
 
-use fjall::Database;
+use std::sync::Arc;
+
 use tallyline_protocol::{BundleRoot, LostBody, PaymentId, Sequence, Timestamp, ValidatorIndex};
 
 use super::table::{Layered, Table};
@@ -21,12 +22,12 @@ fn tag(hash: &[u8; 32]) -> u64 {
 }
 
 impl Losses {
-    pub fn open(database: &Database) -> Result<Self> {
-        Ok(Self {
-            notices: Table::open(database, "losses", false)?,
-            stamps: Table::open(database, "lost_stamps", false)?,
-            votes: Table::open(database, "lost_votes", false)?,
-        })
+    pub fn new(disk: &Arc<tallyline_store::Index>, [notices, stamps, votes]: [u8; 3]) -> Self {
+        Self {
+            notices: Table::new(disk, notices),
+            stamps: Table::new(disk, stamps),
+            votes: Table::new(disk, votes),
+        }
     }
 
     pub fn add(&self, notice: Address, lost: &LostBody) {

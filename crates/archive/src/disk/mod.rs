@@ -2,8 +2,7 @@
 //!
 //! Each body and each record is written once, to the journal. The index holds only addresses into it. Its
 //! newest part is in memory and goes to disk, already sorted, at each checkpoint. A restart replays the journal
-//! from the last checkpoint, and since applying an entry twice changes nothing, it does not matter how much of a
-//! later checkpoint had reached the disk.
+//! from the last checkpoint.
 
 mod checkpoint;
 mod entry;
@@ -11,15 +10,16 @@ mod index;
 mod journal;
 mod layer;
 mod losses;
-mod snapshot;
 mod table;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
+#[cfg(any(test, feature = "drill"))]
+pub(crate) use index::TABLES;
 pub(crate) use index::{Index, Stamped, account_tag};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
-pub(crate) use table::Direction;
+pub(crate) use tallyline_store::Direction;

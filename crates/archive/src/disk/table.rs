@@ -1,24 +1,20 @@
-//! A sorted map whose newest rows are in memory and the rest in fjall.
+//! A sorted map whose newest rows are in memory and the rest on disk.
 //!
-//! Rows reach fjall only by bulk ingestion, which skips its write-ahead log and its memtable: our journal
-//! already is the one, and `open` the other. A row moves from `open` to `frozen` to `disk`, each time under the
-//! one lock, so a reader never misses it. Nobody holds that lock while waiting for the disk.
+//! A checkpoint moves a row from `open` to `frozen`, and drops it from there only once the disk has it. A reader looks
+//! in that order, so it never misses one. Nobody holds the lock while waiting for the disk.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
-use tallyline_store::make_room_to_ingest;
+use tallyline_store::{Direction, Load};
 
-use super::layer::Layer;
-use super::snapshot::Snapshot;
+use super::layer::{Layer, first};
 use crate::error::{Error, Result};
 
 const FIRST_PAGE_ROWS: usize = 16;
@@ -31,52 +27,30 @@ impl<T: Clone + Serialize + DeserializeOwned> Value for T {}
 /// Keys are `N` numbers, compared in order.
 pub(crate) struct Table<const N: usize, V> {
     layers: RwLock<Layers<N, V>>,
-    keyspace: Keyspace,
-    database: Database,
+    disk: Arc<tallyline_store::Index>,
+    number: u8,
 }
 
 struct Layers<const N: usize, V> {
     open: Layer<N, V>,
     frozen: Arc<Layer<N, V>>,
-    disk: Arc<Snapshot>,
-}
-
-/// Which end of a range a scan starts from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Direction {
-    Ascending,
-    Descending,
 }
 
 /// What a checkpoint needs of a table.
 pub(crate) trait Layered {
-    /// Sets aside the rows in memory. The last [`Self::ingest`] must have finished.
+    /// Sets aside the rows in memory. Those that were last set aside must have been dropped.
     fn freeze(&self);
-    /// Makes the rows that were set aside durable, and frees their memory.
-    fn ingest(&self) -> Result<()>;
-    /// The highest key on disk, or no bytes if there is none.
-    fn last_key(&self) -> Result<Vec<u8>>;
-    /// Whether the disk still has what [`Self::last_key`] once gave.
-    fn has_key(&self, key: &[u8]) -> Result<bool>;
+    /// Adds the rows that were set aside to a load.
+    fn add_frozen(&self, load: &mut Load) -> Result<()>;
+    /// Frees their memory, once the load has been committed.
+    fn drop_frozen(&self);
 }
 
 impl<const N: usize, V: Value> Table<N, V> {
-    /// Bloom filters pay only in a table that is often asked for a key that it lacks.
-    pub fn open(database: &Database, name: &str, with_filters: bool) -> Result<Self> {
-        let options = || {
-            // Keys are hashes, which do not compress. Partitions keep a cold lookup to a few small reads.
-            let options = KeyspaceCreateOptions::default()
-                .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
-                .index_block_partitioning_policy(PartitioningPolicy::all(true));
-            if with_filters { options } else { options.filter_policy(FilterPolicy::disabled()) }
-        };
-        let keyspace = database.keyspace(name, options)?;
-        let disk = Arc::new(Snapshot::of(&keyspace));
-        Ok(Self {
-            layers: RwLock::new(Layers { open: Layer::new(), frozen: Arc::new(Layer::new()), disk }),
-            keyspace,
-            database: database.clone(),
-        })
+    /// The table that has this number on disk.
+    pub fn new(disk: &Arc<tallyline_store::Index>, number: u8) -> Self {
+        let layers = RwLock::new(Layers { open: Layer::new(), frozen: Arc::new(Layer::new()) });
+        Self { layers, disk: disk.clone(), number }
     }
 
     /// How many rows have changed since the last freeze.
@@ -105,9 +79,9 @@ impl<const N: usize, V: Value> Table<N, V> {
         if let Some(value) = layers.open.get(&key).or_else(|| layers.frozen.get(&key)) {
             return Ok(Some(look(value)));
         }
-        let disk = layers.disk.clone();
         drop(layers);
-        disk.get(&encode_key(key))?.map(|bytes| Ok(look(&decode_value(&bytes)?))).transpose()
+        let stored = self.disk.view().get(self.number, &encode_key(key))?;
+        stored.map(|bytes| Ok(look(&decode_value(&bytes)?))).transpose()
     }
 
     /// Changes a row that exists. Only the one writer may call it.
@@ -152,13 +126,13 @@ impl<const N: usize, V: Value> Table<N, V> {
         found.extend(
             [&*layers.frozen, &layers.open].into_iter().flat_map(|it| it.range(&range, direction, limit)),
         );
-        let disk = layers.disk.clone();
         drop(layers);
-        for row in direction.take(disk.range(encode_key(*range.start())..=encode_key(*range.end())), limit) {
+        let [start, end] = [*range.start(), *range.end()].map(encode_key);
+        for row in self.disk.view().scan(self.number, &start[..]..=&end[..], direction).take(limit) {
             let (key, value) = row?;
             found.entry(decode_key(&key)?).or_insert(decode_value(&value)?);
         }
-        Ok(direction.take(found.into_iter(), limit).collect())
+        Ok(first(found.into_iter(), direction, limit).collect())
     }
 }
 
@@ -169,48 +143,17 @@ impl<const N: usize, V: Value> Layered for Table<N, V> {
         layers.frozen = Arc::new(std::mem::replace(&mut layers.open, Layer::new()));
     }
 
-    fn ingest(&self) -> Result<()> {
+    fn add_frozen(&self, load: &mut Load) -> Result<()> {
         let frozen = self.layers.read().frozen.clone();
-        if frozen.len() > 0 {
-            make_room_to_ingest(&self.database, &self.keyspace)?;
-            let mut ingestion = self.keyspace.start_ingestion()?;
-            for (key, value) in frozen.sorted() {
-                ingestion.write(key.map(u64::to_be_bytes).as_flattened(), &*encode_value(value))?;
-            }
-            ingestion.finish()?;
-        }
-        let disk = Arc::new(Snapshot::of(&self.keyspace));
-        let mut layers = self.layers.write();
-        layers.frozen = Arc::new(Layer::new());
-        let superseded = std::mem::replace(&mut layers.disk, disk);
-        // Freeing the rows and deleting merged files are slow, so they come after the lock.
-        drop(layers);
-        drop((frozen, superseded));
-        Ok(())
+        load.add(
+            self.number,
+            frozen.sorted().map(|(key, value)| Ok((encode_key(*key), Some(encode_value(value))))),
+        )
     }
 
-    fn last_key(&self) -> Result<Vec<u8>> {
-        Ok(self
-            .keyspace
-            .last_key_value()
-            .map(|row| row.key())
-            .transpose()?
-            .map_or(Vec::new(), |key| key.to_vec()))
-    }
-
-    fn has_key(&self, key: &[u8]) -> Result<bool> {
-        Ok(key.is_empty() || self.keyspace.contains_key(key)?)
-    }
-}
-
-impl Direction {
-    pub(super) fn take<T>(
-        self,
-        mut rows: impl DoubleEndedIterator<Item = T>,
-        limit: usize,
-    ) -> impl Iterator<Item = T> {
-        std::iter::from_fn(move || if self == Self::Ascending { rows.next() } else { rows.next_back() })
-            .take(limit)
+    fn drop_frozen(&self) {
+        let _freed_after_unlocking =
+            std::mem::replace(&mut self.layers.write().frozen, Arc::new(Layer::new()));
     }
 }
 

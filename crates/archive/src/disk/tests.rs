@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::NetworkId;
-use tallyline_store::{Disk, MemoryDisk, Snapshot};
+use tallyline_store::{Disk, Index, MemoryDisk, Snapshot};
 
 use super::table::{Layered, Table};
 use super::{Direction, Entry, Journal};
@@ -68,14 +68,20 @@ fn an_address_that_no_journal_reaches_is_an_error() {
     assert!(matches!(replay(&MemoryDisk::new()).0.read(Address(u64::MAX)), Err(Error::DamagedIndex)));
 }
 
+fn save(table: &dyn Layered, disk: &Index) {
+    let mut load = disk.load().unwrap();
+    table.add_frozen(&mut load).unwrap();
+    load.commit(&[]).unwrap();
+    table.drop_frozen();
+}
+
 #[test]
 fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
-    let folder = tempfile::tempdir().unwrap();
-    let database = fjall::Database::builder(folder.path()).open().unwrap();
-    let table: Table<1, char> = Table::open(&database, "letters", false).unwrap();
+    let disk = Arc::new(Index::create(Arc::new(MemoryDisk::new()), 1).unwrap());
+    let table: Table<1, char> = Table::new(&disk, 0);
     table.insert([([1], 'd'), ([2], 'd'), ([256], 'd')]);
     table.freeze();
-    table.ingest().unwrap();
+    save(&table, &disk);
     table.insert([([2], 'f'), ([3], 'f'), ([4], 'f')]);
     table.freeze();
     table.update([3], |letter| *letter = 'o').unwrap();
@@ -88,11 +94,10 @@ fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
 
 #[test]
 fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
-    let folder = tempfile::tempdir().unwrap();
-    let database = fjall::Database::builder(folder.path()).open().unwrap();
-    let table: Table<2, ()> = Table::open(&database, "scattered", false).unwrap();
+    let disk = Arc::new(Index::create(Arc::new(MemoryDisk::new()), 1).unwrap());
+    let table: Table<2, ()> = Table::new(&disk, 0);
     let (mut truth, busy) = (BTreeSet::new(), 1 << 63);
-    for step in [Layered::freeze as fn(&_), |table| Layered::ingest(table).unwrap(), |_| ()] {
+    for step in [&(|| table.freeze()) as &dyn Fn(), &|| save(&table, &disk), &|| ()] {
         let tag = |row: u64| {
             if row.is_multiple_of(3) { row.wrapping_mul(0x9e37_79b9_7f4a_7c15) } else { busy + row % 3 }
         };
@@ -100,7 +105,7 @@ fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
             (truth.len() as u64..).take(2000).map(|row| [tag(row), row * 7919 % 10_007]).collect();
         table.scatter(rows.iter().chain(&rows[..50]).map(|&key| (key, ())));
         truth.extend(rows);
-        step(&table);
+        step();
         let scan =
             |range, direction, limit| table.scan(range, direction, limit).unwrap().into_iter().map(|it| it.0);
         assert!(scan([0, 0]..=[u64::MAX; 2], Direction::Ascending, usize::MAX).eq(truth.iter().copied()));

@@ -2,50 +2,34 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
-use fjall::{Database, KeyspaceCreateOptions};
-use tallyline_store::MemoryDisk;
+use tallyline_store::{Direction, Index, MemoryDisk, RealDisk, TablesError};
 
 use crate::address::Address;
-use crate::disk::header_of;
+use crate::disk::{TABLES, header_of};
 
 /// A kind of damage, what it hits, where in that, and bytes to put there. Numbers wrap around.
 pub type Damage = (u8, u16, u32, Vec<u8>);
 
-/// fjall makes its own log long and empty. We never write to it.
-const MAX_FILE_BYTES: u64 = 1 << 20;
-
 #[derive(Clone, Default)]
 pub(super) struct Files {
     journal: BTreeMap<String, Vec<u8>>,
-    /// By their paths within the index's folder.
-    pub index: BTreeMap<PathBuf, Vec<u8>>,
-    folders: Vec<PathBuf>,
+    pub index: BTreeMap<String, Vec<u8>>,
 }
 
 impl Files {
     pub fn gather(disk: &MemoryDisk, folder: &Path) -> Self {
-        let (mut files, mut unread) =
-            (Self { journal: disk.snapshot(), ..Self::default() }, vec![PathBuf::new()]);
-        while let Some(path) = unread.pop() {
-            let whole = folder.join(&path);
-            if whole.is_dir() {
-                unread
-                    .extend(fs::read_dir(whole).unwrap().map(|entry| path.join(entry.unwrap().file_name())));
-                files.folders.push(path);
-            } else {
-                let is_small = whole.metadata().unwrap().len() <= MAX_FILE_BYTES;
-                files.index.insert(path, if is_small { fs::read(whole).unwrap() } else { Vec::new() });
-            }
-        }
-        files
+        let read =
+            |file: fs::DirEntry| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap());
+        Self { journal: disk.snapshot(), index: fs::read_dir(folder).unwrap().flatten().map(read).collect() }
     }
 
     /// Writes the index to `folder`, and returns the journal's disk.
     pub fn lay_out(&self, folder: &Path) -> MemoryDisk {
         _ = fs::remove_dir_all(folder);
-        self.folders.iter().for_each(|path| fs::create_dir_all(folder.join(path)).unwrap());
+        fs::create_dir_all(folder).unwrap();
         self.index.iter().for_each(|(path, bytes)| fs::write(folder.join(path), bytes).unwrap());
         let disk = MemoryDisk::new();
         disk.restore(&self.journal);
@@ -65,14 +49,16 @@ impl Files {
     pub fn lay_out_forged(&self, folder: &Path, damage: &[Damage]) -> MemoryDisk {
         let (mut files, of_kind) = (self.clone(), |kind| damage.iter().filter(move |it| it.0 % 3 == kind));
         of_kind(0).for_each(|damage| forge_entry(files.journal.values_mut().next().unwrap(), damage));
-        for damage in of_kind(1) {
-            let (sum, rest) =
-                files.index.get_mut(Path::new("checkpoint")).unwrap().split_first_chunk_mut().unwrap();
-            overwrite(rest, damage);
-            *sum = crc32fast::hash(rest).to_le_bytes();
-        }
         let disk = files.lay_out(folder);
-        of_kind(2).for_each(|damage| forge_row(&folder.join("tables"), damage));
+        let index = Index::open(Arc::new(RealDisk::open(folder).unwrap()), TABLES).unwrap();
+        let mut checkpoint = index.view().note().to_vec();
+        of_kind(1).for_each(|damage| overwrite(&mut checkpoint, damage));
+        let mut load = index.load().unwrap();
+        for damage in of_kind(2) {
+            let table = damage.0 / 3 % TABLES;
+            load.add(table, forge_row(&index, table, damage).map(Ok::<_, TablesError>)).unwrap();
+        }
+        load.commit(&checkpoint).unwrap();
         disk
     }
 }
@@ -104,19 +90,15 @@ fn forge_entry(journal: &mut [u8], damage: &Damage) {
 }
 
 /// The key and the value are overwritten as one, and the value grows if the new bytes run past its end.
-fn forge_row(folder: &Path, damage @ &(kind, row, position, ref new): &Damage) {
-    let database = Database::builder(folder).worker_threads(1).open().unwrap();
-    let mut names = database.list_keyspace_names();
-    names.sort();
-    let name = &names[usize::from(kind / 3) % names.len()];
-    let keyspace = database.keyspace(name, KeyspaceCreateOptions::default).unwrap();
-    let rows: Vec<_> = keyspace.iter().map(|row| row.into_inner().unwrap()).collect();
-    let Some((key, value)) = rows.get(usize::from(row) % rows.len().max(1)) else { return };
+fn forge_row(index: &Index, table: u8, damage: &Damage) -> Option<(Vec<u8>, Option<Vec<u8>>)> {
+    let &(kind, row, position, ref new) = damage;
+    let rows: Vec<_> =
+        index.view().scan(table, &[][..]..=&[0xff; 33][..], Direction::Ascending).flatten().collect();
+    let (key, value) = rows.get(usize::from(row) % rows.len().max(1))?;
     let mut bytes = [&key[..], &value[..]].concat();
     let position = position as usize % bytes.len();
     bytes.resize(bytes.len().max(position + new.len()), 0);
     overwrite(&mut bytes, &(kind, row, position as u32, damage.3.clone()));
-    let mut ingestion = keyspace.start_ingestion().unwrap();
-    ingestion.write(&bytes[..key.len()], &bytes[key.len()..]).unwrap();
-    ingestion.finish().unwrap();
+    let value = bytes.split_off(key.len());
+    Some((bytes, Some(value)))
 }

@@ -72,8 +72,7 @@ impl Drill {
     }
 
     fn open(&self, disk: &MemoryDisk, folder: &Path) -> Result<Writer> {
-        let tuning = Tuning { cache_mib: 1, ..Tuning::default() };
-        Writer::open(Arc::new(self.sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
+        Writer::open(Arc::new(self.sample.network.clone()), Arc::new(disk.clone()), folder, Tuning::default())
     }
 
     /// The archive starts, is told whatever it lacks, and is asked everything.

@@ -19,7 +19,6 @@ mod thread;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -61,7 +60,6 @@ struct Indexer {
     doubts: Doubts,
     /// Bundles whose tally has changed, or that have gained a copy, since the docket was last told.
     touched: BTreeSet<Address>,
-    folder: PathBuf,
     checkpoint_bytes: u64,
     checkpointed: Address,
     checkpointing: Option<JoinHandle<Result<()>>>,
@@ -304,7 +302,7 @@ impl Indexer {
     fn start_checkpoint(&mut self) -> Result<()> {
         self.finish_checkpoint()?;
         self.update_docket(Duration::ZERO)?;
-        let (holdings, folder) = (self.holdings.clone(), self.folder.clone());
+        let holdings = self.holdings.clone();
         let summary = holdings.summary.read().clone();
         self.checkpointed = summary.end;
         let open = self.docket.bundles();
@@ -313,9 +311,7 @@ impl Indexer {
             background::give_way();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             holdings.journal.sync()?;
-            // A crash from here on leaves tables that are ahead of the checkpoint file. Replay writes them again.
-            let last_keys = holdings.index.ingest()?;
-            Checkpoint { network: holdings.network.id(), summary, open, last_keys }.save(&folder)
+            holdings.index.save(&Checkpoint { network: holdings.network.id(), summary, open })
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);
         Ok(())

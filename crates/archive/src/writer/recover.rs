@@ -1,13 +1,12 @@
 //! Opening the data folder after a stop of any kind.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::Network;
-use tallyline_store::{Disk, find_damage};
+use tallyline_store::Disk;
 
 use super::{Indexer, Writer};
 use crate::address::Address;
@@ -28,14 +27,15 @@ impl Writer {
         match Self::replay(network.clone(), journal.clone(), folder, tuning) {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");
-                Checkpoint::discard(folder).and_then(|()| Self::replay(network, journal, folder, tuning))
+                drop(Index::create(folder)?);
+                Self::replay(network, journal, folder, tuning)
             }
             opened => opened,
         }
     }
 
     fn replay(network: Arc<Network>, journal: Arc<Journal>, folder: &Path, tuning: Tuning) -> Result<Self> {
-        let (index, summary, open) = open_index(&network, &journal, folder, tuning.cache_mib << 20)?;
+        let (index, summary, open) = open_index(&network, &journal, folder)?;
         let mut end = summary.end;
         let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
@@ -44,7 +44,6 @@ impl Writer {
             splits: Splits::default(),
             doubts: Default::default(),
             touched: BTreeSet::new(),
-            folder: folder.to_owned(),
             checkpoint_bytes: tuning.checkpoint_kib.max(1) << 10,
             checkpointed: end,
             checkpointing: None,
@@ -69,36 +68,18 @@ impl Writer {
     }
 }
 
-/// Returns the index with its summary and docket. Unless a checkpoint fits both the journal and the tables, nothing in
+/// Returns the index with its summary and docket. Unless a checkpoint fits the journal, nothing in
 /// the index can be believed, and it is built afresh.
-fn open_index(
-    network: &Network,
-    journal: &Journal,
-    folder: &Path,
-    cache_bytes: u64,
-) -> Result<(Index, Summary, Vec<Address>)> {
-    let tables = folder.join("tables");
-    match Checkpoint::load(folder)? {
-        Some(checkpoint) if checkpoint.network != network.id() => {
+fn open_index(network: &Network, journal: &Journal, folder: &Path) -> Result<(Index, Summary, Vec<Address>)> {
+    match Index::open(folder)? {
+        Some((_, checkpoint)) if checkpoint.network != network.id() => {
             return Err(Error::WrongNetwork(checkpoint.network));
         }
-        Some(Checkpoint { summary, open, last_keys, .. }) if summary.fits(network, journal.length()?) => {
-            if let Some(file) = find_damage(&tables)? {
-                tracing::warn!(file = %file.display(), "a file of the index is missing or damaged");
-            } else if let index = Index::open(&tables, cache_bytes)?
-                && index.has_keys(&last_keys)?
-            {
-                return Ok((index, summary, open));
-            }
+        Some((index, Checkpoint { summary, open, .. })) if summary.fits(network, journal.length()?) => {
+            return Ok((index, summary, open));
         }
         _ => {}
     }
     tracing::info!(journal_bytes = journal.length()?, "building the index from the journal");
-    std::fs::remove_dir_all(folder).or_else(unless_missing)?;
-    std::fs::create_dir_all(folder)?;
-    Ok((Index::open(&tables, cache_bytes)?, Summary::new(network), Vec::new()))
-}
-
-fn unless_missing(error: std::io::Error) -> std::io::Result<()> {
-    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
+    Ok((Index::create(folder)?, Summary::new(network), Vec::new()))
 }

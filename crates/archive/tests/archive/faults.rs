@@ -114,9 +114,11 @@ async fn an_index_that_rots_where_no_start_looks_is_rebuilt_by_the_running_archi
     rig.committee.forget_bodies();
     archive.stop();
     let _archive = rig.start(0).await;
-    // The first block of every file of `ids`, which only questions read.
-    for file in std::fs::read_dir(rig.data(0).join("index/tables/keyspaces/4/tables")).unwrap() {
-        _ = File::options().write(true).open(file.unwrap().path()).map(|file| file.write_all_at(&[0; 64], 0));
+    // The first page of every run, which the start had no need to read.
+    let files = std::fs::read_dir(rig.data(0).join("index")).unwrap().map(|file| file.unwrap().path());
+    let runs: Vec<_> = files.filter(|file| file.extension().unwrap() == "run").collect();
+    for run in &runs {
+        _ = File::options().write(true).open(run).map(|file| file.write_all_at(&[0xff; 64], 0));
     }
     for payment in &payments {
         let status: PaymentStatus = eventually("it answers", async || {
@@ -128,6 +130,7 @@ async fn an_index_that_rots_where_no_start_looks_is_rebuilt_by_the_running_archi
         assert_eq!(status.state, State::Confirmed);
     }
     assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+    assert!(!runs.iter().any(|run| run.exists()), "the damage was never met");
 }
 
 #[tokio::test]

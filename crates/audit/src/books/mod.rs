@@ -25,7 +25,6 @@ use crate::progress::Progress;
 use crate::scratch::Sorted;
 use crate::source::Source;
 use crate::statement::{Statement, payments_digest, verify_receipt};
-use crate::table::Table;
 
 /// Overdue payments are asked about this many at a time.
 const ASKED_AT_ONCE: usize = 1024;
@@ -60,8 +59,8 @@ impl<'a> Books<'a> {
 
     /// The books that were kept in `folder`, which the caller has locked. They are believed, so they must be the
     /// caller's own. Books that cannot be read are empty.
-    pub fn open(network: &'a Network, folder: &Path) -> Result<Self, Error> {
-        Ok(Self { network, register: Register::open(network, Table::kept(folder)?)? })
+    pub fn open(network: &'a Network, folder: &Path) -> Self {
+        Self { network, register: Register::open(network, folder) }
     }
 
     /// The number and hash of the last statement entered.
@@ -70,8 +69,8 @@ impl<'a> Books<'a> {
     }
 
     /// Goes back to before the first statement.
-    pub fn clear(&mut self) -> Result<(), Error> {
-        self.register.clear()
+    pub fn clear(&mut self) {
+        self.register.clear();
     }
 
     /// Draws up the next statement. Receipts that add nothing are left out of it.

@@ -1,30 +1,34 @@
 //! What is remembered between statements. It can all be worked out again from the statements and the log.
 //!
-//! | Key | Value |
-//! |---|---|
-//! | 0, `issued_at`, id | that the payment is settled, or its votes so far |
-//! | 1, statement, id | a payment that was neither settled nor known to be dead, and is to be asked about at that statement |
-//! | 2 | the statement that all this is true of |
+//! | Table | Key | Value |
+//! |---|---|---|
+//! | 0 | `issued_at`, id | that the payment is settled, or its votes so far |
+//! | 1 | statement, id | a payment that was neither settled nor known to be dead, to be asked about at that statement |
+//!
+//! The index's note is the statement that all this is true of.
 //!
 //! An id is a hash of `issued_at` among the rest, so the time adds nothing to a payment's name. It leads the key
-//! so that new rows land together, past the old ones, which the store then has no need to read or rewrite.
+//! so that new rows land together, past the old ones, which the store then has no need to read.
 //! A payer who gives a false time slows the store, and changes no answer.
 
+use std::path::Path;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp, wire};
 
 use crate::cut::Cut;
 use crate::error::Error;
+use crate::index::Index;
 use crate::scratch::{Item, Sorted};
 use crate::statement::Statement;
-use crate::table::{Row, Table, row};
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
-const HEAD: u8 = 2;
+const TABLES: u8 = 2;
 
 pub(super) struct Register {
-    table: Table,
+    index: Index,
     pub head: Option<Head>,
 }
 
@@ -34,8 +38,6 @@ pub(super) struct Head {
     pub number: u64,
     pub hash: Digest,
     pub cut: Cut,
-    /// No payment in the register was issued later, which spares most new ones a look in the table.
-    newest: Timestamp,
 }
 
 /// All that a statement needs to know of a valid payment.
@@ -76,30 +78,28 @@ pub(super) enum Change {
 }
 
 impl Register {
-    /// A table that cannot be read, or is another network's, is emptied.
-    pub fn open(network: &Network, table: Table) -> Result<Self, Error> {
-        let head = table.get::<Head>(&[HEAD]).ok().flatten().filter(|head| head.cut.network == network.id());
-        let mut register = Self { table, head };
+    /// One that cannot be read, or is another network's, is empty.
+    pub fn open(network: &Network, folder: &Path) -> Self {
+        let index = Index::kept(folder, TABLES);
+        let head = index.note::<Head>().filter(|head| head.cut.network == network.id());
+        let mut register = Self { index, head };
         if register.head.is_none() {
-            register.clear()?;
+            register.clear();
         }
-        Ok(register)
+        register
     }
 
     pub fn temporary() -> Self {
-        Self { table: Table::temporary(), head: None }
+        Self { index: Index::temporary(TABLES), head: None }
     }
 
-    pub fn clear(&mut self) -> Result<(), Error> {
+    pub fn clear(&mut self) {
         self.head = None;
-        self.table.clear()
+        self.index.clear();
     }
 
     pub fn votes(&self, transfer: &Transfer) -> Result<Option<Votes>, Error> {
-        if self.head.as_ref().is_none_or(|head| head.newest < transfer.issued_at) {
-            return Ok(None);
-        }
-        self.table.get(&key((PAYMENT, transfer.issued_at.0, &transfer.id)))
+        self.index.get(PAYMENT, &key((transfer.issued_at.0, &transfer.id)))
     }
 
     /// The number of the statement after the last.
@@ -108,39 +108,33 @@ impl Register {
     }
 
     /// The payments to ask about at the next statement.
-    pub fn each_due(&self, visit: impl FnMut(Watch) -> Result<(), Error>) -> Result<(), Error> {
-        let [first, after] = [0, self.next_number() + 1].map(|due| key((WATCHED, due, &PaymentId([0; 32]))));
-        self.table.scan(&first[..]..&after[..], visit)
+    pub fn each_due(&self, mut visit: impl FnMut(Watch) -> Result<(), Error>) -> Result<(), Error> {
+        let last = key((self.next_number(), &PaymentId([0xff; 32])));
+        self.index.up_to(WATCHED, &last).try_for_each(|watch| visit(watch?))
     }
 
     /// All or nothing.
     pub fn apply(&mut self, changes: &Sorted<Change>, statement: Statement) -> Result<(), Error> {
         let Statement { number, hash, cut, .. } = statement;
-        let newest = self.head.as_ref().map_or(Timestamp::ZERO, |head| head.newest);
-        let (mut head, mut changes, mut last) = (Head { number, hash, cut, newest }, changes.iter(), None);
-        let mut has_ended = false;
-        let mut next = || {
-            while let Some(change) = changes.next().transpose()? {
-                if let Change::Voted(issued_at, ..) = change {
-                    head.newest = head.newest.max(issued_at);
-                }
-                let key = key(change.place());
-                if last.replace(key) != Some(key) {
-                    return Ok(Some(change.row()));
-                }
-            }
-            Ok((!std::mem::replace(&mut has_ended, true)).then(|| row(&[HEAD], &head)))
-        };
-        self.table.load(std::iter::from_fn(|| next().transpose()))?;
+        let head = Head { number, hash, cut };
+        self.index.load(&head, |load| {
+            (0..TABLES).try_for_each(|table| {
+                let (rows, mut last) = (changes.shard(table)?.map(|change| change.map(|it| it.row())), None);
+                load.add(
+                    table,
+                    rows.filter(|row| !matches!(row, Ok((key, _)) if last.replace(*key) == Some(*key))),
+                )
+            })
+        })?;
         self.head = Some(head);
         Ok(())
     }
 }
 
-fn key((kind, order, id): (u8, u64, &PaymentId)) -> [u8; 41] {
-    let mut key = [kind; 41];
-    key[1..9].copy_from_slice(&order.to_be_bytes());
-    key[9..].copy_from_slice(&id.0);
+fn key((order, id): (u64, &PaymentId)) -> [u8; 40] {
+    let mut key = [0; 40];
+    key[..8].copy_from_slice(&order.to_be_bytes());
+    key[8..].copy_from_slice(&id.0);
     key
 }
 
@@ -181,26 +175,27 @@ impl Votes {
 }
 
 impl Change {
-    fn place(&self) -> (u8, u64, &PaymentId) {
+    fn place(&self) -> (u64, &PaymentId) {
         match self {
-            Self::Voted(issued_at, id, _) => (PAYMENT, issued_at.0, id),
-            Self::Watched(watch) | Self::Unwatched(watch) => (WATCHED, watch.due, &watch.transfer.id),
+            Self::Voted(issued_at, id, _) => (issued_at.0, id),
+            Self::Watched(watch) | Self::Unwatched(watch) => (watch.due, &watch.transfer.id),
         }
     }
 
-    fn row(&self) -> Row {
+    fn row(&self) -> ([u8; 40], Option<Bytes>) {
         let key = key(self.place());
         match self {
-            Self::Voted(.., votes) => row(&key, votes),
-            Self::Watched(watch) => row(&key, watch),
-            Self::Unwatched(_) => (key.into(), None),
+            Self::Voted(.., votes) => (key, Some(wire::encode(votes))),
+            Self::Watched(watch) => (key, Some(wire::encode(watch))),
+            Self::Unwatched(_) => (key, None),
         }
     }
 }
 
 impl Item for Change {
+    /// Its table.
     fn shard(&self) -> u8 {
-        0
+        if let Self::Voted(..) = self { PAYMENT } else { WATCHED }
     }
 
     fn key(&self) -> impl Ord {

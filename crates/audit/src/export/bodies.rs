@@ -10,18 +10,16 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use foldhash::HashMap;
-use tallyline_protocol::wire::MAX_FRAME_BYTES;
+use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
 use tallyline_protocol::{Body, Bundle, BundleRoot};
 
 use super::frames::{self, Frames, PREFIX_BYTES};
 use crate::error::Error;
-use crate::table::{Table, row};
+use crate::index::Index;
 
 const ROOT_BYTES: u64 = size_of::<BundleRoot>() as u64;
 /// At most this many bodies are indexed in memory, and so are looked over again at each opening.
 const RECENT_BODIES: usize = 32_768;
-/// The key of the last body that the table knows. It sorts before every root.
-const LAST: &[u8] = &[0];
 
 /// Where a body starts and ends in the file.
 type Span = (u64, u64);
@@ -29,19 +27,19 @@ type Span = (u64, u64);
 pub(super) struct Bodies {
     pub path: PathBuf,
     file: Option<File>,
-    index: Table,
+    index: Index,
     recent: HashMap<BundleRoot, Span>,
     end: u64,
 }
 
 impl Bodies {
     /// Indexes the whole frames in the first `bytes`. A body beyond a damaged length is missing to whoever asks for it.
-    pub fn open(path: PathBuf, bytes: u64, index: Table) -> Result<Self, Error> {
+    pub fn open(path: PathBuf, bytes: u64, index: Index) -> Result<Self, Error> {
         let file = File::open(&path).ok();
         let mut bodies = Self { path, file, index, recent: HashMap::default(), end: 0 };
         match bodies.indexed_end() {
             Some(end) => bodies.end = end,
-            None => bodies.index.clear()?,
+            None => bodies.index.clear(),
         }
         let mut frames = Frames::open_at(&bodies.path, bodies.end).map_err(Error::file(&bodies.path))?;
         while bodies.end < bytes
@@ -91,12 +89,12 @@ impl Bodies {
     }
 
     fn span(&self, root: &BundleRoot) -> Result<Option<Span>, Error> {
-        self.recent.get(root).map_or_else(|| self.index.get(&root.0), |&span| Ok(Some(span)))
+        self.recent.get(root).map_or_else(|| self.index.get(0, &root.0), |&span| Ok(Some(span)))
     }
 
-    /// How far the table goes, unless it is empty, damaged, or about some other file.
+    /// How far the table goes, unless it is empty, damaged, or about some other file. Its note is its last body.
     fn indexed_end(&self) -> Option<u64> {
-        let (root, (start, end)): (BundleRoot, Span) = self.index.get(LAST).ok()??;
+        let (root, (start, end)): (BundleRoot, Span) = self.index.note()?;
         let (file, mut found) = (self.file.as_ref()?, BundleRoot([0; 32]));
         file.read_exact_at(&mut found.0, start.checked_sub(ROOT_BYTES)?).ok()?;
         (found == root && end <= file.metadata().ok()?.len()).then_some(end)
@@ -112,9 +110,11 @@ impl Bodies {
         if self.index.is_kept() {
             self.sync().map_err(Error::file(&self.path))?;
         }
-        let mut rows: Vec<_> = self.recent.iter().map(|(root, span)| row(&root.0, span)).collect();
-        rows.push(row(LAST, &(root, span)));
+        let mut rows: Vec<_> =
+            self.recent.iter().map(|(root, span)| (root.0, Some(wire::encode(span)))).collect();
         rows.sort_unstable();
-        self.index.load(rows.into_iter().map(Ok)).map(|()| self.recent.clear())
+        self.index
+            .load(&(root, span), |load| load.add(0, rows.into_iter().map(Ok)))
+            .map(|()| self.recent.clear())
     }
 }

@@ -30,10 +30,10 @@ use self::extension::Extension;
 use self::logs::Logs;
 use crate::cut::Cut;
 use crate::error::{Error, Fault, Flaw};
+use crate::index::Index;
 use crate::json;
 use crate::progress::Progress;
 use crate::source::{Records, Source, Wanted};
-use crate::table::Table;
 
 const MANIFEST: &str = "export.json";
 
@@ -67,7 +67,7 @@ pub enum Goal<'a> {
 impl Export {
     /// Opens an export for reading, which writes nothing in its folder.
     pub fn open(network: &Network, folder: &Path) -> Result<Self, Error> {
-        Self::open_with(network, folder, Table::temporary(), None)
+        Self::open_with(network, folder, Index::temporary(1), None)
     }
 
     /// Opens an export for extending, first making an empty one if there is none. Until this is dropped, others
@@ -80,7 +80,7 @@ impl Export {
             json::write(&manifest, &Manifest { bodies_bytes: 0, cut: Cut::empty(network) })?;
         }
         let export =
-            Self::open_with(network, folder, Table::kept(&folder.join("index/bodies"))?, Some(lock))?;
+            Self::open_with(network, folder, Index::kept(&folder.join("index/bodies"), 1), Some(lock))?;
         export.logs.recall();
         Ok(export)
     }
@@ -88,7 +88,7 @@ impl Export {
     fn open_with(
         network: &Network,
         folder: &Path,
-        index: Table,
+        index: Index,
         lock: Option<FolderLock>,
     ) -> Result<Self, Error> {
         let manifest: Manifest = json::read(&folder.join(MANIFEST))?;

@@ -16,7 +16,7 @@ fn settle(
     folder: &Path,
     inquiry: Option<Inquiry>,
 ) -> Statement {
-    let mut books = Books::open(transcript.network(), &folder.join("index")).unwrap();
+    let mut books = Books::open(transcript.network(), &folder.join("index"));
     let settlement = books.draw_up((&transcript.cut(), &[]), source, &Progress::default(), inquiry).unwrap();
     let statement = settlement.statement().clone();
     books.enter(settlement).unwrap();
@@ -54,7 +54,7 @@ fn a_statement_that_was_drawn_up_and_lost_leaves_no_trace() {
     let (mut transcript, folder) = (Transcript::busy(1), tempdir().unwrap());
     let first = settle(&transcript, &transcript, folder.path(), None);
     transcript.confirm_more();
-    let books = Books::open(transcript.network(), &folder.path().join("index")).unwrap();
+    let books = Books::open(transcript.network(), &folder.path().join("index"));
     books.draw_up((&transcript.cut(), &[]), &transcript, &Progress::default(), None).unwrap();
     drop(books);
     transcript.confirm_more();
@@ -179,7 +179,9 @@ fn a_long_history_goes_through_every_index_and_survives_their_loss() {
         }
         if part == 2 {
             std::fs::write(log.join("index/bookmarks"), [1, 0, 1, 34, 9]).unwrap();
-            std::fs::write(log.join("index/bodies/version"), "rubbish").unwrap();
+            for file in std::fs::read_dir(log.join("index/bodies")).unwrap() {
+                std::fs::write(file.unwrap().path(), "rubbish").unwrap();
+            }
         }
         let mut export = Export::open_or_create(network, &log).unwrap();
         export.extend(network, &[&transcript], Goal::Newest, &Progress::default()).unwrap();

@@ -6,23 +6,21 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Amount, Offset, PublicKey, wire};
+use tallyline_protocol::{Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
 use crate::ledger::{Books, Changes, Count, Credit, Posting, Stretch, Totals};
 
-const LAYOUT: Layout = Layout {
-    names: &["totals", "deposits", "credits", "stretches", "positions"],
-    cache_bytes: 128 << 20,
-    log_bytes: 16 << 20,
-};
+const LAYOUT: Layout =
+    Layout { names: &["totals", "deposits", "credits", "stretches", "positions"], log_bytes: 16 << 20 };
 const TOTALS: u8 = 0;
 const DEPOSITS: u8 = 1;
 const CREDITS: u8 = 2;
 const STRETCHES: u8 = 3;
 const POSITIONS: u8 = 4;
 const ENTRIES_KEY: &[u8] = b"orders";
+const OWNER_KEY: &[u8] = b"owner";
 
 /// How far into their sources a write brings the books.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +34,20 @@ pub struct Position<'a> {
 pub struct Database(Tables);
 
 impl Database {
-    pub fn open(folder: &Path) -> Result<Self, Error> {
-        Ok(Self(Tables::open(folder, LAYOUT)?))
+    pub fn open(folder: &Path, owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
+        let database = Self(Tables::open(folder, LAYOUT)?);
+        match database.read::<(NetworkId, BankIndex)>(POSITIONS, OWNER_KEY)? {
+            Some(found) if found == owner => {}
+            Some(_) => {
+                return Err(Error::DamagedBooks("they are another bank's, or another network's".into()));
+            }
+            None => {
+                let mut batch = Batch::default();
+                batch.insert(POSITIONS, OWNER_KEY, wire::encode(&owner));
+                database.0.write(&batch)?;
+            }
+        }
+        Ok(database)
     }
 
     /// How many of the journal's entries the books show.

@@ -1,6 +1,6 @@
 //! The books after damage to their latest writes.
 
-use tallyline_protocol::{PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{BankIndex, NetworkId, PaymentId, PublicKey, Timestamp};
 use tallyline_store::drill::{Snapshot, scratch};
 
 use super::{Database, Position};
@@ -8,6 +8,7 @@ use crate::Error;
 use crate::ledger::{Books, Changes, Credit, Posting, Totals};
 
 const ACCOUNT: PublicKey = PublicKey([1; 32]);
+const OWNER: (NetworkId, BankIndex) = (NetworkId([3; 32]), BankIndex(0));
 const FEED: &str = "feed";
 const CREDITS: u8 = 4;
 
@@ -26,7 +27,7 @@ fn read(books: &Database) -> Result<(u128, usize, Option<String>), Error> {
 fn damaged_books_are_refused_or_show_every_credit_once() {
     let scratch = scratch();
     let folder = scratch.path().join("books");
-    let books = Database::open(&folder).unwrap();
+    let books = Database::open(&folder, OWNER).unwrap();
     for number in 1..=CREDITS {
         let mut changes = Changes::default();
         changes.credits.insert(credit(number), (ACCOUNT, Posting::Credited));
@@ -37,13 +38,13 @@ fn damaged_books_are_refused_or_show_every_credit_once() {
     drop(books);
 
     let files = Snapshot::take(&folder);
-    let damage = [files.flips(|path| !path.starts_with("keyspaces")), files.losses()].concat();
+    let damage = [files.flips(|_| true), files.losses()].concat();
     let shown = damage.iter().filter_map(|&damage| {
         files.restore(&[damage]);
-        Some((damage, Database::open(&folder).and_then(|books| read(&books)).ok()?))
+        Some((damage, Database::open(&folder, OWNER).and_then(|books| read(&books)).ok()?))
     });
     let wrong: Vec<_> = shown.filter(|(_, shown)| *shown != truth).collect();
     assert!(wrong.is_empty(), "{} of {}: {wrong:?}", wrong.len(), damage.len());
     files.restore(&[]);
-    assert_eq!(read(&Database::open(&folder).unwrap()).unwrap(), truth);
+    assert_eq!(read(&Database::open(&folder, OWNER).unwrap()).unwrap(), truth);
 }

@@ -116,11 +116,12 @@ fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> 
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         books.draw_up((cut, &receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };
-    let mut books = folder.books(network)?;
+    let mut books = folder.books(network);
     let settlement = match draw_up(&mut books) {
         Err(error @ Error::Index(_)) => {
             tracing::warn!(%error, "making the index again");
-            books.clear().and_then(|()| draw_up(&mut books))?
+            books.clear();
+            draw_up(&mut books)?
         }
         outcome => outcome?,
     };

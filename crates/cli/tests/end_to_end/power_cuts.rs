@@ -142,7 +142,7 @@ fn tables_keep_every_write_through_cuts_in_checkpoints_and_merges() {
 /// Write `n` adds one to a sum, names itself, removes the name before last, and counts itself.
 fn write_for_ever(folder: &Path) -> ! {
     const SUMS: u64 = 7;
-    let layout = Layout { names: &["sums", "names", "count"], cache_bytes: 1 << 20, log_bytes: 300 };
+    let layout = Layout { names: &["sums", "names", "count"], log_bytes: 300 };
     let tables = Tables::open(folder, layout).unwrap();
     let read = |table, key: u64| {
         let value = tables.get(table, key.to_be_bytes()).unwrap();

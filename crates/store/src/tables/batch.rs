@@ -24,7 +24,7 @@ impl Batch {
 
     fn push(&mut self, table: u8, key: &[u8], value_bytes: u32) {
         let key_bytes =
-            u16::try_from(key.len()).ok().filter(|&bytes| bytes > 0).expect("fjall takes the key");
+            u16::try_from(key.len()).ok().filter(|&bytes| bytes > 0).expect("a key has a fit length");
         self.0.push(table);
         self.0.extend(key_bytes.to_le_bytes());
         self.0.extend(value_bytes.to_le_bytes());

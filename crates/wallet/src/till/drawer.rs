@@ -14,8 +14,7 @@ use crate::{Fate, Paid};
 
 type Result<T> = std::result::Result<T, TablesError>;
 
-const LAYOUT: Layout =
-    Layout { names: &["takings", "ids", "positions"], cache_bytes: 32 << 20, log_bytes: 16 << 20 };
+const LAYOUT: Layout = Layout { names: &["takings", "ids", "positions"], log_bytes: 16 << 20 };
 const TAKINGS: u8 = 0;
 const IDS: u8 = 1;
 /// Each archive's cursor under its URL, the number of takings, and the digest of each mark.

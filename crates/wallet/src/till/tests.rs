@@ -47,7 +47,7 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     let truth: Vec<_> = payments.iter().map(|paid| Some(paid.confirmation.id())).chain([None]).collect();
 
     let files = Snapshot::take(&folder);
-    let damage = [files.flips(|path| !path.starts_with("keyspaces")), files.losses()].concat();
+    let damage = [files.flips(|_| true), files.losses()].concat();
     let show = |damage: &[_]| {
         files.restore(damage);
         takings(&Drawer::open(&folder, network.clone()).ok()?, &payments)

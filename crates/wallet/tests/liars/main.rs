@@ -225,9 +225,10 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     till.close().await;
 
     let drawer = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
-    std::fs::remove_file(drawer.join("takings/keyspaces/2/current")).unwrap();
+    let manifest = std::fs::read_dir(drawer.join("takings/index")).unwrap().next().unwrap().unwrap();
+    std::fs::remove_file(manifest.path()).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
-    assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("2/current is missing")), "{refusal}");
+    assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("manifest is gone")), "{refusal}");
 }
 
 #[tokio::test]

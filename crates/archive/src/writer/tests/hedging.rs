@@ -197,7 +197,7 @@ fn play(
     mut between: impl FnMut(&mut Writer, &World),
 ) -> (Writer, tempfile::TempDir) {
     let (sample, folder) = (world.sample, tempfile::tempdir().unwrap());
-    let tuning = Tuning { checkpoint_kib: 256, cache_mib: 1, ..Tuning::default() };
+    let tuning = Tuning { checkpoint_kib: 256, ..Tuning::default() };
     let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
     let mut writer = Writer::open(network, disk, folder.path(), tuning).unwrap();
     while world.tick < ticks || !world.is_quiet() {

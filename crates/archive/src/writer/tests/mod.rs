@@ -19,6 +19,7 @@ use tallyline_protocol::{
 };
 use tallyline_reader::Followed;
 use tallyline_store::MemoryDisk;
+use tallyline_store::drill::Snapshot;
 
 use super::Writer;
 use crate::config::Tuning;
@@ -45,7 +46,7 @@ fn open_with_room(
     folder: &Path,
     open_bundles: usize,
 ) -> Result<Writer, Error> {
-    let tuning = Tuning { checkpoint_kib: 24, cache_mib: 1, open_bundles };
+    let tuning = Tuning { checkpoint_kib: 24, open_bundles };
     Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
 }
 
@@ -68,18 +69,17 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
     for seed in 0..8 {
         let (rng, disk, folder) =
             (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(), tempfile::tempdir().unwrap());
-        let (script, mut bank, checkpoint) =
-            (script(&sample, rng, 40), Bank::default(), folder.path().join("checkpoint"));
+        let (script, mut bank) = (script(&sample, rng, 40), Bank::default());
         assert!(script.confirmed.len() > 5 && script.void.len() > 5, "seed {seed} tests too little");
         for _ in 0..6 {
+            let older = Some(Snapshot::take(folder.path())).filter(|_| rng.random());
             let mut writer = open(&sample, &disk, folder.path()).unwrap();
-            let older = std::fs::read(&checkpoint).ok().filter(|_| rng.random());
             feed(&mut writer, &script, rng.random_range(10..80)).unwrap();
             bank.read(&writer);
             drop(writer);
             disk.crash(rng.random());
-            // As if the tables had reached the disk, and the checkpoint file had not.
-            older.into_iter().for_each(|older| std::fs::write(&checkpoint, older).unwrap());
+            // As if no checkpoint of this life had reached the disk.
+            older.into_iter().for_each(|older| older.restore(&[]));
         }
         let mut writer = open(&sample, &disk, folder.path()).unwrap();
         feed(&mut writer, &script, usize::MAX).unwrap();

@@ -1,0 +1,51 @@
+//! An index as it was at one moment.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use super::error::Result;
+use super::rows::{Direction, Rows};
+use super::run::Run;
+
+/// Every table as some load left it. Reading it waits for no writer, and later loads and merges do not change it.
+#[derive(Clone)]
+pub struct View {
+    pub(super) note: Arc<[u8]>,
+    /// For each table, its runs from the oldest.
+    pub(super) tables: Vec<Vec<Arc<Run>>>,
+}
+
+impl View {
+    /// What the owner said with that load.
+    pub fn note(&self) -> &[u8] {
+        &self.note
+    }
+
+    /// A row's value.
+    pub fn get(&self, table: u8, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let mut newest_first = self.tables[usize::from(table)].iter().rev();
+        Ok(newest_first.find_map(|run| run.get(key).transpose()).transpose()?.flatten())
+    }
+
+    /// The keys and values in a range. It ends after an error.
+    pub fn scan<'a>(
+        &self,
+        table: u8,
+        keys: RangeInclusive<&'a [u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a> {
+        let mut rest = Some(Rows::starting(&self.tables[usize::from(table)], &keys, direction));
+        let mut next = move || {
+            let Some(mut rows) = rest.take().transpose()? else { return Ok(None) };
+            while let Some((key, value)) = rows.next()?.filter(|(key, _)| keys.contains(key)) {
+                if let Some(value) = value {
+                    let row = (key.to_vec(), value.to_vec());
+                    rest = Some(Ok(rows));
+                    return Ok(Some(row));
+                }
+            }
+            Ok(None)
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+}
