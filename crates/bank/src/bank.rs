@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, Allowance, BankIndex, Network, PublicKey, SecretKey, Timestamp};
+use tallyline_protocol::{Account, Allowance, BankIndex, Network, Payment, PublicKey, SecretKey, Timestamp};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::Standing;
 use tallyline_service::{ConfigError, NodeKeys, load_network};
@@ -12,7 +12,7 @@ use tallyline_store::MirrorError;
 
 use crate::database::{Database, Position};
 use crate::journal::{Entry, Journal};
-use crate::ledger::{Books, Changes, Credit, Ledger, Order, Posting, Refused, Totals};
+use crate::ledger::{Books, Changes, Credit, Ledger, Misdirected, Order, Posting, Refused, Totals};
 use crate::{Config, Error, OpeningDeposit};
 
 /// The name under which a deposit from the config file is made.
@@ -33,6 +33,8 @@ pub struct Bank {
     pub index: BankIndex,
     key: SecretKey,
     database: Database,
+    /// A bank that has lost both copies of its journal must not pay back all that its customers ever received.
+    pay_back_from: Option<Timestamp>,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
     /// journal and the books may disagree until the next start.
     journal: Mutex<Option<Journal>>,
@@ -50,7 +52,8 @@ impl Bank {
         let journal = Journal::open(folders, (network.id(), index))?;
         check_apart(config)?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
-        let bank = Self { network, index, key, database, journal: Mutex::new(Some(journal)) };
+        let pay_back_from = config.pay_back.then(|| journal.created_at()).transpose()?;
+        let bank = Self { network, index, key, database, pay_back_from, journal: Mutex::new(Some(journal)) };
         bank.in_turn(|journal| bank.replay(journal))?;
         config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;
         Ok(bank)
@@ -88,8 +91,23 @@ impl Bank {
             let held = held.inspect(|((_, id), (payee, _))| {
                 tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line");
             });
-            Ok(changes.credits.len() - held.count())
+            Ok(changes.credits.len() - changes.misdirected.len() - held.count())
         })
+    }
+
+    /// Up to `most` payments that are still to be paid back, of the payers after this one, each with its pay-back.
+    pub fn pay_backs(
+        &self,
+        after: Option<Account>,
+        most: usize,
+    ) -> Result<Vec<(Misdirected, Payment)>, Error> {
+        let sign = |owed: Misdirected| (owed, owed.pay_back(&self.network, self.index, &self.key));
+        Ok(self.database.misdirected(after, most)?.into_iter().map(sign).collect())
+    }
+
+    /// Notes that these pay-backs are final.
+    pub fn finish_pay_backs(&self, paid_back: &[Misdirected]) -> Result<(), Error> {
+        self.in_turn(|_| self.database.remove_misdirected(paid_back))
     }
 
     /// Where an archive's feed resumes.
@@ -158,7 +176,7 @@ impl Bank {
     }
 
     fn ledger(&self) -> Ledger<'_, Database> {
-        Ledger::new(&self.network, self.index, &self.database)
+        Ledger::new(&self.network, self.index, &self.database).paying_back_from(self.pay_back_from)
     }
 }
 

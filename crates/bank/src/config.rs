@@ -24,6 +24,9 @@ pub struct Config {
     pub operator_token: PathBuf,
     /// Where the API is served.
     pub http: HttpConfig,
+    /// Whether to pay back what is sent to an account that is not open. Otherwise it waits for the account.
+    #[serde(default = "yes")]
+    pub pay_back: bool,
     /// Accounts to open and fund, once each, however often the bank starts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub opening_deposits: Vec<OpeningDeposit>,
@@ -39,6 +42,10 @@ pub struct OpeningDeposit {
     /// What it starts with.
     #[schemars(with = "u64")]
     pub amount: Amount,
+}
+
+fn yes() -> bool {
+    true
 }
 
 impl NodeConfig for Config {

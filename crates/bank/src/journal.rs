@@ -7,15 +7,19 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tallyline_protocol::{BankIndex, NetworkId, wire};
+use tallyline_protocol::{BankIndex, NetworkId, Timestamp, wire};
+use tallyline_service::{Clock, SystemClock};
 use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
 
 use crate::Error;
 use crate::ledger::{News, Order};
 
+/// Record 0 says whose the journal is, and this one when it was made. The entries follow.
+const CREATION: u64 = 1;
 const OPTIONS: Options = Options { segment_bytes: 16 << 20 };
 /// Keeps a record to a few megabytes, whatever an archive puts in one page.
 const NEWS_PER_ENTRY: usize = 2048;
+const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that this version cannot read");
 
 pub struct Journal {
     folders: [PathBuf; 2],
@@ -31,25 +35,33 @@ pub enum Entry {
 impl Journal {
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
-        let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        let mut log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        if log.next() == CREATION {
+            log.append(&[Record { head: Default::default(), payload: wire::encode(&SystemClock.now()) }])?;
+        }
         let journal = Self { folders, log };
         journal.report_mending([0; 2]);
         Ok(journal)
     }
 
+    /// When the journal was made. Of accounts that were open before then, it knows nothing.
+    pub fn created_at(&self) -> Result<Timestamp, Error> {
+        wire::decode(&self.log.read(CREATION)?.payload).map_err(|_| UNREADABLE)
+    }
+
     /// How many entries there are.
     pub fn count(&self) -> u64 {
-        self.log.next() - 1
+        self.log.next() - (CREATION + 1)
     }
 
     /// The entry that had `earlier` entries before it.
     pub fn read(&self, earlier: u64) -> Result<Entry, Error> {
-        let Record { head, payload } = self.log.read(earlier + 1)?;
+        let Record { head, payload } = self.log.read(CREATION + 1 + earlier)?;
         let entry = match head.is_empty() {
             true => wire::decode(&payload).map(Entry::News),
             false => wire::decode(&head).map(Entry::Order),
         };
-        entry.map_err(|_| Error::Inconsistent("its journal has an entry that this version cannot read"))
+        entry.map_err(|_| UNREADABLE)
     }
 
     pub fn append_order(&mut self, order: &Order) -> Result<(), MirrorError> {

@@ -2,7 +2,7 @@
 //!
 //! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
 //! feeds bring proofs, which credit payments and refund points. The [`ledger`] counts each exactly once, and
-//! the API signs an allowance for whatever is durable.
+//! the API signs an allowance for whatever is durable. A payment to an account that is not open is paid back.
 
 mod api;
 mod bank;
@@ -12,6 +12,7 @@ mod error;
 mod feed;
 mod journal;
 pub mod ledger;
+mod pay_backs;
 mod scrub;
 
 use std::sync::Arc;
@@ -48,9 +49,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
-    let follower = Follower::new(bank.clone(), client::new()?, monitor.clone());
+    let http = client::new()?;
+    let follower = Follower::new(bank.clone(), http.clone(), monitor.clone());
     let mut tasks = JoinSet::new();
     follower.start(&mut tasks);
+    tasks.spawn(pay_backs::run(bank.clone(), http, monitor.clone()));
     tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
 
     let (failures, mut failed) = mpsc::channel(1);

@@ -9,8 +9,8 @@ use tallyline_bank::ledger::{
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, PublicKey, Range,
-    Receipt, Timestamp, ValidatorIndex, VoidVotes,
+    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, PayBack, Payment, PaymentId, PublicKey,
+    Range, Receipt, Terms, Timestamp, ValidatorIndex, VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -195,6 +195,53 @@ fn a_payment_that_bridges_two_refunds_repeats_neither() {
         (PAYER, 5, 5, QUORUM),
     ]);
     assert_eq!(race.outcome(), (0, 15));
+}
+
+/// Takes a receipt in a ledger that pays back from this time, and checks that its news rebuilds the same books.
+fn hear(sample: &Sample, books: &mut Changes, from: Timestamp, payment: Payment) {
+    let receipt = sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0);
+    let feed =
+        Feed { confirmed: vec![(receipt.verify(&sample.network).unwrap(), payment)], ..Feed::default() };
+    let mut ledger = Ledger::new(&sample.network, BankIndex(0), books).paying_back_from(Some(from));
+    let mut replayed = Ledger::new(&sample.network, BankIndex(0), books);
+    for news in ledger.handle_feed(&feed).unwrap() {
+        assert_eq!([(); 2].map(|()| replayed.handle_news(&news).unwrap()), [true, false]);
+    }
+    let changes = ledger.into_changes();
+    assert_eq!(replayed.into_changes(), changes);
+    books.extend(changes);
+}
+
+#[test]
+fn a_payment_is_paid_back_or_credited_and_never_both() {
+    let (sample, mut books) = (Sample::new(1, 6), Changes::default());
+    let (payee, [early, late]) =
+        (sample.account(PAYEE).key, [(0, 7), (7, 20)].map(|it| sample.payment(1, PAYEE, it.0, it.1)));
+    hear(&sample, &mut books, Timestamp::ZERO, early);
+    books.totals.entry(payee).or_default().open = true;
+    [early, late].into_iter().for_each(|payment| hear(&sample, &mut books, Timestamp::ZERO, payment));
+    assert_eq!((books.totals[&payee].limit(), books.misdirected.len()), (Offset(20), 1));
+
+    let make =
+        || books.misdirected.first().unwrap().pay_back(&sample.network, BankIndex(0), &sample.banks[0]);
+    let (payment @ Payment { terms, .. }, original) = (make(), early.id(&sample.network));
+    assert!(payment.verify(&sample.network).is_ok() && payment == make());
+    assert_eq!((terms.payee, terms.amount, terms.allowance.limit), (early.terms.payer, Amount(7), Offset(7)));
+    assert_eq!(
+        PayBack::from_reference(&terms.reference),
+        Some(PayBack { original, number: PayBack::AUTOMATIC })
+    );
+}
+
+#[test]
+fn a_pay_back_and_a_payment_from_before_the_journal_wait_for_their_account() {
+    let (sample, mut books) = (Sample::new(1, 6), Changes::default());
+    let reference = PayBack { original: PaymentId([1; 32]), number: 1 }.reference();
+    let pay_back =
+        Terms { reference, ..sample.terms(1, PAYEE, 0, 7) }.sign(&sample.network, &sample.wallet(1));
+    hear(&sample, &mut books, Timestamp::ZERO, pay_back);
+    hear(&sample, &mut books, Timestamp(Sample::EPOCH.0 + 1000), sample.payment(1, PAYEE, 7, 20));
+    assert_eq!((books.totals[&sample.account(PAYEE).key].received, books.misdirected.len()), (27, 0));
 }
 
 #[test]

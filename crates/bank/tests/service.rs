@@ -87,6 +87,7 @@ impl Rig {
             mirror: "mirror".into(),
             operator_token: "token".into(),
             http,
+            pay_back: false,
             opening_deposits: vec![OpeningDeposit { account: sample.account(0), amount: Amount(1000) }],
         };
         config.resolve_paths(&folder.path().join("bank.toml"));

@@ -6,19 +6,23 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
+use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
-use crate::ledger::{Books, Changes, Count, Credit, Posting, Stretch, Totals};
+use crate::ledger::{Books, Changes, Count, Credit, Misdirected, Posting, Stretch, Totals};
 
-const LAYOUT: Layout =
-    Layout { names: &["totals", "deposits", "credits", "stretches", "positions"], log_bytes: 16 << 20 };
+const LAYOUT: Layout = Layout {
+    names: &["totals", "deposits", "credits", "stretches", "positions", "misdirected"],
+    log_bytes: 16 << 20,
+};
 const TOTALS: u8 = 0;
 const DEPOSITS: u8 = 1;
 const CREDITS: u8 = 2;
 const STRETCHES: u8 = 3;
 const POSITIONS: u8 = 4;
+/// Those whose pay-backs are not yet known to be final, by payer.
+const MISDIRECTED: u8 = 5;
 const ENTRIES_KEY: &[u8] = b"orders";
 const OWNER_KEY: &[u8] = b"owner";
 
@@ -72,6 +76,9 @@ impl Database {
         for (credit, posting) in &changes.credits {
             batch.insert(CREDITS, credit_key(credit), wire::encode(posting));
         }
+        for misdirected in &changes.misdirected {
+            batch.insert(MISDIRECTED, misdirected_key(misdirected), wire::encode(misdirected));
+        }
         for &(count, end) in &changes.stretches.joined {
             batch.remove(STRETCHES, stretch_key(count, end));
         }
@@ -82,6 +89,27 @@ impl Database {
         if let Some((feed, cursor)) = position.feed {
             batch.insert(POSITIONS, feed.as_bytes(), wire::encode(cursor));
         }
+        Ok(self.0.write(&batch)?)
+    }
+
+    /// Up to `most` payments that are still to be paid back, of the payers after this one.
+    pub fn misdirected(&self, after: Option<Account>, most: usize) -> Result<Vec<Misdirected>, Error> {
+        const END: [u8; 128] = [0xff; 128];
+        let mut from = after.map_or(Vec::new(), |payer| [&payer_key(&payer)[..], &END[..64]].concat());
+        let mut found = Vec::new();
+        while found.len() < most
+            && let Some((key, value)) = self.0.first(MISDIRECTED, &from[..]..=&END[..])?
+        {
+            found.push(decode(&value)?);
+            from = [&key[..], &[0]].concat();
+        }
+        Ok(found)
+    }
+
+    /// The journal does not record this, so books that are rebuilt have these paid back again, by the same payments.
+    pub fn remove_misdirected(&self, paid_back: &[Misdirected]) -> Result<(), Error> {
+        let mut batch = Batch::default();
+        paid_back.iter().for_each(|misdirected| batch.remove(MISDIRECTED, misdirected_key(misdirected)));
         Ok(self.0.write(&batch)?)
     }
 
@@ -118,6 +146,14 @@ fn deposit_key(account: &PublicKey, name: &str) -> Vec<u8> {
 
 fn credit_key((issued_at, id): &Credit) -> Vec<u8> {
     [&issued_at.0.to_be_bytes()[..], &id.0].concat()
+}
+
+fn payer_key(payer: &Account) -> Vec<u8> {
+    [&payer.bank.0.to_be_bytes()[..], &payer.key.0].concat()
+}
+
+fn misdirected_key(misdirected: &Misdirected) -> Vec<u8> {
+    [payer_key(&misdirected.payer), credit_key(&misdirected.credit)].concat()
 }
 
 fn stretch_key((account, validator): Count, end: Offset) -> Vec<u8> {

@@ -1,15 +1,13 @@
 //! What a ledger remembers, and the little that it asks of whoever keeps it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
-use tallyline_protocol::{Amount, Offset, PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{Amount, Offset, PublicKey};
 
 use super::line::{Count, Stretch, Stretches};
-use super::totals::{Posting, Totals};
-
-/// Names a payment to one of the bank's accounts. The id fixes the time, which leads so that new keys sort close together.
-pub type Credit = (Timestamp, PaymentId);
+use super::pay_back::Misdirected;
+use super::totals::{Credit, Posting, Totals};
 
 /// A bank's permanent state, to read.
 pub trait Books {
@@ -35,6 +33,8 @@ pub struct Changes {
     pub deposits: BTreeMap<(PublicKey, String), Amount>,
     /// Payments received, with their payees.
     pub credits: BTreeMap<Credit, (PublicKey, Posting)>,
+    /// Those of them that are to be paid back.
+    pub misdirected: BTreeSet<Misdirected>,
     /// Who has stamped void payments where.
     pub stretches: Stretches,
 }
@@ -45,6 +45,7 @@ impl Changes {
         self.totals.extend(later.totals);
         self.deposits.extend(later.deposits);
         self.credits.extend(later.credits);
+        self.misdirected.extend(later.misdirected);
         self.stretches.extend(later.stretches);
     }
 }

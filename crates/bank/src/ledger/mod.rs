@@ -8,20 +8,26 @@
 //! Only points below the limit are refunded. An allowance that these books never gave, from a leaked key or from before
 //! they were rolled back, can put void points above it, and refunding those would mint money. Each is refunded when the
 //! limit reaches it, so the points that an account can spend always come to its deposits and credits.
+//!
+//! A payment is either credited or paid back. That is settled when the bank first hears of it, under the same name.
 
 mod books;
 mod line;
+mod pay_back;
 mod totals;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-pub use books::{Books, Changes, Credit};
+pub use books::{Books, Changes};
 pub use line::{Count, Stretch, Stretches};
+pub use pay_back::Misdirected;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Network, Offset, PublicKey, Range, ValidatorSet};
+use tallyline_protocol::{
+    Amount, BankIndex, Network, Offset, Payment, PublicKey, Range, Timestamp, ValidatorSet,
+};
 use tallyline_service::api::archive::Feed;
-pub use totals::{Posting, Totals};
+pub use totals::{Credit, Posting, Totals};
 
 /// Something that the bank's operator asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +45,8 @@ pub enum News {
     Paid(Incoming),
     /// Validators have stamped a cancel or a dead payment on this range of an account's line.
     Void(PublicKey, Range, ValidatorSet),
+    /// A payment to this account is confirmed, and the account was not open.
+    Misdirected(PublicKey, Misdirected),
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -73,12 +81,19 @@ pub struct Ledger<'a, B> {
     bank: BankIndex,
     books: &'a B,
     changes: Changes,
+    pay_back_from: Option<Timestamp>,
 }
 
 impl<'a, B: Books> Ledger<'a, B> {
     /// Starts from `books`, which nobody else may change meanwhile.
     pub fn new(network: &'a Network, bank: BankIndex, books: &'a B) -> Self {
-        Self { network, bank, books, changes: Changes::default() }
+        Self { network, bank, books, changes: Changes::default(), pay_back_from: None }
+    }
+
+    /// Pays back what was confirmed from this time on for an account that is not open. Any other payment to such an
+    /// account is credited, and waits there.
+    pub fn paying_back_from(self, pay_back_from: Option<Timestamp>) -> Self {
+        Self { pay_back_from, ..self }
     }
 
     /// Carries out an order, unless that was done before.
@@ -109,22 +124,26 @@ impl<'a, B: Books> Ledger<'a, B> {
     /// Credits and refunds all that a verified feed shows, and ignores what concerns other banks. Returns the news
     /// that changed the books, in order: with that alone, [`Self::handle_news`] makes the same changes.
     pub fn handle_feed(&mut self, feed: &Feed) -> Result<Vec<News>, B::Error> {
-        let (network, bank) = (self.network, self.bank);
-        let paid = feed.confirmed.iter().filter_map(|(confirmation, payment)| {
-            let terms = &payment.terms;
+        let (network, bank, mut fresh) = (self.network, self.bank, Vec::new());
+        for (confirmation, Payment { terms, .. }) in &feed.confirmed {
+            let (credit, to, amount) = ((terms.issued_at, confirmation.id()), terms.payee.key, terms.amount);
             // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
-            let earns = terms.payee.bank == bank && !terms.is_self_payment();
-            let (credit, from, to) =
-                ((terms.issued_at, confirmation.id()), terms.payer.bank, terms.payee.key);
-            earns.then_some(News::Paid(Incoming { credit, from, to, amount: terms.amount }))
-        });
+            if terms.payee.bank != bank || terms.is_self_payment() || self.is_posted(&credit)? {
+                continue;
+            }
+            let is_recent = self.pay_back_from.is_some_and(|from| from <= confirmation.timestamp());
+            fresh.push(if is_recent && terms.can_be_paid_back() && !self.totals(&to)?.open {
+                self.owe(to, Misdirected { payer: terms.payer, credit, amount })
+            } else {
+                self.credit(Incoming { credit, from: terms.payer.bank, to, amount })?
+            });
+        }
         let cancels =
             feed.confirmed.iter().map(|(_, payment)| &payment.terms).filter(|it| it.is_self_payment());
         let cancels = cancels.map(|terms| (terms.payer, terms.range(), ValidatorSet::all(network.quorum())));
         let void = cancels.chain(feed.void.iter().map(|void| (void.payer, void.range, void.voters)));
         let void = void.filter(|(payer, ..)| payer.bank == bank);
-        let mut fresh = Vec::new();
-        for news in paid.chain(void.map(|(payer, range, voters)| News::Void(payer.key, range, voters))) {
+        for news in void.map(|(payer, range, voters)| News::Void(payer.key, range, voters)) {
             fresh.extend(self.handle_news(&news)?.then_some(news));
         }
         Ok(fresh)
@@ -132,10 +151,17 @@ impl<'a, B: Books> Ledger<'a, B> {
 
     /// Takes news that a feed once brought, and says whether the books lacked it.
     pub fn handle_news(&mut self, news: &News) -> Result<bool, B::Error> {
-        match news {
-            News::Paid(incoming) => self.receive(incoming),
-            &News::Void(account, range, voters) => self.count_void(account, range, voters),
-        }
+        match *news {
+            News::Paid(Incoming { credit, .. }) | News::Misdirected(_, Misdirected { credit, .. })
+                if self.is_posted(&credit)? =>
+            {
+                return Ok(false);
+            }
+            News::Paid(incoming) => self.credit(incoming)?,
+            News::Misdirected(to, misdirected) => self.owe(to, misdirected),
+            News::Void(account, range, voters) => return self.count_void(account, range, voters),
+        };
+        Ok(true)
     }
 
     /// What to write.
@@ -143,13 +169,23 @@ impl<'a, B: Books> Ledger<'a, B> {
         self.changes
     }
 
-    fn receive(&mut self, &Incoming { credit, from, to, amount }: &Incoming) -> Result<bool, B::Error> {
-        if self.changes.credits.contains_key(&credit) || self.books.posting(&credit)?.is_some() {
-            return Ok(false);
-        }
+    fn credit(
+        &mut self,
+        incoming @ Incoming { credit, from, to, amount }: Incoming,
+    ) -> Result<News, B::Error> {
         let posting = self.raise_limit(&to, |totals| totals.receive(from, amount))?;
         self.changes.credits.insert(credit, (to, posting));
-        Ok(true)
+        Ok(News::Paid(incoming))
+    }
+
+    fn owe(&mut self, to: PublicKey, misdirected: Misdirected) -> News {
+        self.changes.credits.insert(misdirected.credit, (to, Posting::PaidBack));
+        self.changes.misdirected.insert(misdirected);
+        News::Misdirected(to, misdirected)
+    }
+
+    fn is_posted(&self, credit: &Credit) -> Result<bool, B::Error> {
+        Ok(self.changes.credits.contains_key(credit) || self.books.posting(credit)?.is_some())
     }
 
     fn count_void(

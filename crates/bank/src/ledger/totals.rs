@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Offset};
+use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, Timestamp};
 
 /// No deposit takes a limit above this.
 const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
@@ -35,6 +35,9 @@ pub struct Totals {
     pub reserves: BTreeMap<BankIndex, u64>,
 }
 
+/// Names a payment to one of the bank's accounts. The id fixes the time, which leads so that new keys sort close together.
+pub type Credit = (Timestamp, PaymentId);
+
 /// What was done with a confirmed payment to one of the bank's accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Posting {
@@ -42,6 +45,8 @@ pub enum Posting {
     Credited,
     /// The line had no room for it.
     Held,
+    /// The account was not open, so it goes back to its payer.
+    PaidBack,
 }
 
 impl Totals {

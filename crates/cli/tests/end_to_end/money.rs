@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
-use tallyline_protocol::{Amount, Offset, Payment, PaymentId, Reference, Terms};
+use tallyline_protocol::{Amount, Offset, PayBack, Payment, PaymentId, Reference, Terms, wire};
+use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{Deposit, Standing};
 use tallyline_service::api::client::{self, call};
 use tallyline_wallet::{Identity, Wallet, WalletOptions};
@@ -155,6 +157,69 @@ fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() 
     rig.run("pay --dir . --from carol --to alice --amount 20 --direct").expect(0);
     rig.assert_spendable("carol", 30);
     rig.assert_spendable("alice", START + 20);
+}
+
+#[test]
+fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and_restores() {
+    const PAYMENTS: u64 = 20;
+    let mut rig = Rig::whole();
+    let nobody = rig.wallet("carol", "create --bank 1").remove(0)["account"].take();
+    let (nobody, bank) = (nobody.as_str().unwrap(), rig.node(Role::Bank.node(1)).clone());
+    let folders = [bank.data.clone(), rig.devnet.dir().join("mirrors/bank-1")];
+    let copy = |from: &Path, to: &Path| {
+        _ = fs::remove_dir_all(to);
+        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    rig.kill(Role::Bank, 1..2);
+    folders.iter().for_each(|folder| copy(folder, &folder.with_extension("old")));
+    rig.restart(Role::Bank, 1..2);
+
+    let mut originals = BTreeSet::new();
+    for number in 0..PAYMENTS {
+        let paid = rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 7 --json")).json();
+        originals.insert(paid["id"].as_str().unwrap().to_owned());
+        std::thread::sleep(Duration::from_millis(number * 7));
+        rig.kill(Role::Bank, 1..2);
+        rig.restart(Role::Bank, 1..2);
+    }
+    rig.assert_spendable("alice", START);
+
+    // With both folders from before the payments, the bank finds them all again, and has forgotten its pay-backs.
+    rig.kill(Role::Bank, 1..2);
+    folders.iter().for_each(|folder| copy(&folder.with_extension("old"), folder));
+    rig.restart(Role::Bank, 1..2);
+    let (http, url) = (client::new().unwrap(), format!("{}/v1/accounts/{nobody}", bank.http));
+    let metrics = async || http.get(format!("{}/metrics", bank.http)).send().await.ok()?.text().await.ok();
+    eventually("it has dealt with each again", || {
+        rig.runtime
+            .block_on(metrics())
+            .filter(|it| it.contains(&format!("bank_pay_backs_total {PAYMENTS}\n")))
+    });
+    let open = || http.put(&url).bearer_auth(rig.devnet.operator_token(1).unwrap());
+    let opened = eventually("it opens", || {
+        rig.runtime.block_on(async { call::<Standing>(open(), PATIENCE).await }).ok()
+    });
+    assert_eq!(opened.limit, 0);
+
+    // With nothing left at all, it cannot know who was a customer, and pays back none of the past.
+    rig.pay("--amount 5").expect(0);
+    rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 3")).expect(0);
+    rig.kill(Role::Bank, 1..2);
+    folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    rig.restart(Role::Bank, 1..2);
+    rig.assert_spendable("bob", START + 5);
+    rig.assert_audit(2 * PAYMENTS + 2);
+    rig.assert_spendable("alice", START - 8);
+
+    let archive = &rig.devnet.network().file().archives[0].http;
+    let alice = rig.devnet.customers().unwrap()[0].account;
+    let history = http.get(format!("{archive}/v1/accounts/{alice}/payments?direction=incoming&limit=100"));
+    let history: History = rig.runtime.block_on(async { call(history, PATIENCE).await }).unwrap();
+    let named = history.payments.iter().map(|status| {
+        let reference = wire::decode::<Payment>(&status.payment.0).unwrap().terms.reference;
+        PayBack::from_reference(&reference).unwrap().original.to_string()
+    });
+    assert_eq!(named.collect::<BTreeSet<_>>(), originals);
 }
 
 #[test]

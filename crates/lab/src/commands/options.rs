@@ -148,6 +148,9 @@ impl NetworkOptions {
         let count =
             |given: Option<u16>, role, default: usize| given.map_or(default.max(at_least(role)), usize::from);
         let tuning = toml::from_str::<BTreeMap<Role, toml::Table>>(&self.settings.join("\n"));
+        let mut tuning = tuning.map_err(|error| Usage(format!("--set: {error}")))?;
+        // The fleet signs its own allowances, so no bank has opened its accounts.
+        tuning.entry(Role::Bank).or_default().entry("pay_back").or_insert(false.into());
         let banks = count(self.banks, Role::Bank, 0);
         Ok(Plan {
             validators: self.validators.into(),
@@ -155,7 +158,7 @@ impl NetworkOptions {
             archives: count(self.archives, Role::Archive, 1),
             banks,
             key_only_banks: BANKS.saturating_sub(banks),
-            tuning: tuning.map_err(|error| Usage(format!("--set: {error}")))?,
+            tuning,
             ..Plan::default()
         })
     }
