@@ -13,7 +13,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Allowances](allowances.md): carried in every payment, against cached or sent once.
 - [One rule for a payment's fate](one-fate-rule.md): how three programs came to disagree, and what they now share.
 - [One rule for re-sending](one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them.
-- [The refund rule](refund-rule.md): a form of it that a bank can check without knowing every payment.
+- [The release rule](refund-rule.md): a form of it that a bank can check without knowing every payment.
 
 ## Wallets
 

@@ -1,6 +1,7 @@
 # The refund rule, without "every payment"
 
-The rule stands. Superseded by [bounded disputes](bounded-disputes.md) as to what a bank is sent.
+The rule stands. Superseded by [bounded disputes](bounded-disputes.md) as to what a bank is sent. What this entry and others
+call a refund is now called a *release*, since a merchant means something else by the word.
 
 **Problem.** The rule began as: refund a point once a fatal number of validators (n − α + β + 1) have stamps
 covering it, and every payment to someone else that covers it is dead. A bank reads from archives that may

@@ -9,7 +9,7 @@ from .history import History
 from .ledger import rival_pairs
 from .registry import STUCK, check
 
-TOTALS = ("deposited", "received", "refunded")
+TOTALS = ("deposited", "received", "released")
 
 
 @check("P8")
@@ -54,8 +54,8 @@ def _points(payments: list[Payment]) -> set[int]:
     return {point for payment in payments for point in range(payment.offset, payment.end)}
 
 
-def _most_refundable(h: History, own: list[Payment]) -> int:
-    """By the refund rule, supposing that each unreliable validator has stamped every point in secret."""
+def _most_releasable(h: History, own: list[Payment]) -> int:
+    """By the release rule, supposing that each unreliable validator has stamped every point in secret."""
 
     def enough(validators: set[int]) -> bool:
         return len(validators | h.unreliable) >= h.quorum.fatal
@@ -85,7 +85,7 @@ def _entitlements(h: History) -> dict[str, dict[str, tuple[int, int]]]:
         entitlements[account] = {
             "deposited": (deposited, deposited),
             "received": (certain, sum(p.amount for p in received[account])),
-            "refunded": (sum(p.amount for p in cancels if h.must_converge(p.id)), _most_refundable(h, paid[account])),
+            "released": (sum(p.amount for p in cancels if h.must_converge(p.id)), _most_releasable(h, paid[account])),
         }
     return entitlements
 

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from ..protocol.payment import Payment
-from ..protocol.proof import Death, Endorsement, Refund
+from ..protocol.proof import Death, Endorsement, Release
 from .clocks import TOLERANCE
 from .history import History
 from .liveness import circumstances, deadline_for, outages
@@ -108,21 +108,21 @@ def a_wallet_ends_with_its_funds_less_what_it_paid(h: History):
 
 
 @check("P8")
-def a_wallets_proofs_hold_and_a_refund_is_of_nothing_paid(h: History):
+def a_wallets_proofs_hold_and_a_release_is_of_nothing_paid(h: History):
     payments, proofs = _by_payer(h), h.events["wallet's proof"]
     for event in proofs:
         proof = h.verified(event["proof"])
-        if not isinstance(proof, Refund if event["refund"] else (Endorsement, Death)):
+        if not isinstance(proof, Release if event["release"] else (Endorsement, Death)):
             yield f"the wallet's proof for {event['id']} does not hold"
-        elif not event["refund"] and proof.payment.id != event["id"]:
+        elif not event["release"] and proof.payment.id != event["id"]:
             yield f"the wallet's proof for {event['id']} is of {proof.payment.id}"
-        elif event["refund"]:
+        elif event["release"]:
             said = {x for line in event["lines"] for p in line["points"] for x in range(p["start"], p["end"])}
             paid = _paid_out(h, payments[str(proof.payer)])
             if said != proof.points or any(p.offset <= x < p.end for p in paid for x in said):
                 yield f"`verify` gives {event['lines']}, and the rule gives {len(proof.points)} unpaid points"
-    if h.has("wallets") and not any(event["refund"] for event in proofs):
-        yield "no wallet gave a refund proof"
+    if h.has("wallets") and not any(event["release"] for event in proofs):
+        yield "no wallet gave a release proof"
 
 
 @check("wallet")

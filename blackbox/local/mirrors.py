@@ -26,12 +26,12 @@ def empty(folder: Path) -> None:
 
 
 def standings(rig: Rig, bank: Node) -> dict[str, list[int]]:
-    """What each account that the recorder has seen at this bank has had deposited, received and refunded."""
+    """What each account that the recorder has seen at this bank has had deposited, received and released."""
     events = journal.read(rig.folder.parent / "clients.jsonl")
     known = {e["account"] for e in events if e["event"] == "bank" and e["status"] == 200}
     own = [account for account in known if Account.parse(account).bank == bank.index]
     answers = {account: asyncio.run(call("GET", f"{bank.http}/v1/accounts/{account}")) for account in own}
-    totals = ("deposited", "received", "refunded")
+    totals = ("deposited", "received", "released")
     return {name: [int(a.body[total]) for total in totals] for name, a in answers.items() if a.status == 200}
 
 

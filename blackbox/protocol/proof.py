@@ -1,4 +1,4 @@
-"""Receipts, and proofs of death and of refunds (protocol.md, section 8). Only verifying makes one."""
+"""Receipts, and proofs of death and of releases (protocol.md, section 8). Only verifying makes one."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -12,7 +12,7 @@ from .payment import Payment
 from .signatures import MerklePath, digest, holds, merkle_root
 from .wire import Decoder, decode, integer, require
 
-RECEIPT, DEATH, REFUND, PACKED = 0, 1, 3, 4
+RECEIPT, DEATH, RELEASE, PACKED = 0, 1, 3, 4
 MOST_STAMPS = 1024
 
 
@@ -35,22 +35,22 @@ class Death:
 
 
 @dataclass
-class Refund:
+class Release:
     payer: Account
     points: set[int]
 
 
-def verify(network: Network, file: bytes) -> Endorsement | Death | Refund:
+def verify(network: Network, file: bytes) -> Endorsement | Death | Release:
     require(file[:4] == b"TLY1", "not_a_proof")
     require(file[4:36] == network.id, "wrong_network")
     return decode(file[36:], lambda d: _proof(network, d))
 
 
-def _proof(network: Network, d: Decoder) -> Endorsement | Death | Refund:
+def _proof(network: Network, d: Decoder) -> Endorsement | Death | Release:
     kind = d.integer()
-    require(kind in (RECEIPT, DEATH, REFUND, PACKED), "malformed")
-    if kind == REFUND:
-        return _refund(network, d.list(lambda d: _endorsement(network, d)))
+    require(kind in (RECEIPT, DEATH, RELEASE, PACKED), "malformed")
+    if kind == RELEASE:
+        return _release(network, d.list(lambda d: _endorsement(network, d)))
     if kind != DEATH:
         receipt = _endorsement(network, d) if kind == RECEIPT else _packed(network, d)
         require(len(receipt.votes) >= network.quorum.alpha, "too_few_votes")
@@ -69,7 +69,7 @@ def _valid_payment(network: Network, d: Decoder) -> Payment:
     return payment
 
 
-def _refund(network: Network, endorsements: list[Endorsement]) -> Refund:
+def _release(network: Network, endorsements: list[Endorsement]) -> Release:
     """Point by point, as the rule is written. The checker's payments are small."""
     n = network.quorum.n
     require(sum(len(e.votes) for e in endorsements) <= n * (n + 1), "too_many_votes")
@@ -82,7 +82,7 @@ def _refund(network: Network, endorsements: list[Endorsement]) -> Refund:
         if payment.payee == payment.payer or len(against) >= fatal:
             for point in range(payment.offset, payment.end):
                 voters[point].update(endorsement.votes)
-    return Refund(endorsements[0].payment.payer, {point for point in voters if len(voters[point]) >= fatal})
+    return Release(endorsements[0].payment.payer, {point for point in voters if len(voters[point]) >= fatal})
 
 
 def _packed(network: Network, d: Decoder) -> Endorsement:

@@ -94,9 +94,9 @@ class SecondThoughts:
             await purse.wallet("restore")
 
     async def _ask_for_proofs(self, purse: Purse, id: str) -> None:
-        for refund in () if self.sdk else ([], ["--refund"]):
+        for release in () if self.sdk else ([], ["--release"]):
             file = self.session.folder / f"{purse.name}.proof"
-            if (await purse.wallet("proof", id, file, *refund))["code"] == 0:
+            if (await purse.wallet("proof", id, file, *release))["code"] == 0:
                 verdict = await self.session.command("verify", file, step="unspoiled")
                 proof = base64.b64encode(file.read_bytes()).decode()
-                self.session.journal.write("wallet's proof", id=id, refund=bool(refund), proof=proof, **verdict)
+                self.session.journal.write("wallet's proof", id=id, release=bool(release), proof=proof, **verdict)

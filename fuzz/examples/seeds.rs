@@ -11,7 +11,7 @@ use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
 use tallyline_wallet as purse;
@@ -57,12 +57,12 @@ fn proofs() -> Vec<ProofFile> {
     let evidence =
         [1, LIAR].into_iter().flat_map(accusations).map(|evidence| ProofFile::Evidence(evidence.into()));
     let receipts = (0..4).map(|index| ProofFile::Receipt(Receipt(endorsement(index))));
-    let refund = RefundProof { payments: vec![endorsement(3)] };
+    let release = ReleaseProof { payments: vec![endorsement(3)] };
     let votes: Vec<_> =
         HISTORY.logs[..5].iter().map(|log| (HISTORY.bundle.place(0), log[0].clone(), 0)).collect();
     let votes = [votes, vec![(HISTORY.bundle.place(0), HISTORY.fork.clone(), 0)]].concat();
     let packed = ProofFile::Packed(PackedReceipt::new(HISTORY.bundle.payments()[0], &votes));
-    receipts.chain([packed, ProofFile::Death(death), ProofFile::Refund(refund)]).chain(evidence).collect()
+    receipts.chain([packed, ProofFile::Death(death), ProofFile::Release(release)]).chain(evidence).collect()
 }
 
 fn batch(indexes: &[usize]) -> ReceiptBatch {
@@ -122,12 +122,12 @@ fn write_wallet() {
     let (payment, id) = (bundle.payments()[0], bundle.ids()[0]);
     let Allowance { limit, signature } = payment.terms.allowance;
     let account = sample.account(0);
-    let standing = Standing {
+    let state = AccountState {
         account,
         deposited: 1,
         received: 2,
         held: 0,
-        refunded: 3,
+        released: 3,
         limit: limit.0,
         signature,
         horizon: None,
@@ -142,7 +142,7 @@ fn write_wallet() {
     let page = json!({ "payments": [status(1), status(2)], "next": "1", "caught_up_to": 1 });
     serde_json::from_value::<tallyline_service::api::archive::History>(page.clone()).unwrap();
     let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
-    write("answers", [json!(standing), status(0), page, problem].map(|answer| answer.to_string()));
+    write("answers", [json!(state), status(0), page, problem].map(|answer| answer.to_string()));
 
     let (rival, voters) = (rejected.payments()[0], (0..6).map(ValidatorIndex));
     let entries = [
@@ -181,7 +181,7 @@ fn main() {
     write("proof_file", proofs().iter().map(|proof| proof.encode(network())));
     write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2])].iter().map(encode));
     write("extract", (0..4).map(|index| encode(&extract(index))));
-    write("refund", (0..4).map(|index| encode(&RefundProof { payments: vec![endorsement(index)] })));
+    write("release", (0..4).map(|index| encode(&ReleaseProof { payments: vec![endorsement(index)] })));
     write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);

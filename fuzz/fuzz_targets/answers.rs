@@ -6,7 +6,7 @@ use tallyline_fuzz::{HISTORY, assert_confirmed, network};
 use tallyline_protocol::{Payment, ProofFile, sample::Sample, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{History, PaymentStatus, Status};
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription};
 use tallyline_wallet::Fate;
 
@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     );
     let _ = from_slice::<Problem>(bytes).map(|problem| problem.to_string());
     if let Ok(Ok(allowance)) =
-        from_slice::<Standing>(bytes).map(|it| it.allowance(network(), &HISTORY.sample.account(0)))
+        from_slice::<AccountState>(bytes).map(|it| it.allowance(network(), &HISTORY.sample.account(0)))
     {
         assert_eq!(allowance.limit, Sample::LIMIT);
     }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tallyline_bank::Config;
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
 use tallyline_fuzz::nodes::{RUNTIME, get, lay_out};
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::{NodeConfig, Shutdown};
 use tallyline_store::drill::{Damage, Snapshot};
 
@@ -30,11 +30,11 @@ fn check(devnet: &Devnet, config: &Config) -> bool {
             tokio::task::yield_now().await;
         }
         // Only an unreadable disk may keep the answer back, and that stops the bank.
-        let standing: Standing = loop {
+        let state: AccountState = loop {
             let Some(answer) = get(node, &path).await else { continue };
             break serde_json::from_slice(&answer).unwrap();
         };
-        assert_eq!(standing.limit, OPENING_DEPOSIT.0);
+        assert_eq!(state.limit, OPENING_DEPOSIT.0);
         stop.trigger();
         std::future::pending().await
     };

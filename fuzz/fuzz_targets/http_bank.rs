@@ -5,14 +5,14 @@ use std::sync::LazyLock;
 
 use tallyline_devnet::Role;
 use tallyline_fuzz::nodes::{DEVNET, call};
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 
 static TOKEN: LazyLock<String> = LazyLock::new(|| DEVNET.operator_token(0).unwrap());
 
 libfuzzer_sys::fuzz_target!(|request: &[u8]| {
     let Some(answer) = call(Role::Bank, request) else { return };
     assert!(!request.starts_with(b"PUT ") || String::from_utf8_lossy(request).contains(&*TOKEN));
-    if let Ok(standing) = serde_json::from_slice::<Standing>(&answer) {
-        standing.allowance(DEVNET.network(), &standing.account).unwrap();
+    if let Ok(state) = serde_json::from_slice::<AccountState>(&answer) {
+        state.allowance(DEVNET.network(), &state.account).unwrap();
     }
 });

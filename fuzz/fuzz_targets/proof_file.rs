@@ -10,7 +10,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Ok(Verdict::Confirmed(confirmation)) => assert_confirmed(&confirmation),
         Ok(Verdict::Dead(death)) => assert_eq!(death.id(), HISTORY.rejected.ids()[0]),
         Ok(Verdict::Convicted(conviction)) => assert_eq!(conviction.validator().0, LIAR),
-        Ok(Verdict::Refundable(refund)) => assert_eq!(refund.account(), HISTORY.sample.account(3)),
+        Ok(Verdict::Releasable(release)) => assert_eq!(release.account(), HISTORY.sample.account(3)),
         Err(_) => {}
     }
 });

@@ -14,7 +14,7 @@ async def false_bank(session: Session, owner: Customer, limit: int, signature: b
     async def serve(reader, writer) -> None:
         await request(session.network, reader)
         session.journal.write("lied to", account=str(owner.account), by="bank")
-        totals = {"limit": str(limit), "deposited": str(limit), "received": "0", "refunded": "0"}
+        totals = {"limit": str(limit), "deposited": str(limit), "received": "0", "released": "0"}
         respond(writer, 200, totals | {"account": str(owner.account), "signature": signature.hex(), "horizon": None})
 
     return {"http": f"http://{await listen(serve)}"}

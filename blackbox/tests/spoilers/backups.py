@@ -42,7 +42,7 @@ def a_credit_comes_back_twice(h):
 
 
 @caught_by(COPY := "one_copy_of_a_banks_journal_is_enough")
-def a_refund_was_in_one_copy_only(h):
+def a_release_was_in_one_copy_only(h):
     passing(h, COPY, "journal lost", copy="orders", **totals())["after"] = {"0:a": [1, 9, 2]}
 
 

@@ -308,9 +308,9 @@ def a_credit_is_one_too_many(h):
 
 
 @caught_by("a_bank_mints_nothing")
-def a_refund_is_for_nothing(h):
+def a_release_is_for_nothing(h):
     standing = last_standing(h, "received")
-    _shift(standing, "refunded", 1)
+    _shift(standing, "released", 1)
     _shift(standing, "received", -1)
 
 

@@ -13,8 +13,8 @@ def command(h: History, action: str, story: str, **notes) -> dict:
     return next(c for c in commands if notes.items() <= c.items())
 
 
-def refund(h: History) -> dict:
-    return next(event for event in h.events["wallet's proof"] if event["refund"])
+def release(h: History) -> dict:
+    return next(event for event in h.events["wallet's proof"] if event["release"])
 
 
 def the_bill(h: History, story: str):
@@ -78,16 +78,16 @@ def a_race_mints_money(h):
     command(h, "balance", "cancel_in_a_race")["lines"][0]["spendable"] += 1000
 
 
-@caught_by("a_wallets_proofs_hold_and_a_refund_is_of_nothing_paid")
-def a_refund_proof_has_a_bad_vote(h):
-    file = bytearray(base64.b64decode(refund(h)["proof"]))
+@caught_by("a_wallets_proofs_hold_and_a_release_is_of_nothing_paid")
+def a_release_proof_has_a_bad_vote(h):
+    file = bytearray(base64.b64decode(release(h)["proof"]))
     file[-40] ^= 1
-    refund(h)["proof"] = base64.b64encode(file).decode()
+    release(h)["proof"] = base64.b64encode(file).decode()
 
 
-@caught_by("a_wallets_proofs_hold_and_a_refund_is_of_nothing_paid")
-def verify_refunds_one_point_more(h):
-    refund(h)["lines"][0]["points"][0]["end"] += 1
+@caught_by("a_wallets_proofs_hold_and_a_release_is_of_nothing_paid")
+def verify_releases_one_point_more(h):
+    release(h)["lines"][0]["points"][0]["end"] += 1
 
 
 @caught_by("a_wallet_among_liars_alone_concludes_nothing")

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Amount, PaymentId, PublicKey, Retry};
-use tallyline_service::api::bank::{CreditQuery, Deposit, Standing};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
 use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -37,7 +37,7 @@ struct Api {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
-    paths(standing, credit, open, deposit),
+    paths(state, credit, open, deposit),
     modifiers(&OperatorToken)
 )]
 struct Document;
@@ -57,7 +57,7 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::
     let api = Arc::new(Api { bank, follower, token_hash, at_disk, failures });
     let authorize = axum::middleware::map_request_with_state(api.clone(), authorize);
     Router::new()
-        .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(standing)))
+        .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(state)))
         .route("/v1/accounts/{account}/credits/{id}", get(credit))
         .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize))
         .with_state(api)
@@ -70,18 +70,18 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::
     path = "/v1/accounts/{account}",
     params(("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
     responses(
-        (status = 200, description = "The account", body = Standing),
+        (status = 200, description = "The account", body = AccountState),
         (status = "default", description = "`malformed`, `unknown_account` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
-async fn standing(
+async fn state(
     State(api): State<Arc<Api>>,
     Path(account): Path<String>,
-) -> Result<Json<Standing>, Problem> {
+) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
-    api.standing(key).await
+    api.state(key).await
 }
 
 /// The account, with an allowance that includes one payment to it.
@@ -94,7 +94,7 @@ async fn standing(
         CreditQuery,
     ),
     responses(
-        (status = 200, description = "The payment has been credited to the account", body = Standing),
+        (status = 200, description = "The payment has been credited to the account", body = AccountState),
         (status = "default", description = "`malformed`, `unknown_account`, `not_credited` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
@@ -103,14 +103,14 @@ async fn credit(
     State(api): State<Arc<Api>>,
     Path((account, id)): Path<(String, PaymentId)>,
     Query(CreditQuery { issued_at }): Query<CreditQuery>,
-) -> Result<Json<Standing>, Problem> {
+) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
     if !api.at_disk(move |bank| bank.is_credited(key, &(issued_at, id))).await? {
         let detail = "that payment has not been credited to this account";
         return Err(Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail));
     }
-    api.standing(key).await
+    api.state(key).await
 }
 
 /// Opens an account, with whatever has been paid to it so far. Opening it again changes nothing.
@@ -120,12 +120,15 @@ async fn credit(
     params(("account" = String, Path, description = "Its address", pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
     security(("operator" = [])),
     responses(
-        (status = 200, description = "The account is open", body = Standing),
+        (status = 200, description = "The account is open", body = AccountState),
         (status = "default", description = "`malformed`, `unauthorized`, `unknown_account` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
-async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Result<Json<Standing>, Problem> {
+async fn open(
+    State(api): State<Arc<Api>>,
+    Path(account): Path<String>,
+) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.order(key, Order::Open(key)).await
 }
@@ -141,7 +144,7 @@ async fn open(State(api): State<Arc<Api>>, Path(account): Path<String>) -> Resul
     request_body = Deposit,
     security(("operator" = [])),
     responses(
-        (status = 200, description = "The deposit has been made, now or earlier", body = Standing),
+        (status = 200, description = "The deposit has been made, now or earlier", body = AccountState),
         (status = "default",
             description = "`malformed`, `unauthorized`, `unknown_account`, `deposit_conflict`, `deposit_too_large` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
@@ -151,7 +154,7 @@ async fn deposit(
     State(api): State<Arc<Api>>,
     Path((account, name)): Path<(String, String)>,
     Json(Deposit { amount }): Json<Deposit>,
-) -> Result<Json<Standing>, Problem> {
+) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     if amount == 0 || name.len() > MAX_NAME_BYTES {
         let detail =
@@ -187,10 +190,10 @@ impl Api {
         self.follower.check_caught_up().map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
-    async fn order(&self, key: PublicKey, order: Order) -> Result<Json<Standing>, Problem> {
+    async fn order(&self, key: PublicKey, order: Order) -> Result<Json<AccountState>, Problem> {
         self.check_caught_up()?;
         match self.at_disk(move |bank| bank.order(&order)).await? {
-            Ok(()) => self.standing(key).await,
+            Ok(()) => self.state(key).await,
             Err(refused @ Refused::NotOpen) => Err(Problem::not_found("unknown_account", refused)),
             Err(refused @ Refused::Conflict(_)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
@@ -201,11 +204,11 @@ impl Api {
         }
     }
 
-    async fn standing(&self, key: PublicKey) -> Result<Json<Standing>, Problem> {
+    async fn state(&self, key: PublicKey) -> Result<Json<AccountState>, Problem> {
         // Read first, since the books can only gain on it.
         let horizon = self.follower.horizon();
-        let standing = self.at_disk(move |bank| bank.standing(key, horizon)).await?;
-        standing.map(Json).ok_or_else(|| Problem::not_found("unknown_account", Refused::NotOpen))
+        let state = self.at_disk(move |bank| bank.state(key, horizon)).await?;
+        state.map(Json).ok_or_else(|| Problem::not_found("unknown_account", Refused::NotOpen))
     }
 
     async fn at_disk<T: Send + 'static>(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Allowance, BankIndex, Network, Payment, PublicKey, SecretKey, Timestamp};
 use tallyline_service::api::archive::Feed;
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::{ConfigError, NodeKeys, load_network};
 use tallyline_store::MirrorError;
 
@@ -121,13 +121,13 @@ impl Bank {
     }
 
     /// An open account's totals, and an allowance for them.
-    pub fn standing(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<Standing>, Error> {
+    pub fn state(&self, key: PublicKey, horizon: Option<Timestamp>) -> Result<Option<AccountState>, Error> {
         let (account, totals) = (Account { bank: self.index, key }, self.database.totals(&key)?);
         Ok(totals.open.then(|| {
             let Allowance { limit, signature } =
                 Allowance::issue(&self.network, &self.key, &account, totals.limit());
-            let Totals { deposited, received, held, refunded, .. } = totals;
-            Standing { account, deposited, received, held, refunded, limit: limit.0, signature, horizon }
+            let Totals { deposited, received, held, released, .. } = totals;
+            AccountState { account, deposited, received, held, released, limit: limit.0, signature, horizon }
         }))
     }
 

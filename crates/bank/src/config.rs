@@ -17,7 +17,7 @@ pub struct Config {
     pub keys: PathBuf,
     /// The folder of the ledger.
     pub data: PathBuf,
-    /// A folder on another disk for a second copy of the journal of deposits, credits and refunds. It is required.
+    /// A folder on another disk for a second copy of the journal of deposits, credits and releases. It is required.
     /// Either folder can then be lost or rolled back, and no limit falls.
     pub mirror: PathBuf,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.

@@ -1,6 +1,6 @@
 //! Everything that has raised a limit, in two copies: the part of a bank that it cannot count on anyone to give back.
 //!
-//! Deposits are recorded nowhere else, and the archives may lose the history that credits and refunds came from. So an
+//! Deposits are recorded nowhere else, and the archives may lose the history that credits and releases came from. So an
 //! entry is durable in both copies before the books show it, and the books are a function of the journal. Whichever
 //! copy is lost, no limit that was signed is lost with it.
 

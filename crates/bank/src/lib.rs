@@ -1,7 +1,7 @@
 //! A bank's service: keeps its customers' ledger and issues their allowances, off the payment's path.
 //!
 //! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
-//! feeds bring proofs, which credit payments and refund points. The [`ledger`] counts each exactly once, and
+//! feeds bring proofs, which credit payments and release points. The [`ledger`] counts each exactly once, and
 //! the API signs an allowance for whatever is durable. A payment to an account that is not open is paid back.
 
 mod api;

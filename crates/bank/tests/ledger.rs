@@ -72,12 +72,12 @@ impl Race {
         books.extend(changes);
     }
 
-    /// What the payee received and the payer was refunded.
+    /// What the payee received and the payer was released.
     fn sums(&self, books: &Changes) -> (u128, u128) {
         let [payer, payee] =
             [PAYER, PAYEE].map(|wallet| books.totals(&self.sample.account(wallet).key).unwrap());
-        assert_eq!((payer.received, payee.refunded), (0, 0));
-        (payee.received, payer.refunded)
+        assert_eq!((payer.received, payee.released), (0, 0));
+        (payee.received, payer.released)
     }
 
     /// The sums after every feed has been taken twice.
@@ -139,7 +139,7 @@ fn paid(sample: &Sample, number: u64, amount: u64) -> News {
 }
 
 #[test]
-fn points_beyond_the_limit_are_refunded_only_when_it_reaches_them() {
+fn points_beyond_the_limit_are_released_only_when_it_reaches_them() {
     let sample = Sample::new(1, 6);
     let mut books = funded(&sample, 100);
     assert_eq!(take(&sample, &mut books, [void(&sample, 1000..2000, 0..5)]).0, 100);
@@ -148,7 +148,7 @@ fn points_beyond_the_limit_are_refunded_only_when_it_reaches_them() {
 }
 
 #[test]
-fn no_number_of_void_payments_withholds_a_refund() {
+fn no_number_of_void_payments_withholds_a_release() {
     let sample = Sample::new(1, 150);
     let units = |voters: std::ops::Range<u16>| {
         Vec::from_iter((0..1000).map(|at| void(&sample, at..at + 1, voters.clone())))
@@ -171,23 +171,23 @@ fn wide_payments_over_many_cancels_cost_no_more_than_their_number() {
 const QUORUM: &[u16] = &[0, 1, 2, 3, 4];
 
 #[test]
-fn a_confirmed_cancel_is_refunded_once_and_earns_no_credit() {
+fn a_confirmed_cancel_is_released_once_and_earns_no_credit() {
     assert_eq!(Race::of(&[(PAYER, 0, 10, QUORUM), (PAYEE, 0, 10, &[5])]).outcome(), (0, 10));
 }
 
 #[test]
-fn a_dead_payment_is_not_refunded_where_its_rival_spent_or_nobody_stamped() {
+fn a_dead_payment_is_not_released_where_its_rival_spent_or_nobody_stamped() {
     assert_eq!(Race::of(&[(PAYEE, 0, 1, QUORUM), (PAYEE, 0, 100, &[5])]).outcome(), (1, 0));
 }
 
 #[test]
-fn a_split_is_refunded_by_points_across_separate_proofs() {
+fn a_split_is_released_by_points_across_separate_proofs() {
     let race = Race::of(&[(PAYEE, 0, 10, &[0, 1, 2]), (PAYEE, 5, 10, &[3, 4, 5]), (PAYER, 0, 15, &[])]);
     assert_eq!(race.outcome(), (0, 15));
 }
 
 #[test]
-fn a_payment_that_bridges_two_refunds_repeats_neither() {
+fn a_payment_that_bridges_two_releases_repeats_neither() {
     let race = Race::of(&[
         (PAYER, 0, 5, QUORUM),
         (PAYER, 10, 5, QUORUM),
@@ -345,11 +345,11 @@ proptest! {
             race.write(&mut books, &page.iter().map(|index| &feeds[index % feeds.len()]).collect::<Vec<_>>());
         }
         race.write(&mut books, &feeds.iter().rev().collect::<Vec<_>>());
-        let (received, refunded) = race.sums(&books);
-        prop_assert_eq!((received, refunded), race.outcome());
+        let (received, released) = race.sums(&books);
+        prop_assert_eq!((received, released), race.outcome());
 
         // The rule as the protocol states it, point by point, with full knowledge.
-        let (mut paid, mut cancelled, mut refundable) = (0, 0, 0);
+        let (mut paid, mut cancelled, mut releasable) = (0, 0, 0);
         for point in (0..POINTS).map(Offset) {
             let mut covering: Vec<_> = race.payments.iter().zip(&feeds).collect();
             covering.retain(|((payment, _), _)| (payment.terms.offset..payment.terms.range().end).contains(&point));
@@ -357,9 +357,9 @@ proptest! {
             let void = covering.iter().all(|((payment, _), feed)| payment.terms.is_self_payment() || !feed.void.is_empty());
             paid += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| !it.terms.is_self_payment())).count() as u128;
             cancelled += covering.iter().filter(|(_, feed)| feed.confirmed.iter().any(|(_, it)| it.terms.is_self_payment())).count() as u128;
-            refundable += u128::from(stampers.count() >= 3 && void);
+            releasable += u128::from(stampers.count() >= 3 && void);
         }
         prop_assert_eq!(received, paid);
-        prop_assert!((cancelled..=refundable).contains(&refunded), "{cancelled} ≤ {refunded} ≤ {refundable}");
+        prop_assert!((cancelled..=releasable).contains(&released), "{cancelled} ≤ {released} ≤ {releasable}");
     }
 }

@@ -15,7 +15,7 @@ use tallyline_protocol::{
     Timestamp, wire,
 };
 use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::{CreditQuery, Deposit, Standing};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
@@ -120,27 +120,27 @@ impl Rig {
         format!("http://{}/v1/accounts/{}", self.config.http.listen, self.sample.account(wallet))
     }
 
-    async fn standing(&self, wallet: u64) -> Result<Standing, CallError> {
+    async fn state(&self, wallet: u64) -> Result<AccountState, CallError> {
         call(self.http.get(self.url(wallet)), PATIENCE).await
     }
 
-    async fn credit(&self, wallet: u64, payment: &Payment) -> Result<Standing, CallError> {
+    async fn credit(&self, wallet: u64, payment: &Payment) -> Result<AccountState, CallError> {
         let url = format!("{}/credits/{}", self.url(wallet), payment.id(&self.sample.network));
         call(self.http.get(url).query(&CreditQuery { issued_at: payment.terms.issued_at }), PATIENCE).await
     }
 
-    async fn until(&self, wallet: u64, holds: impl Fn(&Standing) -> bool) -> Standing {
+    async fn until(&self, wallet: u64, holds: impl Fn(&AccountState) -> bool) -> AccountState {
         let started = Instant::now();
         loop {
-            match self.standing(wallet).await {
-                Ok(standing) if holds(&standing) => return standing,
+            match self.state(wallet).await {
+                Ok(state) if holds(&state) => return state,
                 other => assert!(started.elapsed() < PATIENCE, "{other:?}"),
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
 
-    async fn open(&self, wallet: u64, token: &str) -> Result<Standing, CallError> {
+    async fn open(&self, wallet: u64, token: &str) -> Result<AccountState, CallError> {
         call(self.http.put(self.url(wallet)).bearer_auth(token), PATIENCE).await
     }
 
@@ -150,7 +150,7 @@ impl Rig {
         name: &str,
         amount: u64,
         token: &str,
-    ) -> Result<Standing, CallError> {
+    ) -> Result<AccountState, CallError> {
         let request =
             self.http.put(format!("{}/deposits/{name}", self.url(wallet))).json(&Deposit { amount });
         call(request.bearer_auth(token), PATIENCE).await
@@ -168,7 +168,7 @@ impl Rig {
     }
 }
 
-fn code(answer: Result<Standing, CallError>) -> String {
+fn code(answer: Result<AccountState, CallError>) -> String {
     let Err(CallError::Refused(problem)) = answer else { panic!("{answer:?}") };
     problem.code
 }
@@ -183,8 +183,8 @@ async fn only_the_operator_gives_orders_and_repeating_one_changes_nothing() {
     assert_eq!(code(rig.deposit(0, "cash", 0, TOKEN).await), "malformed");
     for _ in 0..2 {
         rig.open(3, TOKEN).await.unwrap();
-        let standing = rig.deposit(3, "cash", 5, TOKEN).await.unwrap();
-        assert_eq!(standing.allowance(&rig.sample.network, &rig.sample.account(3)).unwrap().limit.0, 5);
+        let state = rig.deposit(3, "cash", 5, TOKEN).await.unwrap();
+        assert_eq!(state.allowance(&rig.sample.network, &rig.sample.account(3)).unwrap().limit.0, 5);
     }
     assert_eq!(code(rig.deposit(3, "cash", 6, TOKEN).await), "deposit_conflict");
 }
@@ -195,8 +195,8 @@ async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
     rig.publish(0, (1, 0, 0, 500), 4);
     rig.publish(1, (2, 3, 0, 7), 5);
     rig.publish(1, (2, 0, 7, 20), 5);
-    assert_eq!(rig.until(0, |standing| standing.received > 0).await.limit, 1020);
-    assert_eq!(code(rig.standing(3).await), "unknown_account");
+    assert_eq!(rig.until(0, |state| state.received > 0).await.limit, 1020);
+    assert_eq!(code(rig.state(3).await), "unknown_account");
     assert_eq!(rig.open(3, TOKEN).await.unwrap().limit, 7);
 }
 
@@ -205,10 +205,10 @@ async fn a_bad_item_holds_up_no_credit_and_is_asked_for_again() {
     let rig = Rig::start().await;
     rig.publish(0, (1, 0, 0, 500), 4);
     rig.publish(0, (2, 0, 0, 20), 5);
-    rig.until(0, |standing| standing.received == 20).await;
+    rig.until(0, |state| state.received == 20).await;
     rig.archives[0].lock().proofs.clear();
     rig.publish(0, (1, 0, 0, 500), 5);
-    rig.until(0, |standing| standing.received == 520).await;
+    rig.until(0, |state| state.received == 520).await;
 }
 
 #[tokio::test]
@@ -218,13 +218,13 @@ async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk
     for archive in 0..2 {
         [(1, 0, 0, 30), (0, 0, 10, 3), (0, 0, 0, 1)].into_iter().for_each(|row| rig.publish(archive, row, 5));
     }
-    let before = rig.until(0, |standing| standing.refunded >= 4).await;
+    let before = rig.until(0, |state| state.released >= 4).await;
     assert_eq!(before.limit, 1234);
 
     let (data, mirror) = (rig.config.data.clone(), rig.config.mirror.clone());
     for lost in [&[][..], &[&*data], &[&*mirror], &[&*data]] {
         rig.restart_without(lost).await;
-        assert_eq!(rig.standing(0).await.unwrap(), before, "without {lost:?}");
+        assert_eq!(rig.state(0).await.unwrap(), before, "without {lost:?}");
     }
 }
 
@@ -232,7 +232,7 @@ async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk
 async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_rebuilt() {
     let mut rig = Rig::start().await;
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
-    let before = rig.until(0, |standing| standing.received == 30).await;
+    let before = rig.until(0, |state| state.received == 30).await;
     let books = rig.config.data.join("books");
     let manifest = || std::fs::read_dir(books.join("index")).unwrap().next().unwrap().unwrap().path();
     for part in 0..4 {
@@ -250,7 +250,7 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
             assert!(matches!(outcome, Ok(Err(Error::DamagedBooks(_)))), "part {part}: {outcome:?}");
         }
         rig.restart_without(&[&books]).await;
-        assert_eq!(rig.standing(0).await.unwrap(), before);
+        assert_eq!(rig.state(0).await.unwrap(), before);
     }
 }
 
@@ -258,7 +258,7 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
 async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_rebuild_them() {
     let mut rig = Rig::start().await;
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
-    let before = rig.until(0, |standing| standing.received == 30).await;
+    let before = rig.until(0, |state| state.received == 30).await;
     let books = rig.config.data.join("books");
     // The first write's header, and the length of a list, which must not be allocated.
     type Harm = fn(&mut [u8]);
@@ -278,7 +278,7 @@ async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_r
         let Ok(Err(refusal @ Error::DamagedBooks(_))) = outcome else { panic!("{folder}: {outcome:?}") };
         assert!(refusal.to_string().contains("move the `books` folder aside"));
         rig.restart_without(&[&books]).await;
-        assert_eq!(rig.standing(0).await.unwrap(), before);
+        assert_eq!(rig.state(0).await.unwrap(), before);
     }
 }
 
@@ -300,7 +300,7 @@ async fn damage_to_either_copy_of_the_journal_is_mended_before_the_other_is_lost
         rig.deposit(0, &format!("cash-{number}"), 1, TOKEN).await.unwrap();
     }
     let (before, data, mirror) =
-        (rig.standing(0).await.unwrap(), rig.config.data.clone(), rig.config.mirror.clone());
+        (rig.state(0).await.unwrap(), rig.config.data.clone(), rig.config.mirror.clone());
     // In the first record, and then in headers and contents further on.
     for at in (41..700).step_by(67) {
         for (damaged, other) in [(&mirror, &data), (&data.join("orders"), &mirror)] {
@@ -308,7 +308,7 @@ async fn damage_to_either_copy_of_the_journal_is_mended_before_the_other_is_lost
             flip(damaged, |_| at);
             rig.restart_without(&[]).await;
             rig.restart_without(&[other]).await;
-            assert_eq!(rig.standing(0).await.unwrap(), before, "byte {at} of {damaged:?}");
+            assert_eq!(rig.state(0).await.unwrap(), before, "byte {at} of {damaged:?}");
         }
     }
 }
@@ -337,7 +337,7 @@ async fn a_running_bank_finds_and_mends_damage_to_an_old_file_of_its_mirror() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap().deposited, 1300);
+    assert_eq!(rig.state(0).await.unwrap().deposited, 1300);
 }
 
 /// Emptying that copy would lose every deposit, and so would taking its damage for a torn write.
@@ -379,17 +379,17 @@ async fn a_bank_takes_nothing_back_though_its_disk_and_every_archives_history_ar
     let mut rig = Rig::start().await;
     let news = [(1, 0, 0, 30), (0, 0, 10, 3)];
     news.into_iter().for_each(|row| rig.publish(0, row, 5));
-    let before = rig.until(0, |standing| standing.limit == 1033).await;
+    let before = rig.until(0, |state| state.limit == 1033).await;
     rig.stop().await;
     for archive in &rig.archives {
         *archive.lock() = Holdings { horizon: Some(Timestamp(7)), ..Holdings::default() };
     }
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap(), Standing { horizon: Some(Timestamp(7)), ..before });
+    assert_eq!(rig.state(0).await.unwrap(), AccountState { horizon: Some(Timestamp(7)), ..before });
 
     // Posted again, they are not counted again.
     news.into_iter().chain([(1, 0, 30, 100)]).for_each(|row| rig.publish(0, row, 5));
-    assert_eq!(rig.until(0, |standing| standing.limit > 1033).await.limit, 1133);
+    assert_eq!(rig.until(0, |state| state.limit > 1033).await.limit, 1133);
 }
 
 #[tokio::test]
@@ -421,18 +421,18 @@ async fn a_bank_refuses_another_banks_books_beside_its_own_journal() {
 async fn an_archive_that_ends_its_feed_early_does_not_make_a_bank_answer_from_an_empty_disk() {
     let mut rig = Rig::start().await;
     rig.publish(1, (1, 0, 0, 30), 5);
-    rig.until(0, |standing| standing.received > 0).await;
+    rig.until(0, |state| state.received > 0).await;
     rig.stop().await;
     rig.publish(1, (1, 0, 30, 5), 5);
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap().limit, 1035);
+    assert_eq!(rig.state(0).await.unwrap().limit, 1035);
 }
 
 #[tokio::test]
 async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole() {
     let mut rig = Rig::start().await;
     rig.publish(1, (1, 0, 0, 30), 5);
-    let before = rig.until(0, |standing| standing.received > 0).await;
+    let before = rig.until(0, |state| state.received > 0).await;
     rig.archives[0].lock().horizon = Some(Timestamp(7));
     rig.archives[1].lock().is_broken = true;
     rig.stop().await;
@@ -443,7 +443,7 @@ async fn a_bank_with_an_empty_disk_waits_for_the_archive_whose_history_is_whole(
         whole.lock().is_broken = false;
     });
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    let after = rig.standing(0).await.unwrap();
+    let after = rig.state(0).await.unwrap();
     assert_eq!((after.limit, after.horizon), (before.limit + 5, None));
 }
 
@@ -452,10 +452,10 @@ async fn a_bank_says_that_credits_may_be_missing_until_an_archive_has_them_all()
     let mut rig = Rig::start().await;
     rig.archives.iter().for_each(|archive| archive.lock().horizon = Some(Timestamp(7)));
     rig.restart_without(&[&rig.config.data.clone()]).await;
-    assert_eq!(rig.standing(0).await.unwrap().horizon, Some(Timestamp(7)));
+    assert_eq!(rig.state(0).await.unwrap().horizon, Some(Timestamp(7)));
     rig.publish(1, (1, 0, 0, 30), 5);
     rig.archives[1].lock().horizon = None;
-    assert_eq!(rig.until(0, |standing| standing.horizon.is_none()).await.limit, 1030);
+    assert_eq!(rig.until(0, |state| state.horizon.is_none()).await.limit, 1030);
 }
 
 #[tokio::test]
@@ -466,7 +466,7 @@ async fn deposits_leave_room_for_credits_and_come_back_the_same_from_the_mirror(
     }
     rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap();
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
-    let before = rig.until(0, |standing| standing.limit == ceiling + 30).await;
+    let before = rig.until(0, |state| state.limit == ceiling + 30).await;
     rig.restart_without(&[&rig.config.data.clone()]).await;
     assert_eq!(rig.deposit(0, "cash", ceiling - 1000, TOKEN).await.unwrap(), before);
     assert_eq!(code(rig.deposit(0, "more", 1, TOKEN).await), "deposit_too_large");
@@ -481,7 +481,7 @@ async fn a_payment_that_would_fill_the_line_is_held_and_later_ones_are_credited(
         Terms { allowance, ..sample.terms(1, 0, 0, u64::MAX) }.sign(&sample.network, &sample.wallet(1));
     let small = sample.payment(2, 0, 0, 30);
     [huge, small].into_iter().for_each(|payment| rig.publish_payment(0, payment, 5));
-    let before = rig.until(0, |standing| standing.received > 0).await;
+    let before = rig.until(0, |state| state.received > 0).await;
     assert_eq!((before.limit, before.held), (1030, u128::from(u64::MAX)));
     rig.restart_without(&[&rig.config.data.clone()]).await;
 
@@ -493,7 +493,7 @@ async fn a_payment_that_would_fill_the_line_is_held_and_later_ones_are_credited(
     for (wallet, payment) in [(0, huge), (3, small), (0, sample.payment(2, 0, 30, 1))] {
         assert_eq!(code(rig.credit(wallet, &payment).await), "not_credited");
     }
-    assert_eq!(rig.standing(0).await.unwrap(), before);
+    assert_eq!(rig.state(0).await.unwrap(), before);
 }
 
 #[tokio::test]

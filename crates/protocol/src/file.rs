@@ -8,7 +8,7 @@ use crate::hash::NetworkId;
 use crate::network::Network;
 use crate::packed::PackedReceipt;
 use crate::receipt::{Confirmation, ProofError, Receipt};
-use crate::refund::{Refund, RefundProof};
+use crate::release::{Release, ReleaseProof};
 use crate::wire;
 
 const MAGIC: [u8; 4] = *b"TLY1";
@@ -23,7 +23,7 @@ pub enum ProofFile {
     /// A validator broke the rules.
     Evidence(Box<Evidence>),
     /// Some of an account's money can never reach anyone else.
-    Refund(RefundProof),
+    Release(ReleaseProof),
     /// A payment is final, in fewer bytes.
     Packed(PackedReceipt),
 }
@@ -35,7 +35,7 @@ pub enum Verdict {
     Confirmed(Confirmation),
     Dead(Death),
     Convicted(Conviction),
-    Refundable(Refund),
+    Releasable(Release),
 }
 
 /// Why bytes are not a proof for this network. Reading them again cannot help.
@@ -73,7 +73,7 @@ impl ProofFile {
             Self::Packed(packed) => packed.unpack(network)?.verify(network).map(Verdict::Confirmed),
             Self::Death(proof) => proof.verify(network).map(Verdict::Dead),
             Self::Evidence(evidence) => evidence.verify(network).map(Verdict::Convicted),
-            Self::Refund(proof) => proof.verify(network).map(Verdict::Refundable),
+            Self::Release(proof) => proof.verify(network).map(Verdict::Releasable),
         }
     }
 }

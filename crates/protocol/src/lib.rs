@@ -7,7 +7,7 @@
 //! 3. Each validator logs a [`Stamp`] for the bundle, closes it under a [`Seal`], and answers with a [`Vote`].
 //! 4. A [`Quorum`] of votes makes a [`Receipt`], which anyone turns into a [`Confirmation`] alone.
 //! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
-//! 6. Votes for cancels and dead payments make a [`RefundProof`], on which the bank gives the money back.
+//! 6. Votes for cancels and dead payments make a [`ReleaseProof`], on which the bank gives the money back.
 //!
 //! [`Fate`] says which of these a payment has come to, from the votes that a reader holds.
 //!
@@ -34,7 +34,7 @@ mod payback;
 mod payment;
 mod range;
 mod receipt;
-mod refund;
+mod release;
 pub mod sample;
 mod seal;
 mod signature;
@@ -62,7 +62,7 @@ pub use payback::PayBack;
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
-pub use refund::{MAX_REFUND_PAYMENTS, Refund, RefundProof, Stamped, Void, VoidVotes, refundable};
+pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Stamped, Void, VoidVotes, releasable};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, Claim, PublicKey, SecretKey, Signature};
 pub use stamp::{Exclusions, Stamp};

@@ -47,7 +47,7 @@ pub struct Terms {
     pub offset: Offset,
     /// How much of the line it claims.
     pub amount: Amount,
-    /// The payer's word that every point below this was spent, refunded or contested over an hour ago.
+    /// The payer's word that every point below this was spent, released or contested over an hour ago.
     pub floor: Offset,
     /// When the payer made it.
     pub issued_at: Timestamp,

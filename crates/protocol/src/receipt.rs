@@ -82,8 +82,8 @@ pub enum ProofError {
     NoContradiction,
     #[error("the proof has more votes than any proof needs")]
     TooManyVotes,
-    #[error("these votes show no point to be refundable")]
-    NothingToRefund,
+    #[error("these votes show no point to be releasable")]
+    NothingToRelease,
 }
 
 impl Place {

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
 use tallyline_service::api::archive::{self, Direction, HistoryQuery, Lookup, PaymentStatus, Proof, State};
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
@@ -57,10 +57,10 @@ impl Inquirer {
         let bank =
             self.network.bank(account.bank).and_then(|bank| bank.http.as_ref()).ok_or(Error::NoBank)?;
         let request = self.http().await.map_err(Error::Bank)?.get(format!("{bank}/v1/accounts/{account}"));
-        let standing: Standing = call(request, PATIENCE).await.map_err(Error::Bank)?;
+        let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
-        standing.allowance(&self.network, account).map_err(forged)
+        state.allowance(&self.network, account).map_err(forged)
     }
 
     /// Asks every archive at once, and stops at the first proof that holds.

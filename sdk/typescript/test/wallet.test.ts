@@ -232,7 +232,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [wallet, lunch] = [await devnet.wallet(await devnet.customer()), bill(600n, "lunch")];
     const id = await wallet.prepare(lunch);
     equal((await wallet.cancel(id)).verdict, "dead");
-    await eventually("the bank refunds", async () => (await wallet.balance()) === 1000n);
+    await eventually("the bank releases", async () => (await wallet.balance()) === 1000n);
     const paid = await wallet.pay(lunch);
     notEqual(paid.id, id);
     equal((await wallet.cancel(paid.id)).verdict, "confirmed");
@@ -277,7 +277,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(twin.pay(lunch), { code: "dead" });
     equal((await twin.pay(lunch)).payment.terms.offset, 300n);
     await twin.cancel(id);
-    await eventually("the bank refunds what the rival left", async () => (await twin.balance()) === 600n);
+    await eventually("the bank releases what the rival left", async () => (await twin.balance()) === 600n);
   });
 
   test("answers with the first payment when it has signed a paid bill again", async () => {

@@ -11,7 +11,7 @@ use super::fate::Mark;
 use super::heads::Heads;
 use super::offence::{Ballot, Offence, Offences};
 use super::sightings::Sighting;
-use super::tally::{Standing, ballots};
+use super::summary::VoteSummary;
 use crate::error::Error;
 use crate::scratch::{Merge, Sorter, Spool};
 
@@ -39,7 +39,7 @@ impl Sweep<'_> {
         let (mut offences, mut behind) = (Offences::default(), Behind::default());
         while let Some(payment) = shard.next().transpose()? {
             if !payment.valid {
-                ballots(self.shelf, &payment)?.for_each(|ballot| offences.note(Offence::InvalidVote(ballot)));
+                payment.ballots(self.shelf)?.for_each(|ballot| offences.note(Offence::InvalidVote(ballot)));
                 continue;
             }
             if behind.payer != Some(payment.payer) {
@@ -49,7 +49,7 @@ impl Sweep<'_> {
             let is_apart = behind.reach <= payment.range.start && !shard.peek().is_some_and(meets);
             behind.reach = behind.reach.max(payment.range.end);
             match payment.alone.filter(|_| is_apart && !behind.is_touched_by(&payment)) {
-                Some(standing) => self.entries.push(standing.entry(&payment))?,
+                Some(summary) => self.entries.push(payment.entry(summary))?,
                 None => {
                     let tally = self.tally(&payment, &mut shard, &mut offences)?;
                     self.judge(&payment, &tally, &mut behind, &mut offences)?;
@@ -68,7 +68,7 @@ impl Sweep<'_> {
     ) -> Result<FirstVotes<Ballot>, Error> {
         let (mut tally, mut next) = (FirstVotes::new(self.quorum), Some(*first));
         while let Some(copy) = next {
-            for ballot in ballots(self.shelf, &copy)? {
+            for ballot in copy.ballots(self.shelf)? {
                 if let Some((first, second)) = tally.add(ballot) {
                     offences.note(Offence::DoubleVote(first.clone(), second));
                 }
@@ -88,7 +88,7 @@ impl Sweep<'_> {
         let &Sighting { payer, range, id, floor, .. } = payment;
         let against = behind.rivalries(range, tally, offences);
         let entry =
-            Standing::of(self.quorum, &tally.timestamps(), &self.heads.for_payment(&id)).entry(payment);
+            payment.entry(VoteSummary::of(self.quorum, &tally.timestamps(), &self.heads.for_payment(&id)));
         let unconfirmed = entry.timestamp.is_none().then_some((entry, against));
         if unconfirmed.is_none() {
             self.entries.push(entry)?;

@@ -12,7 +12,7 @@ mod heads;
 mod line;
 mod offence;
 mod sightings;
-mod tally;
+mod summary;
 
 use std::fmt;
 

@@ -1,11 +1,15 @@
 //! Every payment that has a vote, sorted along its payer's line.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Network, Offset, PaymentId, Range};
+use tallyline_protocol::{Account, Fate, Network, Offset, PaymentId, Range};
 
+use super::Entry;
 use super::heads::Heads;
-use super::tally::Standing;
+use super::offence::Ballot;
+use super::summary::VoteSummary;
 use crate::error::Error;
 use crate::progress::Progress;
 use crate::scratch::{Address, Item, Sorted, Sorter, Spool};
@@ -27,7 +31,23 @@ pub(super) struct Sighting {
     pub index: u16,
     /// What this bundle's stamps make of it, if they confirm it and no validator has two of them. Nearly always
     /// there is no more to say, and the stamps are not read again.
-    pub alone: Option<Standing>,
+    pub alone: Option<VoteSummary>,
+}
+
+impl Sighting {
+    /// The votes for the payment at this place.
+    pub fn ballots(&self, shelf: &Spool) -> Result<impl Iterator<Item = Ballot> + use<>, Error> {
+        let (stamped, index) = (Arc::new(shelf.get::<Stamped>(self.stamped)?), self.index);
+        let all = (0..stamped.casts.len()).map(move |cast| Ballot { stamped: stamped.clone(), cast, index });
+        Ok(all.filter(move |ballot| ballot.cast().covers(index)))
+    }
+
+    /// A payment that is not confirmed is pending, until its rivals have been counted.
+    pub fn entry(&self, VoteSummary { votes, timestamp, sway }: VoteSummary) -> Entry {
+        let &Self { id, payer, payee, range, .. } = self;
+        let state = if timestamp.is_some() { Fate::Confirmed } else { Fate::Pending };
+        Entry { id, payer, payee, range, state, votes, timestamp, sway }
+    }
 }
 
 /// Copies of one payment are adjacent, and invalid ones are out of the way.
@@ -51,14 +71,14 @@ pub(super) fn read(
     let (sorter, shelf, quorum) = (Sorter::new(), Mutex::new(Spool::default()), network.quorum());
     let visit = |stamped: &Stamped, payments: &[Checked]| {
         let (address, once_each) = (shelf.lock().push(stamped)?, stamped.is_once_each());
-        let standing = |index| {
-            let standing = Standing::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
-            (once_each && standing.timestamp.is_some()).then_some(standing)
+        let summary = |index| {
+            let summary = VoteSummary::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
+            (once_each && summary.timestamp.is_some()).then_some(summary)
         };
-        let shared = stamped.is_whole().then(|| standing(0));
+        let shared = stamped.is_whole().then(|| summary(0));
         payments.iter().try_for_each(|&Checked { index, id, terms, valid }| {
             let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
-            let alone = shared.unwrap_or_else(|| standing(index)).filter(|_| !heads.has_lost_vote(&id));
+            let alone = shared.unwrap_or_else(|| summary(index)).filter(|_| !heads.has_lost_vote(&id));
             sorter.push(Sighting { valid, payer, range, id, payee, floor, stamped: address, index, alone })
         })
     };

@@ -1,7 +1,7 @@
 //! Money is conserved, whatever payers, gateways and β validators do.
 //!
 //! Payers race, overlap and cancel. Liars vote for everything, and keep some of it out of their logs. Banks
-//! credit receipts and refund on whatever votes they happen to be shown, and the payers spend that too.
+//! credit receipts and release on whatever votes they happen to be shown, and the payers spend that too.
 //! Statements are drawn at ragged cuts, with whatever receipts turn up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tallyline_audit::{Cut, Statement};
 use tallyline_protocol::{
-    Allowance, Bundle, Endorsement, Fate, Offset, Payment, PaymentId, Range, RangeSet, Receipt, RefundProof,
+    Allowance, Bundle, Endorsement, Fate, Offset, Payment, PaymentId, Range, RangeSet, Receipt, ReleaseProof,
     Terms,
 };
 
@@ -33,7 +33,7 @@ struct Attempt {
 #[derive(Clone, Default)]
 struct Books {
     credits: u64,
-    refunded: RangeSet,
+    released: RangeSet,
 }
 
 struct World {
@@ -54,7 +54,7 @@ impl Attempt {
 
 impl Books {
     fn limit(&self) -> u64 {
-        DEPOSIT + self.credits + self.refunded.amount().0
+        DEPOSIT + self.credits + self.released.amount().0
     }
 }
 
@@ -154,8 +154,8 @@ impl World {
                 self.attempts[attempt].credited = true;
             }
         }
-        if let Ok(refund) = RefundProof::new(&network, shown).verify(&network) {
-            refund.points().ranges().iter().for_each(|&range| self.books[account].refunded.insert(range));
+        if let Ok(release) = ReleaseProof::new(&network, shown).verify(&network) {
+            release.points().ranges().iter().for_each(|&range| self.books[account].released.insert(range));
         }
     }
 
@@ -210,13 +210,13 @@ impl World {
         for attempt in self.confirmed().values().filter(|attempt| attempt.payer != attempt.payee) {
             let range = attempt.payment().terms.range();
             assert!(!spent[attempt.payer].overlaps(&range), "a point was paid twice");
-            assert!(!self.books[attempt.payer].refunded.overlaps(&range), "a point was paid and refunded");
+            assert!(!self.books[attempt.payer].released.overlaps(&range), "a point was paid and released");
             spent[attempt.payer].insert(range);
         }
         let mut total = 0;
         for (books, spent) in self.books.iter().zip(&spent) {
             assert!(spent.amount().0 <= DEPOSIT + books.credits, "an account spent more than it was given");
-            total += books.limit() - spent.amount().0 - books.refunded.amount().0;
+            total += books.limit() - spent.amount().0 - books.released.amount().0;
         }
         assert_eq!(total, DEPOSIT * ACCOUNTS as u64, "money was made or lost");
     }

@@ -1,12 +1,12 @@
 //! A bank's decisions about money, with no I/O.
 //!
 //! An allowance is the sum of three things, and each is counted once by a name that is kept for ever: a
-//! deposit by the name that the operator gave it, a payment by its id, and a refund by its points. The name is
+//! deposit by the name that the operator gave it, a payment by its id, and a release by its points. The name is
 //! written together with the sum that it raised. So anything may be offered again, in any order, by anyone,
 //! after any crash, and the sums come out the same.
 //!
-//! Only points below the limit are refunded. An allowance that these books never gave, from a leaked key or from before
-//! they were rolled back, can put void points above it, and refunding those would mint money. Each is refunded when the
+//! Only points below the limit are released. An allowance that these books never gave, from a leaked key or from before
+//! they were rolled back, can put void points above it, and releasing those would mint money. Each is released when the
 //! limit reaches it, so the points that an account can spend always come to its deposits and credits.
 //!
 //! A payment is either credited or paid back. That is settled when the bank first hears of it, under the same name.
@@ -121,13 +121,13 @@ impl<'a, B: Books> Ledger<'a, B> {
         Ok(Ok(()))
     }
 
-    /// Credits and refunds all that a verified feed shows, and ignores what concerns other banks. Returns the news
+    /// Credits and releases all that a verified feed shows, and ignores what concerns other banks. Returns the news
     /// that changed the books, in order: with that alone, [`Self::handle_news`] makes the same changes.
     pub fn handle_feed(&mut self, feed: &Feed) -> Result<Vec<News>, B::Error> {
         let (network, bank, mut fresh) = (self.network, self.bank, Vec::new());
         for (confirmation, Payment { terms, .. }) in &feed.confirmed {
             let (credit, to, amount) = ((terms.issued_at, confirmation.id()), terms.payee.key, terms.amount);
-            // A cancel comes back as a refund, by points, which is what stops it from coming back twice.
+            // A cancel comes back as a release, by points, which is what stops it from coming back twice.
             if terms.payee.bank != bank || terms.is_self_payment() || self.is_posted(&credit)? {
                 continue;
             }
@@ -206,16 +206,16 @@ impl<'a, B: Books> Ledger<'a, B> {
                 }
             }
         }
-        let (has_new_voters, mut refundable) = (voters.len() < fatal && !new.is_empty(), Vec::new());
+        let (has_new_voters, mut releasable) = (voters.len() < fatal && !new.is_empty(), Vec::new());
         for (range, voters) in new {
-            refundable.extend(self.raise_count((account, None), range, (voters, fatal))?);
+            releasable.extend(self.raise_count((account, None), range, (voters, fatal))?);
         }
-        let Some(end) = refundable.iter().map(|points| points.end).max() else { return Ok(has_new_voters) };
+        let Some(end) = releasable.iter().map(|points| points.end).max() else { return Ok(has_new_voters) };
         self.raise_limit(&account, |totals| {
             let within = Range::below(totals.limit());
-            let points = refundable.iter().filter_map(|points| points.intersection(&within));
-            totals.refunded += points.map(|points| u128::from(points.amount().0)).sum::<u128>();
-            totals.refundable_end = totals.refundable_end.max(end);
+            let points = releasable.iter().filter_map(|points| points.intersection(&within));
+            totals.released += points.map(|points| u128::from(points.amount().0)).sum::<u128>();
+            totals.releasable_end = totals.releasable_end.max(end);
         })?;
         Ok(true)
     }
@@ -237,7 +237,7 @@ impl<'a, B: Books> Ledger<'a, B> {
         Ok(raised.filled)
     }
 
-    /// Makes a change to an account's sums, and refunds the points that its limit then passes.
+    /// Makes a change to an account's sums, and releases the points that its limit then passes.
     fn raise_limit<T>(
         &mut self,
         account: &PublicKey,
@@ -245,14 +245,14 @@ impl<'a, B: Books> Ledger<'a, B> {
     ) -> Result<T, B::Error> {
         let totals = self.totals_mut(account)?;
         let (mut point, outcome) = (totals.limit(), change(totals));
-        let (mut limit, end) = (totals.limit(), totals.refundable_end);
+        let (mut limit, end) = (totals.limit(), totals.releasable_end);
         while point < limit.min(end)
             && let Some(Stretch { range, voters }) = self.stretch((*account, None), point)?
             && range.start < limit
         {
             if voters == self.network.quorum().fatal() {
                 let totals = self.totals_mut(account)?;
-                totals.refunded += u128::from(range.end.0 - range.start.max(point).0);
+                totals.released += u128::from(range.end.0 - range.start.max(point).0);
                 limit = totals.limit();
             }
             point = range.end;

@@ -13,7 +13,7 @@ use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, Timestamp};
 /// No deposit takes a limit above this.
 const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
 const COMMON_CREDITS: u128 = 1 << 62;
-/// A network has at most 2¹⁴ banks, so the reserves come to an eighth of the line. The last eighth is for refunds.
+/// A network has at most 2¹⁴ banks, so the reserves come to an eighth of the line. The last eighth is for releases.
 const RESERVE: u64 = 1 << 47;
 
 /// All that one account has been given.
@@ -28,9 +28,9 @@ pub struct Totals {
     /// Confirmed payments from others for which the line had no room.
     pub held: u128,
     /// The points below its limit that can never reach anyone else.
-    pub refunded: u128,
+    pub released: u128,
     /// No point from here on is such a one.
-    pub refundable_end: Offset,
+    pub releasable_end: Offset,
     /// How much of its reserve each paying bank has used. It is empty unless someone has paid absurd sums.
     pub reserves: BTreeMap<BankIndex, u64>,
 }
@@ -73,6 +73,6 @@ impl Totals {
     }
 
     fn sum(&self) -> u128 {
-        self.deposited + self.received + self.refunded
+        self.deposited + self.received + self.released
     }
 }

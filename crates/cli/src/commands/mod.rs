@@ -29,7 +29,7 @@ pub enum Command {
     /// Make a wallet, show its balance and payments, cancel, restore, or watch for payments
     #[command(subcommand, after_help = wallet::EXAMPLES)]
     Wallet(wallet::Args),
-    /// Check a receipt, a proof of death or of a refund, evidence or a statement, offline
+    /// Check a receipt, a proof of death or of a release, evidence or a statement, offline
     Verify(verify::Args),
     /// Rebuild the log from signed validator output, and check every signature
     Audit(audit::Args),

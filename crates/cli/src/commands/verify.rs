@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tallyline_audit::Statement;
-use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Refund, Terms};
+use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms};
 use tallyline_service::api::archive::Proof;
 use tallyline_service::load_network;
 
@@ -34,7 +34,7 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// The receipt, proof of death, refund proof, evidence or statement. An archive's JSON answer will do
+    /// The receipt, proof of death, release proof, evidence or statement. An archive's JSON answer will do
     file: PathBuf,
     #[command(flatten)]
     bill: Bill,
@@ -141,7 +141,7 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
             Ok(Finding { text, json: json.to_string(), confirmed: None })
         }
-        ProofFile::Refund(proof) => Ok(refundable(&proof.verify(network)?)),
+        ProofFile::Release(proof) => Ok(releasable(&proof.verify(network)?)),
     }
 }
 
@@ -170,12 +170,12 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
     Ok(Finding { text, json: json.to_string(), confirmed: Some(*terms) })
 }
 
-fn refundable(refund: &Refund) -> Finding {
+fn releasable(release: &Release) -> Finding {
     let (account, amount, ranges) =
-        (refund.account().to_string(), refund.points().amount(), refund.points().ranges());
+        (release.account().to_string(), release.points().amount(), release.points().ranges());
     let points: Vec<_> = ranges.iter().map(|range| format!("{} up to {}", range.start, range.end)).collect();
     let text = format!(
-        "Refundable: this money can never be paid to anyone else.
+        "Releasable: this money can never be paid to anyone else.
   amount   {amount}
   account  {account}
   points   {}
@@ -183,7 +183,7 @@ Its bank gives each point back once. The proof does not say whether it has.",
         points.join(", ")
     );
     let json =
-        json!({"valid": true, "kind": "refund", "account": account, "amount": amount, "points": ranges});
+        json!({"valid": true, "kind": "release", "account": account, "amount": amount, "points": ranges});
     Finding { text, json: json.to_string(), confirmed: None }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
-use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, RefundProof, SecretKey, Terms};
+use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Error, Fate, Held, Inbox, Mark, POLL, Till, Wallet, WalletOptions};
 
@@ -46,7 +46,7 @@ pub enum Args {
         file: PathBuf,
         /// Write instead the proof that its money, once cancelled or dead, is due back
         #[arg(long)]
-        refund: bool,
+        release: bool,
     },
     /// Send every unsettled payment again, and wait for the outcomes
     Resume(Errand),
@@ -111,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
             common.look().await?.payments().iter().for_each(|held| common.show(held));
             Ok(())
         }
-        Args::Proof { common, id, file, refund } => proof(&common, id, &file, refund).await,
+        Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
         Args::Resume(errand) => {
             let wallet = errand.open(true).await?;
             errand.see_out(&wallet, unsettled(&wallet)).await
@@ -158,7 +158,7 @@ async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
     Ok(())
 }
 
-async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: bool) -> Result<()> {
+async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
     let wallet = common.look().await?;
     let held = wallet.payment(id).ok_or(Declined::Unknown(id))?;
     if held.state.is_open() {
@@ -167,8 +167,8 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: b
     wait(&wallet, id, Duration::from_secs(DEFAULT_TIMEOUT_S), wallet.fate(id)).await?;
     let held = wallet.payment(id).unwrap_or(held);
     let network = common.place.network()?;
-    let proof = match refund {
-        true => refund_proof(&network, &wallet, &held.payment.terms).await?,
+    let proof = match release {
+        true => release_proof(&network, &wallet, &held.payment.terms).await?,
         false => wallet.fate(id).await?.proof(),
     };
     write_atomic(file, proof.encode(&network)).with_context(|| format!("cannot write {}", file.display()))?;
@@ -177,7 +177,7 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, refund: b
 }
 
 /// The votes in the proofs of every settled payment that claims some of the same money.
-async fn refund_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
+async fn release_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
     let mut payments = Vec::new();
     for held in
         wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
@@ -187,9 +187,9 @@ async fn refund_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Resu
             Fate::Dead(death) => payments.extend(death.rivals),
         }
     }
-    let proof = RefundProof::new(network, payments);
+    let proof = ReleaseProof::new(network, payments);
     proof.verify(network).context("nothing can be shown to be due back")?;
-    Ok(ProofFile::Refund(proof))
+    Ok(ProofFile::Release(proof))
 }
 
 async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{Amount, Offset, PayBack, Payment, PaymentId, Reference, Terms, wire};
 use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::{Deposit, Standing};
+use tallyline_service::api::bank::{AccountState, Deposit};
 use tallyline_service::api::client::{self, call};
 use tallyline_wallet::{Identity, Wallet, WalletOptions};
 
@@ -30,10 +30,10 @@ impl Rig {
     }
 
     #[track_caller]
-    fn assert_refund_proof(&self, id: PaymentId, amount: u64) {
-        self.wallet("alice", &format!("proof {id} refund --refund"));
-        let verdict = self.run("verify --network network.toml refund --json").json();
-        assert_eq!((&verdict["kind"], &verdict["amount"]), (&"refund".into(), &amount.into()));
+    fn assert_release_proof(&self, id: PaymentId, amount: u64) {
+        self.wallet("alice", &format!("proof {id} release --release"));
+        let verdict = self.run("verify --network network.toml release --json").json();
+        assert_eq!((&verdict["kind"], &verdict["amount"]), (&"release".into(), &amount.into()));
     }
 
     /// Waits for a wallet to have this much, and fails at once if it has more.
@@ -149,7 +149,9 @@ fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() 
     let url = format!("{}/v1/accounts/{}", rig.node(Role::Bank.node(0)).http, account.as_str().unwrap());
     let (http, token) = (client::new().unwrap(), rig.devnet.operator_token(0).unwrap());
     for order in [http.put(&url), http.put(format!("{url}/deposits/cash")).json(&Deposit { amount: 50 })] {
-        rig.runtime.block_on(async { call::<Standing>(order.bearer_auth(&token), PATIENCE).await }).unwrap();
+        rig.runtime
+            .block_on(async { call::<AccountState>(order.bearer_auth(&token), PATIENCE).await })
+            .unwrap();
     }
     rig.wipe_banks();
     rig.kill(Role::Gateway, 0..2);
@@ -197,7 +199,7 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     });
     let open = || http.put(&url).bearer_auth(rig.devnet.operator_token(1).unwrap());
     let opened = eventually("it opens", || {
-        rig.runtime.block_on(async { call::<Standing>(open(), PATIENCE).await }).ok()
+        rig.runtime.block_on(async { call::<AccountState>(open(), PATIENCE).await }).ok()
     });
     assert_eq!(opened.limit, 0);
 
@@ -223,14 +225,14 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
 }
 
 #[test]
-fn a_cancelled_payment_is_proved_dead_and_refunded_once() {
+fn a_cancelled_payment_is_proved_dead_and_released_once() {
     let mut rig = Rig::whole();
     let id = rig.strand(100).id(rig.devnet.network());
     rig.assert_spendable("alice", START - 100);
     assert_eq!(rig.wallet("alice", &format!("cancel {id}")).pop().unwrap()["state"], "dead");
     rig.wallet("alice", &format!("proof {id} dead"));
     assert_eq!(rig.run("verify --network network.toml dead --json").json()["kind"], "dead");
-    rig.assert_refund_proof(id, 100);
+    rig.assert_release_proof(id, 100);
     rig.assert_spendable("alice", START);
     rig.wipe_banks();
     rig.pay(&format!("--amount {START}")).expect(0);
@@ -239,7 +241,7 @@ fn a_cancelled_payment_is_proved_dead_and_refunded_once() {
 }
 
 #[test]
-fn a_vote_that_splits_evenly_kills_both_payments_and_is_refunded_once() {
+fn a_vote_that_splits_evenly_kills_both_payments_and_is_released_once() {
     let mut rig = Rig::whole();
     let payment = rig.strand(100);
     let mut rival = payment.terms;
@@ -254,13 +256,13 @@ fn a_vote_that_splits_evenly_kills_both_payments_and_is_refunded_once() {
     assert_eq!(rig.wallet("alice", "resume")[0]["state"], "dead");
     rig.wallet("alice", "restore");
     assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "dead"]));
-    rig.assert_refund_proof(payment.id(rig.devnet.network()), 100);
+    rig.assert_release_proof(payment.id(rig.devnet.network()), 100);
     rig.assert_spendable("alice", START);
     rig.assert_spendable("bob", START);
 }
 
 #[test]
-fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_refunded() {
+fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_released() {
     let mut rig = Rig::whole();
     let payment = rig.strand(100);
     let (id, mut rival) = (payment.id(rig.devnet.network()), payment.terms);
@@ -275,7 +277,7 @@ fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_ref
         rig.run("wallet resume --dir . --name alice --timeout-s 5").expect(1);
         (rig.wallet("alice", "list")[0]["state"] == "contested").then_some(())
     });
-    rig.run(&format!("wallet proof {id} refund --refund --dir . --name alice")).expect(1);
+    rig.run(&format!("wallet proof {id} release --release --dir . --name alice")).expect(1);
     let audit = rig.run("audit --network network.toml --json").json();
     assert_eq!([&audit["confirmed"], &audit["contested"], &audit["dead"]], [0, 1, 1]);
     rig.pay("--amount 5").expect(0);

@@ -79,7 +79,7 @@ fn verdict(proof: &ProofFile) -> Value {
         (Ok(Verdict::Convicted(conviction)), ProofFile::Evidence(evidence)) => {
             json!({"verdict": "convicted", "validator": conviction.validator(), "offence": evidence.kind()})
         }
-        (Ok(Verdict::Refundable(_)), _) => unreachable!("no vector is a refund"),
+        (Ok(Verdict::Releasable(_)), _) => unreachable!("no vector is a release"),
         (Ok(Verdict::Convicted(_)), _) => unreachable!("only evidence convicts"),
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! | Route | Who | Answer |
 //! |---|---|---|
-//! | `GET /v1/accounts/{account}` | anyone | [`Standing`]; 404 `unknown_account`; 503 `catching_up` |
-//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`Standing`], if that payment is in its limit; 404 `not_credited` |
-//! | `PUT /v1/accounts/{account}` | the operator | opens it → [`Standing`] |
-//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`Standing`]; 409 `deposit_conflict`, `deposit_too_large` |
+//! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 404 `unknown_account`; 503 `catching_up` |
+//! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited` |
+//! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
+//! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |
 //!
 //! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing.
 
@@ -17,7 +17,7 @@ use super::text;
 
 /// All that an account has ever been given, and the bank's signed word for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Standing {
+pub struct AccountState {
     /// The account.
     #[schema(value_type = String)]
     pub account: Account,
@@ -37,8 +37,8 @@ pub struct Standing {
     /// The points of its line that were claimed but can never reach anyone else.
     #[serde(with = "text")]
     #[schema(value_type = String)]
-    pub refunded: u128,
-    /// The allowance's limit: the sum of `deposited`, `received` and `refunded`, or the end of the line. It is not a
+    pub released: u128,
+    /// The allowance's limit: the sum of `deposited`, `received` and `released`, or the end of the line. It is not a
     /// balance, because spending does not lower it.
     #[serde(with = "text")]
     #[schema(value_type = String)]
@@ -46,7 +46,7 @@ pub struct Standing {
     /// The allowance's signature, in hex.
     #[schema(value_type = String)]
     pub signature: Signature,
-    /// If present, every archive that the bank has read to its end has lost history. Credits and refunds for payments
+    /// If present, every archive that the bank has read to its end has lost history. Credits and releases for payments
     /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -72,7 +72,7 @@ pub struct Deposit {
     pub amount: u64,
 }
 
-impl Standing {
+impl AccountState {
     /// The allowance, if `account`'s bank signed it for `account`.
     pub fn allowance(&self, network: &Network, account: &Account) -> Result<Allowance, Invalid> {
         let allowance = Allowance { limit: Offset(self.limit), signature: self.signature };

@@ -92,7 +92,7 @@ impl Fate {
                 Some(Self::Paid(Paid { receipt, confirmation }))
             }
             ProofFile::Death(proof) => (proof.verify(network).ok()?.id() == id).then_some(Self::Dead(proof)),
-            ProofFile::Evidence(_) | ProofFile::Refund(_) | ProofFile::Packed(_) => None,
+            ProofFile::Evidence(_) | ProofFile::Release(_) | ProofFile::Packed(_) => None,
         }
     }
 }

@@ -43,7 +43,7 @@ pub struct Purse {
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
-    /// The points known to be spent or refunded.
+    /// The points known to be spent or released.
     closed: RangeSet,
     floor: Floor,
     held: BTreeMap<PaymentId, Held>,
@@ -55,7 +55,7 @@ pub struct Purse {
     open: BTreeMap<PaymentId, Range>,
     /// Those of them that may overlap another. Normally there are none, and nothing is searched.
     contending: BTreeSet<PaymentId>,
-    /// The stamps from the latest proofs of death. A split vote needs both sides' to show a refund.
+    /// The stamps from the latest proofs of death. A split vote needs both sides' to show a release.
     stamped: Vec<Stamped>,
     entries: u64,
     unsaved: Vec<(Entry, Option<Fate>)>,

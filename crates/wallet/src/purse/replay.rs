@@ -5,7 +5,7 @@
 
 use super::{Bill, Entry, Held, Purse, State};
 use tallyline_protocol::{
-    Allowance, MAX_REFUND_PAYMENTS, Offset, Payment, PaymentId, Range, Stamped, Terms, Timestamp, refundable,
+    Allowance, MAX_RELEASE_PAYMENTS, Offset, Payment, PaymentId, Range, Stamped, Terms, Timestamp, releasable,
 };
 
 /// An entry that cannot have followed those before it: the log is damaged, or is another account's.
@@ -46,7 +46,7 @@ impl Purse {
                 self.set_state(*id, State::Confirmed, *at);
             }
             Entry::Dead(id, at, rivals) => {
-                self.close_refundable(rivals);
+                self.close_releasable(rivals);
                 self.set_state(*id, State::Dead, *at);
             }
         }
@@ -83,10 +83,10 @@ impl Purse {
         }
     }
 
-    fn close_refundable(&mut self, rivals: &[Stamped]) {
+    fn close_releasable(&mut self, rivals: &[Stamped]) {
         self.stamped.extend_from_slice(rivals);
-        self.stamped.drain(..self.stamped.len().saturating_sub(MAX_REFUND_PAYMENTS));
-        let points = refundable(self.network.quorum(), &self.account(), &self.stamped);
+        self.stamped.drain(..self.stamped.len().saturating_sub(MAX_RELEASE_PAYMENTS));
+        let points = releasable(self.network.quorum(), &self.account(), &self.stamped);
         points.ranges().iter().for_each(|&range| self.closed.insert(range));
     }
 
@@ -109,7 +109,7 @@ impl Purse {
         self.floor.note(at, self.lowest_unfinished());
     }
 
-    /// The lowest point that is neither spent, refunded nor contested.
+    /// The lowest point that is neither spent, released nor contested.
     fn lowest_unfinished(&self) -> Offset {
         let mut finished = std::borrow::Cow::Borrowed(&self.closed);
         for id in self.contending.iter().filter(|id| self.held[id].state == State::Contested) {

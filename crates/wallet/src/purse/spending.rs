@@ -93,7 +93,7 @@ impl Purse {
         Ok(cancels)
     }
 
-    /// Cancels every range that [`Balance::unclaimed`] counts, so that the bank refunds it.
+    /// Cancels every range that [`Balance::unclaimed`] counts, so that the bank releases it.
     pub fn reclaim(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
         if !self.whole {
             return Err(Declined::NotWhole);

@@ -232,7 +232,7 @@ impl Wallet {
         self.save().await.map(|()| cancels)
     }
 
-    /// Cancels what dead or lost payments left behind, so that the bank refunds it, and returns the cancels.
+    /// Cancels what dead or lost payments left behind, so that the bank releases it, and returns the cancels.
     pub async fn reclaim(&self) -> Result<Vec<PaymentId>, Error> {
         let cancels = self.shared.purse.lock().reclaim(SystemClock.now())?;
         self.save().await.map(|()| cancels)

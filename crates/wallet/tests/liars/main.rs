@@ -19,7 +19,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Incoming};
-use tallyline_service::api::bank::Standing;
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
@@ -80,18 +80,18 @@ async fn serve_routes(routes: Router) -> String {
 async fn with_bank(sample: &Sample, funded: u64) -> NetworkFile {
     let (account, allowance) = (sample.account(0), sample.terms(funded, 1, 0, 1).allowance);
     let (limit, signature) = (allowance.limit.0, allowance.signature);
-    let standing = Standing {
+    let state = AccountState {
         account,
         deposited: limit.into(),
         received: 0,
         held: 0,
-        refunded: 0,
+        released: 0,
         limit,
         signature,
         horizon: None,
     };
     let mut file = sample.network.file().clone();
-    file.banks[0].http = Some(serve(serde_json::to_string(&standing).unwrap()).await);
+    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
     file
 }
 

@@ -153,7 +153,7 @@ export class Wallet {
 
   /**
    * Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, and then the bank
-   * refunds it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
+   * releases it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
    */
   async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
     const cancels = await Promise.all(this.#purse.cancel(Date.now(), id).map((cancel) => this.#hold(cancel)));

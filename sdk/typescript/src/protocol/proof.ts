@@ -13,7 +13,7 @@ const Proof = variants({
   receipt: { receipt: Endorsement },
   death: { death: DeathProof },
   evidence: { evidence: Evidence },
-  refund: {},
+  release: {},
   packed: { packed: PackedReceipt },
 });
 
@@ -34,7 +34,7 @@ export function verifyProof(network: Network, proof: Uint8Array): Verdict {
   const id = decode(hash, proof.subarray(4, 36));
   ensure(id === network.id, "wrong_network", `the proof is for another network, ${id}`);
   const content = decode(Proof, proof.subarray(36));
-  ensure(content.kind !== "refund", "malformed", "only `tallyline verify` reads a proof of a refund");
+  ensure(content.kind !== "release", "malformed", "only `tallyline verify` reads a proof of a release");
   switch (content.kind) {
     case "receipt":
       return { ...verifyReceipt(network, content.receipt), proof };

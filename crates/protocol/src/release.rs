@@ -1,12 +1,12 @@
-//! Refunds: the points of an account's line that can never reach anyone else.
+//! Releases: the points of an account's line that can never reach anyone else.
 //!
-//! Call a payment *void* if it moves no money: it is dead, or it pays the payer. A point is refundable once
+//! Call a payment *void* if it moves no money: it is dead, or it pays the payer. A point is releasable once
 //! a fatal number of validators have stamped void payments that cover it. Any other payment that covers the
 //! point, known or not, has all of those stamps against it, so it is dead too. The rule therefore needs no
-//! claim that a list of payments is complete, and further votes never take a refund back.
+//! claim that a list of payments is complete, and further votes never take a release back.
 //!
 //! It judges points because a dead payment's range may be partly spent by a confirmed rival, and partly
-//! still free for a payment that nobody has made yet. Refunding either part would mint money.
+//! still free for a payment that nobody has made yet. Releasing either part would mint money.
 
 use std::collections::BTreeSet;
 
@@ -23,8 +23,8 @@ use crate::receipt::{Endorsement, ProofError};
 use crate::units::ValidatorIndex;
 use crate::validator_set::ValidatorSet;
 
-/// The most payments that are worth giving to [`refundable`] at once, since its time is quadratic in their number.
-pub const MAX_REFUND_PAYMENTS: usize = 256;
+/// The most payments that are worth giving to [`releasable`] at once, since its time is quadratic in their number.
+pub const MAX_RELEASE_PAYMENTS: usize = 256;
 
 /// A valid payment and validators that stamped it: all that the rule needs, small enough to keep.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,25 +63,25 @@ pub struct Void {
     pub voters: ValidatorSet,
 }
 
-/// Votes for payments of one account that between them show some of its points to be refundable. One point needs at most
+/// Votes for payments of one account that between them show some of its points to be releasable. One point needs at most
 /// n votes that cover it, and n against each of those payments, so no proof has more than n(n + 1).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RefundProof {
+pub struct ReleaseProof {
     /// The void payments, and the rivals that killed them.
     pub payments: Vec<Endorsement>,
 }
 
 /// The knowledge that some points will never be paid to anyone else. Only verification makes one.
-/// Several proofs can name one point, so a bank records the points that it has refunded.
+/// Several proofs can name one point, so a bank records the points that it has released.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Refund {
+pub struct Release {
     account: Account,
     points: RangeSet,
 }
 
-/// The points of `account` that these stamps show to be refundable. Other accounts' payments are ignored,
+/// The points of `account` that these stamps show to be releasable. Other accounts' payments are ignored,
 /// and a payment may be listed more than once.
-pub fn refundable(quorum: Quorum, account: &Account, stamped: &[Stamped]) -> RangeSet {
+pub fn releasable(quorum: Quorum, account: &Account, stamped: &[Stamped]) -> RangeSet {
     let own = || stamped.iter().filter(|payment| payment.payer == *account);
     let void: Vec<_> = own().filter(|payment| payment.to_self || payment.is_dead(quorum, own())).collect();
     // Between two neighbouring edges, every point is covered by the same payments.
@@ -137,9 +137,9 @@ impl VoidVotes {
     }
 }
 
-impl RefundProof {
+impl ReleaseProof {
     /// The proof made of these checked endorsements of one payer. If they are too many for one, it keeps what the lowest
-    /// refundable point needs.
+    /// releasable point needs.
     pub fn new(network: &Network, payments: Vec<Endorsement>) -> Self {
         let (quorum, all) = (network.quorum(), Self { payments });
         if all.fits(quorum) {
@@ -149,7 +149,7 @@ impl RefundProof {
             Stamped::new(it.payment.id(network), &it.payment.terms, it.votes().map(|vote| vote.validator))
         };
         let stamped: Vec<_> = all.payments.iter().map(summary).collect();
-        let Some(&lowest) = refundable(quorum, &stamped[0].payer, &stamped).ranges().first() else {
+        let Some(&lowest) = releasable(quorum, &stamped[0].payer, &stamped).ranges().first() else {
             return all;
         };
         let covers = |it: &Stamped| it.range.start <= lowest.start && lowest.start < it.range.end;
@@ -174,8 +174,8 @@ impl RefundProof {
             <= quorum.validators() * (quorum.validators() + 1)
     }
 
-    /// Checks every vote, and works out which points they show to be refundable.
-    pub fn verify(&self, network: &Network) -> Result<Refund, ProofError> {
+    /// Checks every vote, and works out which points they show to be releasable.
+    pub fn verify(&self, network: &Network) -> Result<Release, ProofError> {
         let account = self.payments.first().ok_or(ProofError::NoVotes)?.payment.terms.payer;
         if !self.fits(network.quorum()) {
             return Err(ProofError::TooManyVotes);
@@ -188,16 +188,16 @@ impl RefundProof {
             if stamped.payer == account { Ok(stamped) } else { Err(ProofError::NotARival) }
         };
         let stamped = self.payments.iter().map(verify).collect::<Result<Vec<_>, _>>()?;
-        let points = refundable(network.quorum(), &account, &stamped);
+        let points = releasable(network.quorum(), &account, &stamped);
         if points.ranges().is_empty() {
-            Err(ProofError::NothingToRefund)
+            Err(ProofError::NothingToRelease)
         } else {
-            Ok(Refund { account, points })
+            Ok(Release { account, points })
         }
     }
 }
 
-impl Refund {
+impl Release {
     /// Whose line the points are on.
     pub fn account(&self) -> Account {
         self.account
