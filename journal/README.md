@@ -82,6 +82,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Old copies](old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills.
 - [A bounded ledger](bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
 - [An archive's horizon](archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
+- [Paying back](paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember.
 - [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.
 - [The audit](audit.md): copy first, then compute, so that every source gives one digest.

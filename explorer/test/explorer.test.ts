@@ -1,11 +1,11 @@
 import { deepEqual, equal, ok } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
-import type { Paid, Wallet } from "@tallyline/sdk";
+import { type Account, accountOf, type Paid, type Wallet } from "@tallyline/sdk";
 import { buildSync } from "esbuild";
 import type { Browser, Page } from "playwright-core";
 import { parse } from "smol-toml";
-import { Devnet, PATIENCE_MS, stranger } from "../../sdk/typescript/test/devnet.js";
+import { Devnet, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
 import { cases, read } from "../../sdk/typescript/test/vectors.js";
 import type { Status } from "../src/archive.js";
 import { launch } from "./browser.js";
@@ -13,12 +13,14 @@ import { launch } from "./browser.js";
 describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, () => {
   let [devnet, browser, page, wallet, paid] = [] as unknown as [Devnet, Browser, Page, Wallet, Paid];
   let [home, faults] = ["", [] as string[]];
+  // Open, or its bank would pay everything back.
+  const shop = async (): Promise<Account> => accountOf(0, (await devnet.customer()).publicKey);
 
   before(async () => {
     [devnet, browser] = await Promise.all([Devnet.start(), launch()]);
     home = devnet.node("archive", 0).http;
     wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
-    paid = await wallet.pay({ payee: stranger(), amount: 2n ** 53n + 1n, reference: "<b>lunch</b>" });
+    paid = await wallet.pay({ payee: await shop(), amount: 2n ** 53n + 1n, reference: "<b>lunch</b>" });
   });
   after(() => Promise.all([devnet?.stop(), browser?.close()]));
   beforeEach(async () => {
@@ -66,7 +68,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Past-perfect lag", /\d m?s/);
     await shows("Net positions", "+9,007,199,254,740,993");
     await shows("Net positions", "−9,007,199,254,740,993");
-    const second = await wallet.pay({ payee: stranger(), amount: 7n });
+    const second = await wallet.pay({ payee: await shop(), amount: 7n });
     await shows("Confirmed", /^2$/);
     await page.locator(`a[href="#${second.id}"]`).click();
     await shows("Payment", "Receipt verified");
@@ -103,7 +105,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
   });
 
   test("does not take the archive's word that a payment is final", async () => {
-    const other = await wallet.pay({ payee: stranger(), amount: 1n });
+    const other = await wallet.pay({ payee: await shop(), amount: 1n });
     await rewrite("payments/*/receipt", () => ({ proof: Buffer.from(other.proof).toString("base64") }));
     await page.goto(`${home}/#${paid.id}`);
     await shows("Payment", "the proof is not about this payment");
@@ -161,7 +163,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     const given = {
       toml: readFileSync(`${devnet.dir}/network.toml`, "utf8"),
       seed: (await devnet.customer()).seed(),
-      payee: stranger(),
+      payee: await shop(),
     };
     const pay = async () => {
       await page.goto(`${devnet.node("bank", 1).http}/openapi.json`);

@@ -4,18 +4,21 @@ import { writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
-import { call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
-import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
+import { type Account, accountOf, call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
+import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
 describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
+  // Open, or its bank would pay everything back.
+  let payee: Account;
   before(async () => {
     devnet = await Devnet.start();
+    payee = accountOf(0, (await devnet.customer()).publicKey);
   });
   after(() => devnet.stop());
   const gateway = (index: number) => devnet.node("gateway", index).http;
-  const bill = (amount: bigint, reference = "") => ({ payee: stranger(), amount, reference });
+  const bill = (amount: bigint, reference = "") => ({ payee, amount, reference });
 
   test("pays beyond 2^53, and the Rust program and an archive agree", async () => {
     const wallet = await devnet.wallet(await devnet.customer(2n ** 60n));
