@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde_json::Value;
-use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
 use tallyline_protocol::{Amount, Offset, PayBack, Payment, PaymentId, Reference, Terms, wire};
 use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{AccountState, Deposit};
@@ -164,7 +164,7 @@ fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() 
 #[test]
 fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and_restores() {
     const PAYMENTS: u64 = 20;
-    let mut rig = Rig::whole();
+    let mut rig = Rig::exactly(&Plan::default());
     let nobody = rig.wallet("carol", "create --bank 1").remove(0)["account"].take();
     let (nobody, bank) = (nobody.as_str().unwrap(), rig.node(Role::Bank.node(1)).clone());
     let folders = [bank.data.clone(), rig.devnet.dir().join("mirrors/bank-1")];

@@ -28,7 +28,14 @@ impl Rig {
         Self::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, ..Plan::default() })
     }
 
+    /// Its banks pay nothing back, since most tests pay accounts that nobody has opened.
     pub fn start(plan: &Plan) -> Self {
+        let mut plan = plan.clone();
+        plan.tuning.entry(Role::Bank).or_default().insert("pay_back".to_owned(), false.into());
+        Self::exactly(&plan)
+    }
+
+    pub fn exactly(plan: &Plan) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let devnet = Devnet::create(&folder, plan).unwrap();
         let mut processes = Processes::new(TALLYLINE).unwrap();
