@@ -84,6 +84,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [An archive's horizon](archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
 - [Paying back](paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember.
 - [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
+- [The index on disk](index-on-disk.md): checked sorted files against fjall, RocksDB and redb, and the audit's sort against two libraries.
 - [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.
 - [The audit](audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](statements.md): they keep their own copy of the log, and an index of what is settled.

@@ -1,5 +1,7 @@
 # Damaged stores: fjall's journal is not used
 
+Superseded by [the index on disk](index-on-disk.md) as to fjall, which is no longer used.
+
 **Problem.** Fuzzing showed that no checksum covers a batch's number in fjall's journal. Reading its recovery code, and then
 flipping one bit in every byte of a small journal and removing or halving each file, showed more:
 
