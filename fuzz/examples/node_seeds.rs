@@ -81,6 +81,7 @@ fn write_http(history: &History, receipt: &[u8]) {
         format!("/v1/accounts/{payee}/incoming?cursor={cursor}"),
         format!("/v1/banks/1/feed?cursor={cursor}&wait_ms=0"),
         format!("/v1/bundles/{id}"),
+        format!("/v1/payments?reference=3137&limit=1&cursor={page}"),
     ];
     let about = ["", "/receipt", "/death", "/votes"].map(|what| format!("/v1/payments/{id}{what}"));
     let fixed = ["/v1/status", "/v1/positions", "/v1/evidence", "/v1/validators/0/log?from=1&limit=3"];

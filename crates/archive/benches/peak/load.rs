@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, Stamp, Terms, Timestamp,
+    Account, Allowance, Amount, BankIndex, BundleRoot, Offset, Payment, PaymentId, Reference, Stamp, Terms,
+    Timestamp,
 };
 
 use crate::committee::Committee;
@@ -169,6 +170,8 @@ impl Load {
     }
 }
 
+static HAS_REFERENCES: LazyLock<bool> = LazyLock::new(|| crate::setting("REFERENCES", 0) == 1);
+
 /// Wallets pay in turn, and a few merchants are far busier than the rest.
 fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64) -> Payment {
     let key = sample.wallet(MERCHANTS + number % WALLETS);
@@ -184,6 +187,11 @@ fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64)
             &payer,
             Sample::LIMIT,
         ),
+        reference: if *HAS_REFERENCES {
+            Reference::new(&number.to_be_bytes()).unwrap()
+        } else {
+            Reference::EMPTY
+        },
         ..template
     };
     terms.sign(&sample.network, &key)

@@ -12,6 +12,7 @@
 //! | `FEED` | 1 | 0 leaves out the bank, which is paid a third of all payments. |
 //! | `SEAL_MS` | 10 | How often each validator seals. |
 //! | `SPLIT` | 0 | 1 splits the votes for each payment to a till between two bundles, as a hedge does. |
+//! | `REFERENCES` | 0 | 1 gives each payment a reference of its own, which the archive must index. |
 //! | `OUTAGE_S` | 0 | For so long at first, half the validators stamp nothing. Those payments are then retried, in new bundles. |
 //!
 //! At the end a reader fetches every log and body from the archive, as one that had fallen behind would.

@@ -1,6 +1,6 @@
 //! The index: every way from a question to an address in the journal.
 //!
-//! Ids and accounts are cut to 64-bit tags. That only narrows a search: whoever follows a row reads the payment
+//! Ids, accounts and references are cut to 64-bit tags. That only narrows a search: whoever follows a row reads the payment
 //! and compares it in full, so a collision costs a read and never a wrong answer.
 
 use std::collections::BTreeSet;
@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, SealHeader, Sequence,
-    Stamp, Terms, Timestamp, ValidatorIndex, Vote, wire,
+    Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, Reference,
+    SealHeader, Sequence, Stamp, Terms, Timestamp, ValidatorIndex, Vote, wire,
 };
 use tallyline_store::{Disk, RealDisk};
 
@@ -21,7 +21,7 @@ use crate::address::{Address, Bitmap, Spot};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
-pub(crate) const TABLES: u8 = 16;
+pub(crate) const TABLES: u8 = 17;
 
 pub(crate) struct Index {
     disk: Arc<tallyline_store::Index>,
@@ -45,6 +45,8 @@ pub(crate) struct Index {
     pub outgoing: Table<3, (Amount, Offset)>,
     /// Payee, spot in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
+    /// Reference, spot in the outcome that confirms the payment. A payment with no reference has no row.
+    pub references: Table<2, ()>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
     /// The bundles that have ever been open when the docket had no room for them.
@@ -61,6 +63,10 @@ pub(crate) struct Stamped {
 
 pub(crate) fn account_tag(account: &Account) -> u64 {
     words(&Domain::Account.hash(account).0)[0]
+}
+
+pub(crate) fn reference_tag(reference: &Reference) -> u64 {
+    words(&Domain::Payment.hash(reference).0)[0]
 }
 
 /// Only rows of one validator and sequence number are told apart by this.
@@ -111,6 +117,7 @@ impl Index {
             outcomes: Table::new(&disk, 11),
             parked: Table::new(&disk, 12),
             losses: Losses::new(&disk, [13, 14, 15]),
+            references: Table::new(&disk, 16),
             disk,
         }
     }
@@ -287,6 +294,11 @@ impl Index {
         let rows =
             outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.spot(index).0], ()));
         self.incoming.scatter(rows);
+        let row = |index: usize| {
+            let reference = &payments[index].terms.reference;
+            (*reference != Reference::EMPTY).then(|| ([reference_tag(reference), address.spot(index).0], ()))
+        };
+        self.references.scatter(outcome.confirmed.iter().filter_map(row).collect::<Vec<_>>());
         let exception =
             |index: usize| ([payments[index].terms.payee.bank.0.into(), address.spot(index).0], ());
         self.exceptions.insert(outcome.scattered.iter().map(exception));
@@ -324,6 +336,7 @@ impl Index {
             &self.awaited[1],
             &self.outgoing,
             &self.incoming,
+            &self.references,
             &self.outcomes,
             &self.exceptions,
             &self.parked,

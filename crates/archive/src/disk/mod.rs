@@ -18,8 +18,9 @@ pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use index::TABLES;
-pub(crate) use index::{Index, Stamped, account_tag};
+pub(crate) use index::{Index, Stamped, account_tag, reference_tag};
 #[cfg(any(test, feature = "drill"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
+pub(crate) use table::Table;
 pub(crate) use tallyline_store::Direction;

@@ -11,14 +11,11 @@ use tallyline_protocol::Account;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming};
 
-use super::{Answer, parse, parse_cursor};
+use super::{Answer, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::desk::{Desk, Lane};
 use crate::holdings::Bell;
 use crate::query::Inquiry;
-
-const DEFAULT_PAGE: u32 = 50;
-const MAX_PAGE: u32 = 500;
 
 /// A page of an account's payments.
 #[utoipa::path(get, path = "/v1/accounts/{account}/payments",
@@ -30,7 +27,7 @@ pub(super) async fn history(
     Query(query): Query<HistoryQuery>,
 ) -> Answer<Json<History>> {
     let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
-    let limit = query.limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize;
+    let limit = page_size(query.limit);
     desk.require_ready()?;
     let page = desk.inquire(Lane::Proofs, |inquiry| match query.direction.unwrap_or_default() {
         Direction::Outgoing => inquiry.outgoing(&account, from, limit),

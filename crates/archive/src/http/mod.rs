@@ -22,6 +22,9 @@ use crate::desk::Desk;
 /// One file with no outside assets, built from `explorer/src` and committed.
 const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
 
+const DEFAULT_PAGE: u32 = 50;
+const MAX_PAGE: u32 = 500;
+
 type Answer<T> = Result<T, Problem>;
 
 #[derive(OpenApi)]
@@ -33,6 +36,7 @@ type Answer<T> = Result<T, Problem>;
     paths(
         status,
         network,
+        payments::search,
         payments::status,
         payments::receipt,
         payments::death,
@@ -57,6 +61,7 @@ pub(crate) fn routes(desk: Desk) -> Router {
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
         .route("/v1/network", get(network))
+        .route("/v1/payments", get(payments::search))
         .route("/v1/payments/lookup", post(payments::lookup))
         .route("/v1/payments/{id}", get(payments::status))
         .route("/v1/payments/{id}/receipt", get(payments::receipt))
@@ -93,6 +98,10 @@ async fn network(State(desk): State<Desk>) -> Json<NetworkDescription> {
 fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Answer<T> {
     text.parse()
         .map_err(|error| Problem::bad_request("malformed", format!("the {what} is malformed: {error}")))
+}
+
+fn page_size(limit: Option<u32>) -> usize {
+    limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize
 }
 
 /// No cursor is the beginning.

@@ -7,13 +7,15 @@ use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_protocol::{Fate, Payment, ProofFile, Receipt, Retry, wire};
+use tallyline_protocol::{Fate, Payment, ProofFile, Receipt, Reference, Retry, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Lookup, PaymentStatus, Proof, ReceiptQuery, Votes};
+use tallyline_service::api::archive::{
+    History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, Votes,
+};
 use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
-use super::{Answer, parse};
+use super::{Answer, page_size, parse, parse_cursor};
 use crate::address::Address;
 use crate::desk::{Desk, Lane};
 use crate::dossier::Dossier;
@@ -22,6 +24,23 @@ use crate::query::{Inquiry, Judgement};
 use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
+
+/// A page of the confirmed payments with a reference, newest first. Anyone may use any reference, so check the payee.
+#[utoipa::path(get, path = "/v1/payments", operation_id = "search_payments", params(SearchQuery),
+    responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn search(
+    Shared(desk): Shared<Desk>,
+    Query(query): Query<SearchQuery>,
+) -> Answer<Json<History>> {
+    let (from, limit) = (parse_cursor(query.cursor.as_deref())?, page_size(query.limit));
+    if query.reference == Reference::EMPTY {
+        return Err(Problem::bad_request("malformed", "the reference is empty"));
+    }
+    desk.require_ready()?;
+    desk.inquire(Lane::Proofs, |inquiry| inquiry.with_reference(&query.reference, from, limit))
+        .await
+        .map(Json)
+}
 
 /// Where a payment stands.
 #[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "payment_status",

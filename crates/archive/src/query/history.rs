@@ -1,15 +1,15 @@
-//! One account's payments: pages of its history, and the stream of what it is paid.
+//! Lists of payments: an account's history, those with one reference, and the stream of what an account is paid.
 
 use std::fmt;
 use std::str::FromStr;
 
-use tallyline_protocol::{Account, Fate, Payment};
+use tallyline_protocol::{Account, Fate, Payment, Reference, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
 use super::Inquiry;
 use crate::address::Spot;
 use crate::cursor::{BadCursor, Cursor, parse_pair};
-use crate::disk::{Direction, account_tag};
+use crate::disk::{Direction, Table, account_tag, reference_tag};
 use crate::error::Result;
 
 /// Each has a receipt of its own, which bounds what a slow stream holds to about a megabyte.
@@ -49,12 +49,35 @@ impl Inquiry<'_> {
 
     /// The confirmed payments to an account, newest first.
     pub fn incoming(&mut self, payee: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
-        let tag = account_tag(payee);
-        let rows =
-            self.holdings.index.incoming.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
+        let is_match = |terms: &Terms| terms.payee == *payee;
+        self.confirmed(&self.holdings.index.incoming, account_tag(payee), is_match, from, limit)
+    }
+
+    /// The confirmed payments with a reference, newest first.
+    pub fn with_reference(
+        &mut self,
+        reference: &Reference,
+        from: HistoryCursor,
+        limit: usize,
+    ) -> Result<History> {
+        let is_match = |terms: &Terms| terms.reference == *reference;
+        self.confirmed(&self.holdings.index.references, reference_tag(reference), is_match, from, limit)
+    }
+
+    /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.
+    fn confirmed(
+        &mut self,
+        table: &Table<2, ()>,
+        tag: u64,
+        is_match: impl Fn(&Terms) -> bool,
+        from: HistoryCursor,
+        limit: usize,
+    ) -> Result<History> {
+        let rows = table.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for &([_, spot], ()) in unread.by_ref().take(limit) {
-            if let Some(payment) = self.announced_to(payee, Spot(spot))? {
+            let payment = self.announced(Spot(spot))?;
+            if is_match(&payment.terms) {
                 let dossier = self.dossier_of(payment)?;
                 payments.push(self.status(&dossier, Fate::Confirmed));
             }
@@ -74,7 +97,8 @@ impl Inquiry<'_> {
         let (mut payments, mut last) = (Vec::new(), None);
         for ([_, spot], ()) in rows {
             let cursor = *last.insert(self.holdings.cursor(Spot(spot).next()));
-            if let Some(payment) = self.announced_to(payee, Spot(spot))? {
+            let payment = self.announced(Spot(spot))?;
+            if payment.terms.payee == *payee {
                 let dossier = self.dossier_of(payment)?;
                 let proof = self.receipt(&dossier)?;
                 payments.push(Incoming { id: dossier.id, cursor: cursor.to_string(), proof });
@@ -83,10 +107,9 @@ impl Inquiry<'_> {
         Ok((payments, last))
     }
 
-    /// The payment at a spot of an outcome, unless its payee only shares this account's tag.
-    fn announced_to(&mut self, payee: &Account, spot: Spot) -> Result<Option<Payment>> {
-        let payment = self.payment(self.holdings.outcome(spot.address())?.bundle.spot(spot.index()))?;
-        Ok((payment.terms.payee == *payee).then_some(payment))
+    /// The payment at a spot of an outcome.
+    fn announced(&mut self, spot: Spot) -> Result<Payment> {
+        self.payment(self.holdings.outcome(spot.address())?.bundle.spot(spot.index()))
     }
 }
 

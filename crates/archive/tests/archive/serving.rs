@@ -1,10 +1,10 @@
 //! Paging, streaming, links and bad input.
 
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{BundleRoot, Record, Sequence, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, Record, Reference, Sequence, Terms, ValidatorIndex};
 use tallyline_service::api::archive::{BundleBody, History, LogPage, PaymentStatus};
 
-use crate::rig::{Bank, Rig};
+use crate::rig::{Bank, Rig, eventually};
 
 #[tokio::test]
 async fn histories_page_and_a_stream_resumes_where_it_stopped() {
@@ -44,6 +44,38 @@ async fn histories_page_and_a_stream_resumes_where_it_stopped() {
             next = page.next;
         }
         assert!(listed.iter().rev().eq(&seen), "{direction}");
+    }
+}
+
+#[tokio::test]
+async fn a_search_finds_each_confirmed_payment_with_a_reference_once_before_and_after_a_restart() {
+    let rig = Rig::new().await;
+    let (mut archive, sample) = (rig.start(0).await, &rig.committee.sample);
+    let pay = |payer, reference: &[u8]| {
+        let terms = Terms { reference: Reference::new(reference).unwrap(), ..sample.terms(payer, 99, 0, 1) };
+        terms.sign(rig.network(), &sample.wallet(payer))
+    };
+    let wanted: Vec<_> = (0..5).map(|payer| pay(payer, b"17")).collect();
+    rig.stamp(&[&wanted[..4], &[pay(10, b"1"), pay(11, b"17\0"), pay(12, b"")]].concat(), 0..6, &[]);
+    rig.catch_up(0).await;
+    // One has its quorum in two bundles, and one has none.
+    rig.stamp(&[wanted[4]], 0..3, &[]);
+    rig.stamp(&[wanted[4], pay(13, b"17")], 3..6, &[]);
+    eventually("they are announced", async || (rig.catch_up(0).await.confirmed == 8).then_some(())).await;
+
+    for _ in 0..2 {
+        let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = next {
+            let page: History =
+                rig.get(&format!("/v1/payments?reference=3137&limit=2&cursor={cursor}")).await.unwrap();
+            assert!(page.payments.len() <= 2);
+            listed.extend(page.payments.iter().map(|payment| payment.id));
+            next = page.next;
+        }
+        assert_eq!(listed, Vec::from_iter(wanted.iter().rev().map(|payment| rig.id(payment))));
+        assert_eq!(rig.get::<History>("/v1/payments?reference=3138").await.unwrap().payments, []);
+        drop(archive);
+        archive = rig.start(0).await;
     }
 }
 
@@ -106,6 +138,10 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
         (&format!("/v1/payments/{zeros}"), "unknown_payment", true),
         (&format!("/v1/payments/{zeros}/receipt"), "unknown_payment", true),
         (&format!("/v1/bundles/{zeros}"), "unknown_bundle", true),
+        ("/v1/payments", "malformed", false),
+        ("/v1/payments?reference=", "malformed", false),
+        ("/v1/payments?reference=order", "malformed", false),
+        (&format!("/v1/payments?reference={zeros}{zeros}"), "malformed", false),
         ("/v1/accounts/alice/payments", "malformed", false),
         ("/v1/banks/0/feed?cursor=tomorrow", "malformed", false),
         ("/v1/banks/3/feed", "unknown_bank", false),
@@ -118,5 +154,5 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     assert_eq!(rig.post::<PaymentStatus>("/v1/receipts", &junk).await.unwrap_err().code, "invalid_receipt");
     assert_eq!(rig.post::<PaymentStatus>("/v1/payments/lookup", &junk).await.unwrap_err().code, "malformed");
     let document: serde_json::Value = rig.get("/openapi.json").await.unwrap();
-    assert_eq!(document["paths"].as_object().unwrap().len(), 16);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 17);
 }

@@ -1,7 +1,7 @@
 //! One account: its history, and the stream of what it is paid.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{PaymentId, Timestamp};
+use tallyline_protocol::{PaymentId, Reference, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
 use super::PaymentStatus;
@@ -33,7 +33,22 @@ pub struct HistoryQuery {
     pub limit: Option<u32>,
 }
 
-/// A page of an account's history.
+/// Asks for a page of the confirmed payments with one reference.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SearchQuery {
+    /// All its bytes, in hex.
+    #[param(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,36}$")]
+    pub reference: Reference,
+    /// The `next` of the page before.
+    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    pub cursor: Option<String>,
+    /// The most payments to give: 50 unless told, and never over 500.
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub limit: Option<u32>,
+}
+
+/// A page of an account's history, or of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct History {
     /// The payments. A page may be short, or even empty, without being the last.

@@ -3,6 +3,7 @@
 //! | Route | Answer |
 //! |---|---|
 //! | `GET /v1/status` | [`Status`] |
+//! | `GET /v1/payments` | [`SearchQuery`] → [`History`] |
 //! | `GET /v1/payments/{id}` | [`PaymentStatus`]; 404 `unknown_payment` |
 //! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
@@ -27,7 +28,7 @@ mod payments;
 mod positions;
 mod status;
 
-pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming};
+pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
