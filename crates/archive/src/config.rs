@@ -25,26 +25,17 @@ pub struct Config {
     /// Set it only when no archive has that part: the hole is never filled.
     #[serde(default)]
     pub skip_lost_history: bool,
-    /// How it trades memory for disk traffic.
-    #[serde(default)]
-    pub tuning: Tuning,
-}
-
-/// The `[tuning]` table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Tuning {
-    /// The indexes go to disk whenever the journal has grown by this much. It bounds the archive's memory, and
-    /// how much a restart replays.
+    /// The index goes to disk whenever the journal has grown by this much. It bounds the archive's memory, and how much a
+    /// restart replays.
+    #[serde(default = "default_checkpoint_kib")]
     pub checkpoint_kib: u64,
-    /// About how many bundles with an undecided payment are watched from memory. The rest are looked at less often.
-    pub open_bundles: usize,
 }
 
-impl Default for Tuning {
-    fn default() -> Self {
-        Self { checkpoint_kib: 256 << 10, open_bundles: 1 << 16 }
-    }
+/// The default of [`Config::checkpoint_kib`].
+pub const DEFAULT_CHECKPOINT_KIB: u64 = 256 << 10;
+
+fn default_checkpoint_kib() -> u64 {
+    DEFAULT_CHECKPOINT_KIB
 }
 
 impl NodeConfig for Config {

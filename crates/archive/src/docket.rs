@@ -16,6 +16,8 @@ use tallyline_reader::Backoff;
 
 use crate::address::Address;
 
+/// Some ten megabytes.
+const ROOM: usize = 1 << 16;
 /// Longer than a healthy bundle takes to gather its stamps.
 const PATIENCE: Duration = Duration::from_millis(200);
 /// Between two examinations of a bundle, and between two rounds of the parked.
@@ -26,7 +28,8 @@ const ROUND_BURST: u32 = 50;
 
 /// Times are on any steady clock.
 pub(crate) struct Docket {
-    room: usize,
+    /// How many bundles make it crowded.
+    pub room: usize,
     /// When the round of the parked bundles goes on, and from where.
     round: (Duration, Address),
     cases: BTreeMap<Address, Case>,
@@ -40,9 +43,8 @@ struct Case {
 }
 
 impl Docket {
-    /// A docket that is crowded with `room` bundles.
-    pub fn new(room: usize) -> Self {
-        Self { room, round: Default::default(), cases: BTreeMap::new(), queue: BTreeSet::new() }
+    pub fn new() -> Self {
+        Self { room: ROOM, round: Default::default(), cases: BTreeMap::new(), queue: BTreeSet::new() }
     }
 
     pub fn holds(&self, bundle: Address) -> bool {

@@ -21,7 +21,8 @@ pub(crate) fn open(network: &Arc<Network>, config: &Config) -> Result<(Writer, V
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
-    let replay = || Writer::open(network.clone(), Arc::new(RealDisk::open(&journal)?), &index, config.tuning);
+    let replay =
+        || Writer::open(network.clone(), Arc::new(RealDisk::open(&journal)?), &index, config.checkpoint_kib);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();

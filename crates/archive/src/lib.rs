@@ -35,6 +35,6 @@ mod tally;
 mod vitals;
 mod writer;
 
-pub use config::{Config, Tuning};
+pub use config::{Config, DEFAULT_CHECKPOINT_KIB};
 pub use error::Error;
 pub use node::{THREADS, run};

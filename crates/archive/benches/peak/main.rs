@@ -35,6 +35,7 @@ use client::{Age, Client};
 use committee::Committee;
 use load::{BUNDLE_PAYMENTS, Load, TILLS, VALIDATORS};
 use process::Process;
+use tallyline_archive::DEFAULT_CHECKPOINT_KIB;
 use tallyline_service::{Clock, SystemClock};
 
 #[global_allocator]
@@ -57,7 +58,7 @@ fn main() {
 async fn run() {
     let (rate, seconds): (u64, u64) = (setting("RATE", 120_000), setting("SECONDS_TO_RUN", 60));
     let folder = tempfile::tempdir().unwrap();
-    let committee = Committee::start(folder.path(), VALIDATORS.into(), 1, Default::default()).await;
+    let committee = Committee::start(folder.path(), VALIDATORS.into(), 1, DEFAULT_CHECKPOINT_KIB).await;
     let mut command = Command::new("taskset");
     command.args(["-c", &setting("CORES", "0-2".to_owned())]).arg(std::env::current_exe().unwrap());
     let archive = Process::start(&mut command, &committee.configs[0]);

@@ -23,7 +23,7 @@ use tallyline_store::MemoryDisk;
 pub use self::damage::Damage;
 use self::damage::Files;
 use self::script::{Script, VALIDATORS, examine, feed, script, void_votes};
-use crate::config::Tuning;
+use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::error::Result;
 use crate::holdings::Holdings;
 use crate::query::Inquiry;
@@ -72,7 +72,12 @@ impl Drill {
     }
 
     fn open(&self, disk: &MemoryDisk, folder: &Path) -> Result<Writer> {
-        Writer::open(Arc::new(self.sample.network.clone()), Arc::new(disk.clone()), folder, Tuning::default())
+        Writer::open(
+            Arc::new(self.sample.network.clone()),
+            Arc::new(disk.clone()),
+            folder,
+            DEFAULT_CHECKPOINT_KIB,
+        )
     }
 
     /// The archive starts, is told whatever it lacks, and is asked everything.

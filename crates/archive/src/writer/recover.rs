@@ -10,7 +10,6 @@ use tallyline_store::Disk;
 
 use super::{Indexer, Writer};
 use crate::address::Address;
-use crate::config::Tuning;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
 use crate::docket::Docket;
 use crate::error::{Error, Result};
@@ -22,29 +21,39 @@ const JOURNAL_FILE_BYTES: u64 = 1 << 30;
 
 impl Writer {
     /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
-    pub fn open(network: Arc<Network>, disk: Arc<dyn Disk>, folder: &Path, tuning: Tuning) -> Result<Self> {
+    pub fn open(
+        network: Arc<Network>,
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        checkpoint_kib: u64,
+    ) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
-        match Self::replay(network.clone(), journal.clone(), folder, tuning) {
+        match Self::replay(network.clone(), journal.clone(), folder, checkpoint_kib) {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");
                 drop(Index::create(folder)?);
-                Self::replay(network, journal, folder, tuning)
+                Self::replay(network, journal, folder, checkpoint_kib)
             }
             opened => opened,
         }
     }
 
-    fn replay(network: Arc<Network>, journal: Arc<Journal>, folder: &Path, tuning: Tuning) -> Result<Self> {
+    fn replay(
+        network: Arc<Network>,
+        journal: Arc<Journal>,
+        folder: &Path,
+        checkpoint_kib: u64,
+    ) -> Result<Self> {
         let (index, summary, open) = open_index(&network, &journal, folder)?;
         let mut end = summary.end;
         let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
             holdings: holdings.clone(),
-            docket: Docket::new(tuning.open_bundles),
+            docket: Docket::new(),
             splits: Splits::default(),
             doubts: Default::default(),
             touched: BTreeSet::new(),
-            checkpoint_bytes: tuning.checkpoint_kib.max(1) << 10,
+            checkpoint_bytes: checkpoint_kib.max(1) << 10,
             checkpointed: end,
             checkpointing: None,
         };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use tallyline_archive::{Config, Tuning};
+use tallyline_archive::Config;
 use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
@@ -26,7 +26,7 @@ pub struct Committee {
 
 impl Committee {
     /// Starts the validators, and writes the network file and each archive's keys and config into `folder`.
-    pub async fn start(folder: &Path, validators: usize, archives: usize, tuning: Tuning) -> Arc<Self> {
+    pub async fn start(folder: &Path, validators: usize, archives: usize, checkpoint_kib: u64) -> Arc<Self> {
         let mut sample = Sample::new(SEED, validators);
         let (mut file, mut listeners) = (sample.network.file().clone(), Vec::new());
         for (index, info) in (0..).zip(&mut file.validators) {
@@ -35,7 +35,7 @@ impl Committee {
             info.address = listener.local_addr().to_string();
             listeners.push(listener);
         }
-        let (configs, infos) = (0..archives).map(|index| configure(folder, index, tuning)).unzip();
+        let (configs, infos) = (0..archives).map(|index| configure(folder, index, checkpoint_kib)).unzip();
         file.archives = infos;
         sample.network = Network::new(file).unwrap();
         std::fs::write(folder.join("network.toml"), sample.network.to_toml()).unwrap();
@@ -82,7 +82,7 @@ impl Committee {
     }
 }
 
-fn configure(folder: &Path, index: usize, tuning: Tuning) -> (PathBuf, ServiceInfo) {
+fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, ServiceInfo) {
     let (name, keys) = (format!("archive-{index}"), NodeKeys::generate());
     let config = Config {
         network: folder.join("network.toml"),
@@ -91,7 +91,7 @@ fn configure(folder: &Path, index: usize, tuning: Tuning) -> (PathBuf, ServiceIn
         listen: free_port(),
         http: HttpConfig { requests_per_second: 0, ..HttpConfig::new(free_port()) },
         skip_lost_history: false,
-        tuning,
+        checkpoint_kib,
     };
     keys.save(&config.keys).unwrap();
     let path = folder.join(format!("{name}.toml"));

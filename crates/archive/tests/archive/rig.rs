@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyline_archive::Tuning;
 use tallyline_protocol::{Account, Bundle, Network, Payment, PaymentId, ProofFile, Stamp, Verdict};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
@@ -21,6 +20,8 @@ use crate::committee::Committee;
 use crate::process::{Process, become_archive_if_asked};
 
 const VALIDATORS: u16 = 6;
+/// Small, so that every test has rows on disk.
+const CHECKPOINT_KIB: u64 = 16;
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Not a test: the way into the child process.
@@ -68,8 +69,7 @@ impl Rig {
 
     pub async fn silent() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let tuning = Tuning { checkpoint_kib: 16, ..Tuning::default() };
-        let committee = Committee::start(folder.path(), VALIDATORS.into(), 2, tuning).await;
+        let committee = Committee::start(folder.path(), VALIDATORS.into(), 2, CHECKPOINT_KIB).await;
         Self { committee, http: reqwest::Client::builder().no_proxy().build().unwrap(), folder }
     }
 

@@ -13,7 +13,6 @@ use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
 
 use crate::address::{Bitmap, Spot};
-use crate::config::Tuning;
 use crate::drill::script::examine;
 use crate::writer::Writer;
 
@@ -197,9 +196,8 @@ fn play(
     mut between: impl FnMut(&mut Writer, &World),
 ) -> (Writer, tempfile::TempDir) {
     let (sample, folder) = (world.sample, tempfile::tempdir().unwrap());
-    let tuning = Tuning { checkpoint_kib: 256, ..Tuning::default() };
     let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
-    let mut writer = Writer::open(network, disk, folder.path(), tuning).unwrap();
+    let mut writer = Writer::open(network, disk, folder.path(), 256).unwrap();
     while world.tick < ticks || !world.is_quiet() {
         let payers = 0..if world.tick < ticks { rate } else { 0 };
         let batch =

@@ -11,7 +11,7 @@ use tallyline_protocol::{
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
 
-use crate::config::Tuning;
+use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::query::Inquiry;
 use crate::writer::Writer;
 
@@ -32,7 +32,7 @@ impl Stage {
     pub fn of(validators: usize) -> Self {
         let (sample, folder) = (Sample::new(1, validators), tempfile::tempdir().unwrap());
         let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
-        let writer = Writer::open(network, disk, folder.path(), Tuning::default()).unwrap();
+        let writer = Writer::open(network, disk, folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
         Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, _folder: folder }
     }
 

@@ -22,7 +22,6 @@ use tallyline_store::MemoryDisk;
 use tallyline_store::drill::Snapshot;
 
 use super::Writer;
-use crate::config::Tuning;
 use crate::cursor::Cursor;
 use crate::drill::script::{VALIDATORS, examine, feed, script, void_votes};
 use crate::error::Error;
@@ -37,17 +36,13 @@ struct Bank {
 }
 
 fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
-    open_with_room(sample, disk, folder, Tuning::default().open_bundles)
+    Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, 24)
 }
 
-fn open_with_room(
-    sample: &Sample,
-    disk: &MemoryDisk,
-    folder: &Path,
-    open_bundles: usize,
-) -> Result<Writer, Error> {
-    let tuning = Tuning { checkpoint_kib: 24, open_bundles };
-    Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, tuning)
+fn open_with_no_room(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Writer {
+    let mut writer = open(sample, disk, folder).unwrap();
+    writer.indexer.docket.room = 0;
+    writer
 }
 
 impl Bank {
@@ -145,13 +140,13 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
         let batch: Vec<_> = bundle.cloned().map(Followed::Bundle).into_iter().chain([record]).collect();
         writer.take(&batch, now).unwrap();
     };
-    let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
+    let mut writer = open_with_no_room(&sample, &disk, folder.path());
     seal(&mut writer, 5, 0, Some(&loser));
     (1..10).for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     assert_eq!(writer.indexer.docket.len(), 0);
     writer.close().unwrap();
 
-    let mut writer = open_with_room(&sample, &disk, folder.path(), 0).unwrap();
+    let mut writer = open_with_no_room(&sample, &disk, folder.path());
     seal(&mut writer, 0, 10, None);
     assert!(writer.examine_next(Duration::from_secs(10)).unwrap());
     assert_eq!(writer.poll_resend(Duration::from_secs(10)).unwrap().unwrap().0.root(), loser.root());
