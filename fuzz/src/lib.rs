@@ -10,7 +10,7 @@ pub mod nodes;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
-use tallyline_archive::drill::Drill;
+use tallyline_archive::fuzzing::Fixture;
 use tallyline_audit::{Fault, Records, Source, Wanted};
 use tallyline_chain::Chain;
 use tallyline_protocol::sample::Sample;
@@ -56,9 +56,9 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
 });
 
 /// An archive's files, and a folder to damage them in. It is much quicker with `TMPDIR` in memory.
-pub static ARCHIVE: LazyLock<(Drill, PathBuf)> = LazyLock::new(|| {
-    let folder = std::env::temp_dir().join(format!("tallyline-archive-drill-{}", std::process::id()));
-    (Drill::new(&folder), folder)
+pub static ARCHIVE: LazyLock<(Fixture, PathBuf)> = LazyLock::new(|| {
+    let folder = std::env::temp_dir().join(format!("tallyline-archive-fixture-{}", std::process::id()));
+    (Fixture::new(&folder), folder)
 });
 
 /// The history's network.

@@ -12,18 +12,18 @@ pub(crate) struct Address(pub u64);
 
 /// An entry and a position in the bundle that it concerns, packed so that they sort in that order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Spot(pub u64);
+pub(crate) struct Location(pub u64);
 
 impl Address {
-    /// The highest that has spots.
+    /// The highest that has locations.
     pub const MAX: Self = Self(u64::MAX / MAX_BUNDLE_PAYMENTS as u64);
 
-    pub fn spot(self, index: usize) -> Spot {
-        Spot(self.0 * MAX_BUNDLE_PAYMENTS as u64 + index as u64)
+    pub fn location(self, index: usize) -> Location {
+        Location(self.0 * MAX_BUNDLE_PAYMENTS as u64 + index as u64)
     }
 }
 
-impl Spot {
+impl Location {
     pub fn address(self) -> Address {
         Address(self.0 / MAX_BUNDLE_PAYMENTS as u64)
     }

@@ -11,15 +11,15 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::address::{Address, Spot};
+use crate::address::{Address, Location};
 
 const MAX_RUNS: usize = 4096;
 
-/// "All before this spot has been handled."
+/// "All before this location has been handled."
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cursor {
     run: u64,
-    spot: Spot,
+    location: Location,
 }
 
 /// The latest runs, each with the address at which it began.
@@ -32,29 +32,29 @@ impl Runs {
         self.0.drain(..self.0.len().saturating_sub(MAX_RUNS));
     }
 
-    pub fn cursor(&self, spot: Spot) -> Cursor {
-        Cursor { run: self.0.back().map_or(0, |&(run, _)| run), spot }
+    pub fn cursor(&self, location: Location) -> Cursor {
+        Cursor { run: self.0.back().map_or(0, |&(run, _)| run), location }
     }
 
     /// Where to resume in a journal that ends at `end`.
-    pub fn resume(&self, cursor: Cursor, end: Address) -> Spot {
-        self.0.iter().rposition(|&(run, _)| run == cursor.run).map_or(Spot(0), |position| {
+    pub fn resume(&self, cursor: Cursor, end: Address) -> Location {
+        self.0.iter().rposition(|&(run, _)| run == cursor.run).map_or(Location(0), |position| {
             let agreed = self.0.get(position + 1).map_or(end, |&(_, began)| began);
-            cursor.spot.min(agreed.spot(0))
+            cursor.location.min(agreed.location(0))
         })
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}-{:x}", self.run, self.spot.0)
+        write!(f, "{:x}-{:x}", self.run, self.location.0)
     }
 }
 
 impl FromStr for Cursor {
     type Err = BadCursor;
     fn from_str(text: &str) -> Result<Self, BadCursor> {
-        parse_pair(text).map(|(run, spot)| Self { run, spot: Spot(spot) })
+        parse_pair(text).map(|(run, location)| Self { run, location: Location(location) })
     }
 }
 

@@ -4,9 +4,10 @@
 //!
 //! 1. `follow` drives the reader's follower, which yields each bundle and then the records that stamp it.
 //! 2. `writer` appends them to the journal in `disk`, and counts each stamp in its bundle's `tally`.
-//! 3. When a tally has a quorum, the writer journals an outcome. A bundle that lingers stays on the `docket`, and
-//!    each of its payments is judged from its `dossier`: its votes in every bundle, and its rivals'.
-//! 4. `query` reads statuses, proofs, histories and feeds back, and `http` and `links` serve them.
+//! 3. When a tally has a quorum, the writer journals an outcome. A bundle that lingers stays in the `review_queue`. A
+//!    review gathers each payment's votes from every bundle (`known_payment`) and its rivals', and asks
+//!    [`tallyline_protocol::Fate`]. What is still pending goes to the reader's [`tallyline_reader::Resender`].
+//! 4. `query` reads statuses, proofs, histories and feeds back, and `http` and `links` serve them through the `frontend`.
 //!
 //! Memory holds the index rows since the last checkpoint and a few bounded caches. It does not grow with history.
 
@@ -14,25 +15,24 @@ mod address;
 mod background;
 mod config;
 mod cursor;
-mod desk;
 mod disk;
-mod docket;
-mod dossier;
-#[cfg(any(test, feature = "drill"))]
-pub mod drill;
 mod error;
 mod folder;
 mod follow;
-mod holdings;
+mod frontend;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod http;
+mod known_payment;
 mod links;
+mod metrics;
 mod node;
 mod query;
 mod recent;
+mod review_queue;
 mod splits;
-mod summary;
+mod store;
 mod tally;
-mod vitals;
 mod writer;
 
 pub use config::{Config, DEFAULT_CHECKPOINT_KIB};

@@ -9,7 +9,7 @@ use tallyline_service::Problem;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::desk::{Desk, Lane};
+use crate::frontend::{Frontend, Pool};
 use crate::query::missed::Receipts;
 
 /// The longest request is a list of roots, or of as many ids.
@@ -18,32 +18,32 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 16 + MAX_BODY_REQUESTS * size_of::<B
 pub(crate) const MAX_STRANGERS: usize = 512;
 const BODIES_PER_READ: usize = 8;
 const IDS_PER_READ: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(60);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 enum Hangup {
     #[error(transparent)]
     Link(#[from] tallyline_link::Error),
     #[error(transparent)]
-    Desk(#[from] Problem),
+    Frontend(#[from] Problem),
     #[error("the client is not reading")]
     Stalled(#[from] tokio::time::error::Elapsed),
 }
 
-pub(crate) async fn serve(listener: &Listener, desk: Desk) {
+pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
     let mut clients = JoinSet::new();
     loop {
-        let (link, desk) = (listener.accept().await, desk.clone());
+        let (link, frontend) = (listener.accept().await, frontend.clone());
         while clients.try_join_next().is_some() {}
-        clients.spawn(serve_one(link, desk));
+        clients.spawn(serve_one(link, frontend));
     }
 }
 
-async fn serve_one(link: Link, desk: Desk) {
+async fn serve_one(link: Link, frontend: Frontend) {
     let unseated = link.unseated();
     let (mut requests, mut answers) = link.split();
     let error = tokio::select! {
-        Err(error) = converse(&mut requests, &desk, &mut answers) => error,
+        Err(error) = converse(&mut requests, &frontend, &mut answers) => error,
         error = unseated => error.into(),
     };
     tracing::debug!(%error, "a client's link ended");
@@ -52,42 +52,43 @@ async fn serve_one(link: Link, desk: Desk) {
     }
 }
 
-async fn converse(requests: &mut Receiver, desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
+async fn converse(requests: &mut Receiver, frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
     loop {
-        timeout(PATIENCE, answer(requests.next().await?, desk, answers)).await??;
+        timeout(REQUEST_TIMEOUT, answer(requests.next().await?, frontend, answers)).await??;
     }
 }
 
-async fn answer(request: ToArchive, desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
+async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
     let answer = match request {
         ToArchive::NewestSeal(validator) => {
-            FromArchive::NewestSeal(desk.holdings.summary.read().head(validator).map(Box::new))
+            FromArchive::NewestSeal(frontend.store.summary.read().head(validator).map(Box::new))
         }
-        ToArchive::Heads => FromArchive::Heads(desk.holdings.summary.read().heads()),
+        ToArchive::Heads => FromArchive::Heads(frontend.store.summary.read().heads()),
         ToArchive::Records(validator, from) => FromArchive::Records(
-            desk.read(Lane::Bulk, move |held| held.records(validator, from, usize::MAX)).await?,
+            frontend.read(Pool::Bulk, move |held| held.records(validator, from, usize::MAX)).await?,
         ),
         ToArchive::RecordsSince(validator, time) => FromArchive::Records(
-            desk.read(Lane::Bulk, move |held| {
-                held.records(validator, held.sequence_before(validator, time)?, usize::MAX)
-            })
-            .await?,
+            frontend
+                .read(Pool::Bulk, move |held| {
+                    held.records(validator, held.sequence_before(validator, time)?, usize::MAX)
+                })
+                .await?,
         ),
         ToArchive::Receipts(ids) => {
             let mut receipts = Receipts::default();
             for ids in ids.chunks(IDS_PER_READ) {
-                desk.read(Lane::Bulk, |held| receipts.add(held, ids)).await?;
+                frontend.read(Pool::Bulk, |held| receipts.add(held, ids)).await?;
             }
             receipts.into_answer()
         }
-        ToArchive::Bodies(roots) => return send_bodies(&roots, desk, answers).await,
+        ToArchive::Bodies(roots) => return send_bodies(&roots, frontend, answers).await,
     };
     Ok(answers.send(&answer).await?)
 }
 
-async fn send_bodies(roots: &[BundleRoot], desk: &Desk, answers: &mut Sender) -> Result<(), Hangup> {
+async fn send_bodies(roots: &[BundleRoot], frontend: &Frontend, answers: &mut Sender) -> Result<(), Hangup> {
     for roots in roots.chunks(BODIES_PER_READ).map(<[_]>::to_vec) {
-        let read = desk.read(Lane::Bulk, move |held| {
+        let read = frontend.read(Pool::Bulk, move |held| {
             let mut frames = Vec::new();
             for root in roots {
                 let body = held.body(&root)?;

@@ -12,11 +12,11 @@ use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::desk::Desk;
 use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::follow::Following;
-use crate::vitals::Vitals;
+use crate::frontend::Frontend;
+use crate::metrics::Metrics;
 use crate::writer::{Stall, Writer};
 use crate::{Config, folder, http, links};
 
@@ -40,7 +40,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let node = Node { config, network, identity, listener, shutdown };
-    let (mut ended, mut has_rebuilt) = (node.live(server).await, false);
+    let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
             // Only once, since a disk that spoils a second index wants replacing.
@@ -48,10 +48,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
                 tracing::warn!(%error, "starting again with a new index");
             }
             Err(error) => return Err(error),
-            // Nothing else ends a life unasked and without an error.
+            // Nothing else ends a run unasked and without an error.
             Ok(()) => tracing::info!("starting again to go on salvaging"),
         }
-        ended = node.live(Server::bind(node.config.http.clone()).await?).await;
+        ended = node.run_once(Server::bind(node.config.http.clone()).await?).await;
     }
     ended
 }
@@ -66,19 +66,19 @@ struct Node {
 
 impl Node {
     /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
-    async fn live(&self, server: Server) -> Result<()> {
+    async fn run_once(&self, server: Server) -> Result<()> {
         let (config, network) = (self.config.clone(), self.network.clone());
         let (writer, stalls) = on_thread("replay", move || folder::open(&network, &config)).await?;
-        let holdings = writer.holdings.clone();
+        let store = writer.store.clone();
         let ended = self.work(writer, stalls, server).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
         if has_bad_index || (ended.is_ok() && !self.shutdown.is_triggered()) {
             // A read outlives the task that began it, and keeps the old index open.
-            while Arc::strong_count(&holdings) > 1 {
+            while Arc::strong_count(&store) > 1 {
                 tokio::time::sleep(LAST_READ_POLL).await;
             }
         }
-        drop(holdings);
+        drop(store);
         if has_bad_index {
             Index::create(&self.config.data.join("index"))?;
         }
@@ -86,16 +86,16 @@ impl Node {
     }
 
     async fn work(&self, writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
-        let (stop, vitals) = (self.shutdown.child(), Arc::new(Vitals::new(&self.network)));
+        let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
         let ((inputs, inbox), (resends, resent)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_RESENDS));
-        let desk = Desk::new(writer.holdings.clone(), vitals.clone(), inputs.clone());
+        let frontend = Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone());
 
         let following = on_thread("follow", {
-            let (holdings, vitals, stop) = (writer.holdings.clone(), vitals.clone(), stop.clone());
+            let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
             let (identity, skip_lost_history) = (self.identity.clone(), self.config.skip_lost_history);
             let follow = async move {
-                Following::start(holdings, vitals, &identity, skip_lost_history, stalls, (inputs, resent))
+                Following::start(store, metrics, &identity, skip_lost_history, stalls, (inputs, resent))
                     .run()
                     .await
             };
@@ -106,17 +106,18 @@ impl Node {
         });
         let writing = on_thread("write", {
             let stop = stop.clone();
-            move || writer.run(&inbox, &resends, &vitals, &stop)
+            move || writer.run(&inbox, &resends, &metrics, &stop)
         });
-        let serving = async { Ok(server.serve(http::routes(desk.clone()), stop.clone()).await?) };
-        let watching =
-            async { stop.until(desk.rot.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex)) };
+        let serving = async { Ok(server.serve(http::routes(frontend.clone()), stop.clone()).await?) };
+        let watching = async {
+            stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
+        };
         let (followed, written, served, watched, _) = tokio::join!(
             then_stop(following, &stop),
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
-            stop.until(links::serve(&self.listener, desk.clone())),
+            stop.until(links::serve(&self.listener, frontend.clone())),
         );
         written.and(followed).and(served).and(watched)
     }

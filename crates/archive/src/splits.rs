@@ -1,15 +1,15 @@
 //! Payments that have lately come in several bundles, as a hedge or a retry does.
 //!
-//! When validators are slow, nearly every bundle has one, and looking each up in the index would put the docket far
-//! behind. So their votes are added up here as they come. That tells the writer which payment to examine at once, and
-//! which need no lookup. Whatever is forgotten here, the docket still examines, and only an examination announces.
+//! When validators are slow, nearly every bundle has one, and looking each up in the index would put the review queue far
+//! behind. So their votes are added up here as they come. That tells the writer which payment to review at once, and
+//! which need no lookup. Whatever is forgotten here, the review queue still gets to, and only a review announces.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Quorum};
 
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap, Location};
 use crate::tally::Ballot;
 
 /// Two of these are one to two seconds at peak, which outlasts a hedge's delay.
@@ -22,17 +22,17 @@ const MAX_LISTED: usize = 8;
 #[derive(Default)]
 pub(crate) struct Splits {
     /// Where each id was last seen. The newer generation is first.
-    seen: [HashMap<PaymentId, Spot>; 2],
-    copies: BTreeMap<Spot, Share>,
+    seen: [HashMap<PaymentId, Location>; 2],
+    copies: BTreeMap<Location, Share>,
     /// By their oldest copy, with which they are forgotten.
-    splits: HashMap<Spot, Split>,
-    /// The copies whose votes completed a quorum, and that wait to be examined.
-    ripe: BTreeSet<Spot>,
+    splits: HashMap<Location, Split>,
+    /// The copies whose votes completed a quorum, and that wait to be reviewed.
+    complete: BTreeSet<Location>,
 }
 
 /// One copy's part in a split.
 struct Share {
-    split: Spot,
+    split: Location,
     /// How many of its bundle's ballots have been counted.
     counted: usize,
 }
@@ -40,7 +40,7 @@ struct Share {
 /// A payment's votes, over its known copies.
 #[derive(Default)]
 pub(crate) struct Split {
-    pub copies: Vec<Spot>,
+    pub copies: Vec<Location>,
     voters: Bitmap,
     votes: usize,
     has_double_vote: bool,
@@ -55,9 +55,11 @@ impl Splits {
         }
         let mut sharing = Vec::new();
         for (index, id) in ids.iter().enumerate() {
-            let spot = bundle.spot(index);
-            if let Some(earlier) = self.seen[0].insert(*id, spot).or_else(|| self.seen[1].get(id).copied()) {
-                self.join(earlier, spot);
+            let location = bundle.location(index);
+            if let Some(earlier) =
+                self.seen[0].insert(*id, location).or_else(|| self.seen[1].get(id).copied())
+            {
+                self.join(earlier, location);
                 sharing.push(earlier.address());
             }
         }
@@ -65,53 +67,55 @@ impl Splits {
             && let Some((oldest, _)) = self.copies.pop_first()
         {
             self.splits.remove(&oldest);
-            self.ripe.remove(&oldest);
+            self.complete.remove(&oldest);
         }
         sharing
     }
 
     /// Counts what is new among all the `ballots` of a bundle.
     pub fn handle_ballots(&mut self, bundle: Address, ballots: &[Ballot], quorum: Quorum) {
-        let from = self.copies.range_mut(bundle.spot(0)..);
-        for (&spot, share) in from.take_while(|(spot, _)| spot.address() == bundle) {
+        let from = self.copies.range_mut(bundle.location(0)..);
+        for (&location, share) in from.take_while(|(location, _)| location.address() == bundle) {
             let Some(split) = self.splits.get_mut(&share.split) else { continue };
             let (before, new) = (split.votes, ballots.iter().skip(share.counted));
-            new.filter(|ballot| ballot.covers(spot.index())).for_each(|ballot| split.count(ballot));
+            new.filter(|ballot| ballot.covers(location.index())).for_each(|ballot| split.count(ballot));
             share.counted = ballots.len();
             if before < quorum.size() && split.votes >= quorum.size() {
-                self.ripe.insert(spot);
+                self.complete.insert(location);
             }
         }
     }
 
     /// The oldest bundle with payments whose copies have a quorum between them, and their positions.
-    pub fn poll_ripe(&mut self) -> Option<(Address, Bitmap)> {
-        let (bundle, mut positions) = (self.ripe.first()?.address(), Bitmap::default());
-        while let Some(spot) = self.ripe.first().copied().filter(|spot| spot.address() == bundle) {
-            self.ripe.pop_first();
-            positions.insert(spot.index());
+    pub fn poll_complete(&mut self) -> Option<(Address, Bitmap)> {
+        let (bundle, mut positions) = (self.complete.first()?.address(), Bitmap::default());
+        while let Some(location) =
+            self.complete.first().copied().filter(|location| location.address() == bundle)
+        {
+            self.complete.pop_first();
+            positions.insert(location.index());
         }
         Some((bundle, positions))
     }
 
-    /// What is known of the payment at `spot`, unless it has a double vote, for which evidence must be gathered.
-    pub fn blameless(&self, spot: Spot) -> Option<&Split> {
-        self.splits.get(&self.copies.get(&spot)?.split).filter(|split| !split.has_double_vote)
+    /// What is known of the payment at `location`, unless it has a double vote, for which evidence must be gathered.
+    pub fn without_double_vote(&self, location: Location) -> Option<&Split> {
+        self.splits.get(&self.copies.get(&location)?.split).filter(|split| !split.has_double_vote)
     }
 
-    fn join(&mut self, earlier: Spot, spot: Spot) {
+    fn join(&mut self, earlier: Location, location: Location) {
         let known = self.copies.get(&earlier).map(|share| share.split);
         let split = known.filter(|split| self.splits.contains_key(split)).unwrap_or_else(|| {
             self.add(earlier, earlier);
             earlier
         });
-        self.add(split, spot);
+        self.add(split, location);
     }
 
-    fn add(&mut self, split: Spot, spot: Spot) {
-        self.copies.insert(spot, Share { split, counted: 0 });
+    fn add(&mut self, split: Location, location: Location) {
+        self.copies.insert(location, Share { split, counted: 0 });
         let listed = &mut self.splits.entry(split).or_default().copies;
-        listed.extend((listed.len() < MAX_LISTED).then_some(spot));
+        listed.extend((listed.len() < MAX_LISTED).then_some(location));
     }
 }
 

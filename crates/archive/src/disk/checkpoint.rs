@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::NetworkId;
 
 use crate::address::Address;
-use crate::summary::Summary;
+use crate::disk::summary::Summary;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub network: NetworkId,
     /// Replay starts at its end.
     pub summary: Summary,
-    /// The bundles on the docket.
+    /// The bundles in the review queue.
     pub open: Vec<Address>,
 }

@@ -7,7 +7,7 @@ use tallyline_protocol::{
     Body, BundleRoot, Evidence, LossNotice, Network, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
 };
 
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap, Location};
 
 /// One thing that the archive learnt. It was checked before it was written.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub(crate) enum Entry<'a> {
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct VoidReport {
-    pub copy: Spot,
+    pub copy: Location,
     /// How many votes it has in that copy.
     pub votes: usize,
     /// If it is dead, at most n rivals that prove it. Whoever asks later gets these, with no search.
@@ -53,7 +53,7 @@ pub(crate) struct Outcome {
     pub scattered: Bitmap,
     pub invalid: Bitmap,
     /// Copies, in any bundle, of payments that this outcome or an earlier one announces.
-    pub copies: Vec<Spot>,
+    pub copies: Vec<Location>,
 }
 
 impl Outcome {

@@ -17,7 +17,7 @@ use tallyline_store::{Disk, RealDisk};
 use super::losses::Losses;
 use super::table::{Layered, Table};
 use super::{Checkpoint, Direction, Outcome, VoidReport};
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap, Location};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
@@ -31,25 +31,25 @@ pub(crate) struct Index {
     tallies: Table<1, Tally>,
     /// Validator, sequence number → the record.
     logs: Table<2, Address>,
-    /// Id, spot in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
+    /// Id, location in a bundle where it has a vote. An honest validator votes once, so a payer can make only n of these.
     voted: Table<2, ()>,
-    /// Id, spot in a bundle whose first stamps left it out. A payer can make any number of these.
+    /// Id, location in a bundle whose first stamps left it out. A payer can make any number of these.
     unvoted: Table<2, ()>,
     /// Id, the first report of its death.
     deaths: Table<2, ()>,
     /// Validator and sequence number, or validator and time; a hash of the vote → where it waits for its log.
     awaited: [Table<3, Address>; 2],
-    /// Bank, spot in an outcome or a report.
+    /// Bank, location in an outcome or a report.
     pub exceptions: Table<2, ()>,
-    /// Payer, end of the range, spot in a bundle → the range's length, and the payment's floor.
+    /// Payer, end of the range, location in a bundle → the range's length, and the payment's floor.
     pub outgoing: Table<3, (Amount, Offset)>,
-    /// Payee, spot in the outcome that confirms the payment.
+    /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
-    /// Reference, spot in the outcome that confirms the payment. A payment with no reference has no row.
+    /// Reference, location in the outcome that confirms the payment. A payment with no reference has no row.
     pub references: Table<2, ()>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
-    /// The bundles that have ever been open when the docket had no room for them.
+    /// The bundles that have ever been open when the review queue had no room for them.
     pub parked: Table<1, ()>,
     pub losses: Losses,
 }
@@ -70,14 +70,17 @@ pub(crate) fn reference_tag(reference: &Reference) -> u64 {
 }
 
 /// Only rows of one validator and sequence number are told apart by this.
-fn awaited_keys(cast @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
-    let tag = words(&Domain::Vote.hash(cast).0)[0];
+fn awaited_keys(stored @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
+    let tag = words(&Domain::Vote.hash(stored).0)[0];
     [vote.sequence.0, vote.timestamp.0].map(|due| [vote.validator.0.into(), due, tag])
 }
 
-fn spots<'a>(table: &'a Table<2, ()>, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'a> {
+fn locations<'a>(
+    table: &'a Table<2, ()>,
+    id: &PaymentId,
+) -> impl Iterator<Item = Result<Location>> + use<'a> {
     let tag = words(&id.0)[0];
-    table.walk([tag, 0]..=[tag, u64::MAX]).map(|row| row.map(|([_, spot], ())| Spot(spot)))
+    table.walk([tag, 0]..=[tag, u64::MAX]).map(|row| row.map(|([_, location], ())| Location(location)))
 }
 
 fn words(hash: &[u8; 32]) -> [u64; 4] {
@@ -130,19 +133,19 @@ impl Index {
         self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
     }
 
-    /// Every spot at which the payment `id` may have a vote.
-    pub fn voted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'_> {
-        spots(&self.voted, id)
+    /// Every location at which the payment `id` may have a vote.
+    pub fn voted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Location>> + use<'_> {
+        locations(&self.voted, id)
     }
 
-    /// The other spots that may hold it.
-    pub fn unvoted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Spot>> + use<'_> {
-        spots(&self.unvoted, id)
+    /// The other locations that may hold it.
+    pub fn unvoted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Location>> + use<'_> {
+        locations(&self.unvoted, id)
     }
 
     /// The reports that may be of its death.
     pub fn deaths(&self, id: &PaymentId) -> impl Iterator<Item = Result<Address>> + use<'_> {
-        spots(&self.deaths, id).map(|spot| spot.map(Spot::address))
+        locations(&self.deaths, id).map(|location| location.map(Location::address))
     }
 
     pub fn is_awaited(&self, vote: &(BundleRoot, Vote)) -> Result<bool> {
@@ -185,18 +188,18 @@ impl Index {
     /// The tally goes in first, so that whoever finds a payment finds its tally.
     pub fn add_payments(&self, bundle: Address, payments: &[Payment], tally: Tally) {
         self.tallies.insert([([bundle.0], tally)]);
-        let spots = || (0..).map(|index| bundle.spot(index).0);
-        let row = |(Payment { terms, .. }, spot): (&Payment, _)| {
-            ([account_tag(&terms.payer), terms.range().end.0, spot], (terms.amount, terms.floor))
+        let locations = || (0..).map(|index| bundle.location(index).0);
+        let row = |(Payment { terms, .. }, location): (&Payment, _)| {
+            ([account_tag(&terms.payer), terms.range().end.0, location], (terms.amount, terms.floor))
         };
         // The hashing is done before the table is locked.
-        self.outgoing.scatter(payments.iter().zip(spots()).map(row).collect::<Vec<_>>());
+        self.outgoing.scatter(payments.iter().zip(locations()).map(row).collect::<Vec<_>>());
     }
 
     /// Lets the payments be found by id.
     pub fn add_ids(&self, stamped: &Stamped, id: impl Fn(usize) -> PaymentId) {
         for (table, positions) in [(&self.voted, &stamped.voted), (&self.unvoted, &stamped.unvoted)] {
-            let row = |index| ([words(&id(index).0)[0], stamped.bundle.spot(index).0], ());
+            let row = |index| ([words(&id(index).0)[0], stamped.bundle.location(index).0], ());
             table.scatter(positions.iter().map(row).collect::<Vec<_>>());
         }
     }
@@ -215,8 +218,8 @@ impl Index {
         terms: &Terms,
     ) -> Result<()> {
         let index = report.copy.index();
-        self.deaths.scatter(report.is_first.then(|| ([words(&id.0)[0], address.spot(0).0], ())));
-        self.exceptions.insert([([terms.payer.bank.0.into(), address.spot(0).0], ())]);
+        self.deaths.scatter(report.is_first.then(|| ([words(&id.0)[0], address.location(0).0], ())));
+        self.exceptions.insert([([terms.payer.bank.0.into(), address.location(0).0], ())]);
         self.tallies.update([report.copy.address().0], |Tally { verdicts, .. }| {
             let reported = verdicts.reported.entry(index).or_default();
             *reported = report.votes.max(*reported);
@@ -292,15 +295,16 @@ impl Index {
         let payees = || outcome.confirmed.iter().map(|index| payments[index].terms.payee);
         let tags: Vec<_> = payees().map(|payee| account_tag(&payee)).collect();
         let rows =
-            outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.spot(index).0], ()));
+            outcome.confirmed.iter().zip(&tags).map(|(index, &tag)| ([tag, address.location(index).0], ()));
         self.incoming.scatter(rows);
         let row = |index: usize| {
             let reference = &payments[index].terms.reference;
-            (*reference != Reference::EMPTY).then(|| ([reference_tag(reference), address.spot(index).0], ()))
+            (*reference != Reference::EMPTY)
+                .then(|| ([reference_tag(reference), address.location(index).0], ()))
         };
         self.references.scatter(outcome.confirmed.iter().filter_map(row).collect::<Vec<_>>());
         let exception =
-            |index: usize| ([payments[index].terms.payee.bank.0.into(), address.spot(index).0], ());
+            |index: usize| ([payments[index].terms.payee.bank.0.into(), address.location(index).0], ());
         self.exceptions.insert(outcome.scattered.iter().map(exception));
         let banks: BTreeSet<_> = payees().map(|account| account.bank).collect();
         self.outcomes.insert((!banks.is_empty()).then(|| ([address.0], banks.into_iter().collect())));

@@ -10,16 +10,17 @@ mod index;
 mod journal;
 mod layer;
 mod losses;
+pub(crate) mod summary;
 mod table;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use entry::{Entry, Outcome, VoidReport};
-#[cfg(any(test, feature = "drill"))]
+#[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
 pub(crate) use index::{Index, Stamped, account_tag, reference_tag};
-#[cfg(any(test, feature = "drill"))]
+#[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use journal::header_of;
 pub(crate) use journal::{Appender, Journal};
 pub(crate) use table::Table;

@@ -20,16 +20,16 @@ use tokio::task::JoinHandle;
 use self::refill::Refill;
 use self::stalls::Stalls;
 use crate::error::Result;
-use crate::holdings::Holdings;
-use crate::vitals::{Contact, Vitals};
+use crate::metrics::{Contact, Metrics};
+use crate::store::Store;
 use crate::writer::{Input, Stall};
 
 const UPKEEP: Duration = Duration::from_millis(50);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Following {
-    holdings: Arc<Holdings>,
-    vitals: Arc<Vitals>,
+    store: Arc<Store>,
+    metrics: Arc<Metrics>,
     writer: SyncSender<Input>,
     resends: mpsc::Receiver<Resend>,
     links: Links,
@@ -46,18 +46,18 @@ pub(crate) struct Following {
 impl Following {
     /// Needs a Tokio runtime.
     pub fn start(
-        holdings: Arc<Holdings>,
-        vitals: Arc<Vitals>,
+        store: Arc<Store>,
+        metrics: Arc<Metrics>,
         identity: &SecretKey,
         skip_holes: bool,
         stalls: Vec<Stall>,
         (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
     ) -> Self {
-        let network = holdings.network.clone();
+        let network = store.network.clone();
         let links = Links::start(&network, Some(identity));
-        let begin = Begin::After(holdings.summary.read().heads());
+        let begin = Begin::After(store.summary.read().heads());
         let options = Options { begin, skip_holes, ..Options::default() };
-        vitals.sample(&holdings, links.now(), None);
+        metrics.sample(&store, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             refill: Refill::start(&network, identity, links.now()),
@@ -66,8 +66,8 @@ impl Following {
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
             syncing: None,
-            holdings,
-            vitals,
+            store,
+            metrics,
             writer,
             resends,
             links,
@@ -88,13 +88,13 @@ impl Following {
                 self.compare_seals(&mut batch)?;
                 self.resend();
                 self.report();
-                if self.stalls.is_pass_due(&self.holdings, now)? {
+                if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
                 }
             }
             if synced.elapsed() >= SYNC_INTERVAL {
                 let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
-                self.vitals.sample(&self.holdings, SystemClock.now(), Some(elapsed));
+                self.metrics.sample(&self.store, SystemClock.now(), Some(elapsed));
                 self.acknowledge().await?;
             }
             if !batch.is_empty() && self.writer.send(Input::Followed(batch)).is_err() {
@@ -123,7 +123,7 @@ impl Following {
     fn find_bodies(&mut self, now: Timestamp) -> Result<()> {
         let mut missing = Vec::new();
         for root in self.follower.overdue().into_iter().chain(self.stalls.bodies()) {
-            match self.holdings.index.bundle(&root)? {
+            match self.store.index.bundle(&root)? {
                 Some(_) => self.follower.hold(root),
                 None => missing.push(root),
             }
@@ -135,7 +135,7 @@ impl Following {
     /// Finds a fork whose other side went to another archive.
     fn compare_seals(&mut self, batch: &mut Vec<Followed>) -> Result<()> {
         while let Some(theirs @ Seal { header, .. }) = self.other_archives.poll() {
-            let ours = self.holdings.records(header.validator, header.sequence, 1)?.pop();
+            let ours = self.store.records(header.validator, header.sequence, 1)?.pop();
             if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
                 let fork = Evidence::Fork(Utterance::Seal(ours.seal), Utterance::Seal(theirs));
                 batch.push(Followed::Evidence(Box::new(fork)));
@@ -146,33 +146,32 @@ impl Following {
 
     fn resend(&mut self) {
         while let Ok((bundle, validators)) = self.resends.try_recv() {
-            self.vitals.resent.inc_by(bundle.ids().len() as u64);
+            self.metrics.resent.inc_by(bundle.ids().len() as u64);
             validators.iter().for_each(|validator| self.follower.submit(validator, &bundle));
         }
     }
 
     /// The archive is ready once a quorum of its logs reach past its own start. An old disk then hides nothing.
     fn report(&mut self) {
-        for ((validator, _), contact) in self.holdings.network.validators().zip(&mut self.contacts) {
+        for ((validator, _), contact) in self.store.network.validators().zip(&mut self.contacts) {
             contact.connected = self.follower.progress(validator).connected;
         }
-        self.vitals.contacts.lock().clone_from(&self.contacts);
-        if self.vitals.is_ready() {
+        self.metrics.contacts.lock().clone_from(&self.contacts);
+        if self.metrics.is_ready() {
             return;
         }
         if let stalled @ 1.. = self.stalls.len() {
             // It once answered from those logs, and must take nothing back.
-            self.vitals.monitor.set_not_ready(format!(
+            self.metrics.monitor.set_not_ready(format!(
                 "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \
                  another archive (if none has it, see `skip_lost_history`)"
             ));
-        } else if self.holdings.caught_up_to() >= self.started && !self.follower.is_catching_up() {
-            self.vitals.monitor.set_ready();
+        } else if self.store.caught_up_to() >= self.started && !self.follower.is_catching_up() {
+            self.metrics.monitor.set_ready();
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
-            let (needed, pruned) =
-                (self.holdings.network.quorum().size(), self.refill.pruned(&self.follower));
-            self.vitals.monitor.set_not_ready(format!(
+            let (needed, pruned) = (self.store.network.quorum().size(), self.refill.pruned(&self.follower));
+            self.metrics.monitor.set_not_ready(format!(
                 "catching up: {connected} validators are connected and {needed} are needed; \
                  {pruned} logs are pruned and must come from another archive (if none has them, see `skip_lost_history`)"
             ));
@@ -183,16 +182,15 @@ impl Following {
     async fn acknowledge(&mut self) -> Result<()> {
         if let Some(finished) = self.syncing.take_if(|syncing| syncing.is_finished()) {
             let durable = finished.await.expect("a sync does not panic")?;
-            for ((validator, _), next) in self.holdings.network.validators().zip(durable) {
+            for ((validator, _), next) in self.store.network.validators().zip(durable) {
                 self.follower.send(validator, ToValidator::Archived(next));
             }
         }
-        let holdings = self.holdings.clone();
+        let store = self.store.clone();
         self.syncing.get_or_insert_with(|| {
             tokio::task::spawn_blocking(move || {
-                let written =
-                    holdings.summary.read().validators.iter().map(|standing| standing.next()).collect();
-                holdings.journal.sync().map(|()| written)
+                let written = store.summary.read().validators.iter().map(|log| log.next()).collect();
+                store.journal.sync().map(|()| written)
             })
         });
         Ok(())

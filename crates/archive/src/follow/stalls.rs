@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyline_protocol::{BundleRoot, Sequence, Timestamp};
 
 use crate::error::Result;
-use crate::holdings::Holdings;
+use crate::store::Store;
 use crate::writer::Stall;
 
 /// Longer than the refill's lull.
@@ -38,14 +38,13 @@ impl Stalls {
     }
 
     /// True once a log has got what it lacked and stopped again, or all of them have got past the damaged journal.
-    pub fn is_pass_due(&mut self, holdings: &Holdings, now: Timestamp) -> Result<bool> {
+    pub fn is_pass_due(&mut self, store: &Store, now: Timestamp) -> Result<bool> {
         for Watched { stall, next, since } in &mut self.0 {
-            let reached = holdings.summary.read().validators[stall.validator.as_usize()].next();
+            let reached = store.summary.read().validators[stall.validator.as_usize()].next();
             if std::mem::replace(next, reached) != reached {
                 *since = now;
             }
-            let has_body =
-                stall.body.map(|root| holdings.index.bundle(&root)).transpose()?.flatten().is_some();
+            let has_body = stall.body.map(|root| store.index.bundle(&root)).transpose()?.flatten().is_some();
             if (reached > stall.next || has_body) && reached <= stall.last && now.since(*since) >= STANDSTILL
             {
                 return Ok(true);

@@ -13,25 +13,25 @@ use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQu
 
 use super::{Answer, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
-use crate::desk::{Desk, Lane};
-use crate::holdings::Bell;
-use crate::query::Inquiry;
+use crate::frontend::{Frontend, Pool};
+use crate::query::QueryContext;
+use crate::store::Subscription;
 
 /// A page of an account's payments.
 #[utoipa::path(get, path = "/v1/accounts/{account}/payments",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), HistoryQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn history(
-    State(desk): State<Desk>,
+    State(frontend): State<Frontend>,
     Path(account): Path<String>,
     Query(query): Query<HistoryQuery>,
 ) -> Answer<Json<History>> {
     let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
     let limit = page_size(query.limit);
-    desk.require_ready()?;
-    let page = desk.inquire(Lane::Proofs, |inquiry| match query.direction.unwrap_or_default() {
-        Direction::Outgoing => inquiry.outgoing(&account, from, limit),
-        Direction::Incoming => inquiry.incoming(&account, from, limit),
+    frontend.require_ready()?;
+    let page = frontend.query(Pool::Proofs, |context| match query.direction.unwrap_or_default() {
+        Direction::Outgoing => context.outgoing(&account, from, limit),
+        Direction::Incoming => context.incoming(&account, from, limit),
     });
     page.await.map(Json)
 }
@@ -43,7 +43,7 @@ pub(super) async fn history(
     responses((status = 200, body = Incoming, content_type = "text/event-stream"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn incoming(
-    State(desk): State<Desk>,
+    State(frontend): State<Frontend>,
     Path(account): Path<String>,
     Query(query): Query<CursorQuery>,
     headers: HeaderMap,
@@ -51,36 +51,43 @@ pub(super) async fn incoming(
     let account = parse("account", &account)?;
     let last_event = headers.get("last-event-id").and_then(|id| id.to_str().ok());
     let cursor = match last_event.or(query.cursor.as_deref()) {
-        Some("now") => desk.holdings.newest_cursor(),
+        Some("now") => frontend.store.newest_cursor(),
         other => parse_cursor(other)?,
     };
-    let till = Till { bell: desk.holdings.bell(&account), desk, account, cursor, unsent: VecDeque::new() };
-    let events = stream::unfold(till, async |mut till| {
-        let payment = till.next().await?;
-        Some((Event::default().event("payment").id(&payment.cursor).json_data(&payment), till))
+    let incoming = IncomingStream {
+        subscription: frontend.store.subscribe(&account),
+        frontend,
+        account,
+        cursor,
+        unsent: VecDeque::new(),
+    };
+    let events = stream::unfold(incoming, async |mut incoming| {
+        let payment = incoming.next().await?;
+        Some((Event::default().event("payment").id(&payment.cursor).json_data(&payment), incoming))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }
 
 /// A stream reads from the disk at its client's pace, so a slow client makes nothing pile up.
-struct Till {
-    desk: Desk,
+struct IncomingStream {
+    frontend: Frontend,
     account: Account,
-    bell: Bell,
+    subscription: Subscription,
     cursor: Cursor,
     unsent: VecDeque<Incoming>,
 }
 
-impl Till {
+impl IncomingStream {
     /// `None` ends the stream, and the client resumes it, here or elsewhere.
     async fn next(&mut self) -> Option<Incoming> {
         while self.unsent.is_empty() {
             let (account, cursor) = (self.account, self.cursor);
-            let read =
-                self.desk.read(Lane::Proofs, move |holdings| Inquiry::new(holdings).stream(&account, cursor));
+            let read = self
+                .frontend
+                .read(Pool::Proofs, move |store| QueryContext::new(store).stream(&account, cursor));
             match read.await.ok()? {
                 (payments, Some(cursor)) => (self.unsent, self.cursor) = (payments.into(), cursor),
-                (_, None) => self.bell.wait().await,
+                (_, None) => self.subscription.wait().await,
             }
         }
         self.unsent.pop_front()

@@ -11,9 +11,9 @@ use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
 use super::{Answer, parse, parse_cursor};
 use crate::cursor::Cursor;
-use crate::desk::{Desk, Lane};
 use crate::error::Result;
-use crate::query::Inquiry;
+use crate::frontend::{Frontend, Pool};
+use crate::query::QueryContext;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
 const MAX_WAIT_MS: u32 = 25_000;
@@ -23,11 +23,11 @@ const POLL: Duration = Duration::from_millis(50);
 #[utoipa::path(get, path = "/v1/banks/{bank}/feed", params(("bank" = u16, Path, maximum = 65535), FeedQuery),
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn feed(
-    State(desk): State<Desk>,
+    State(frontend): State<Frontend>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
-    long_poll(&desk, Lane::Feeds, bank, query, |inquiry, bank, cursor| inquiry.feed(bank, cursor)).await
+    long_poll(&frontend, Pool::Feeds, bank, query, |context, bank, cursor| context.feed(bank, cursor)).await
 }
 
 /// Votes for dead payments and unconfirmed cancels from a bank's accounts, and confirmed payments to them whose votes
@@ -35,36 +35,38 @@ pub(super) async fn feed(
 #[utoipa::path(get, path = "/v1/banks/{bank}/exceptions", params(("bank" = u16, Path, maximum = 65535), FeedQuery),
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn exceptions(
-    State(desk): State<Desk>,
+    State(frontend): State<Frontend>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
-    long_poll(&desk, Lane::Exceptions, bank, query, |inquiry, bank, cursor| inquiry.exceptions(bank, cursor))
-        .await
+    long_poll(&frontend, Pool::Exceptions, bank, query, |context, bank, cursor| {
+        context.exceptions(bank, cursor)
+    })
+    .await
 }
 
 async fn long_poll(
-    desk: &Desk,
-    lane: Lane,
+    frontend: &Frontend,
+    pool: Pool,
     bank: u16,
     query: FeedQuery,
-    read: fn(&mut Inquiry, BankIndex, Cursor) -> Result<(FeedPage, bool)>,
+    read: fn(&mut QueryContext, BankIndex, Cursor) -> Result<(FeedPage, bool)>,
 ) -> Answer<Response> {
     let (bank, mut cursor) = (BankIndex(bank), parse_cursor(query.cursor.as_deref())?);
-    if desk.holdings.network.bank(bank).is_none() {
+    if frontend.store.network.bank(bank).is_none() {
         return Err(Problem::not_found("unknown_bank", format!("bank {bank} is not in the network")));
     }
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
     loop {
-        let readiness = desk.require_ready();
+        let readiness = frontend.require_ready();
         let (page, has_news) =
-            desk.read(lane, |holdings| read(&mut Inquiry::new(holdings), bank, cursor)).await?;
+            frontend.read(pool, |store| read(&mut QueryContext::new(store), bank, cursor)).await?;
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };
             // Megabytes of JSON take milliseconds, for which no other request may wait.
-            return desk.read(lane, |_| Ok(Json(page).into_response())).await;
+            return frontend.read(pool, |_| Ok(Json(page).into_response())).await;
         }
         if began.elapsed() >= wait {
             return readiness.map(|()| Json(page).into_response());
@@ -77,9 +79,9 @@ async fn long_poll(
 /// Each bank's running totals.
 #[utoipa::path(get, path = "/v1/positions",
     responses((status = 200, body = Positions), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn positions(State(desk): State<Desk>) -> Answer<Json<Positions>> {
-    desk.require_ready()?;
-    let (network, summary) = (&desk.holdings.network, desk.holdings.summary.read());
+pub(super) async fn positions(State(frontend): State<Frontend>) -> Answer<Json<Positions>> {
+    frontend.require_ready()?;
+    let (network, summary) = (&frontend.store.network, frontend.store.summary.read());
     let banks = network.banks().zip(&summary.banks).map(|((bank, info), totals)| Position {
         bank,
         name: info.name.clone(),

@@ -9,17 +9,20 @@ use tallyline_service::api::archive::{Accusation, BundleBody, LogPage, LogQuery}
 use tallyline_service::api::text::Base64;
 
 use super::{Answer, parse};
-use crate::desk::{Desk, Lane};
-use crate::holdings::Holdings;
+use crate::frontend::{Frontend, Pool};
+use crate::store::Store;
 
 const DEFAULT_PAGE: u32 = 100;
 
 /// A bundle's body.
 #[utoipa::path(get, path = "/v1/bundles/{root}", params(("root" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = BundleBody), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn bundle(State(desk): State<Desk>, Path(root): Path<String>) -> Answer<Json<BundleBody>> {
-    let (root, readiness) = (parse("root", &root)?, desk.require_ready());
-    let Some(body) = desk.read(Lane::Bulk, move |holdings| holdings.body(&root)).await? else {
+pub(super) async fn bundle(
+    State(frontend): State<Frontend>,
+    Path(root): Path<String>,
+) -> Answer<Json<BundleBody>> {
+    let (root, readiness) = (parse("root", &root)?, frontend.require_ready());
+    let Some(body) = frontend.read(Pool::Bulk, move |store| store.body(&root)).await? else {
         readiness?;
         let detail = "this archive has seen no stamp for that bundle so far";
         return Err(Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail));
@@ -31,19 +34,19 @@ pub(super) async fn bundle(State(desk): State<Desk>, Path(root): Path<String>) -
 #[utoipa::path(get, path = "/v1/validators/{index}/log", params(("index" = u16, Path, maximum = 65535), LogQuery),
     responses((status = 200, body = LogPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn log(
-    State(desk): State<Desk>,
+    State(frontend): State<Frontend>,
     Path(index): Path<u16>,
     Query(query): Query<LogQuery>,
 ) -> Answer<Json<LogPage>> {
     let (validator, from) = (ValidatorIndex(index), Sequence(query.from.unwrap_or(0)));
-    if desk.holdings.network.validator(validator).is_none() {
+    if frontend.store.network.validator(validator).is_none() {
         return Err(Problem::not_found(
             "unknown_validator",
             format!("validator {index} is not in the network"),
         ));
     }
     let limit = query.limit.unwrap_or(DEFAULT_PAGE) as usize;
-    let records = desk.read(Lane::Bulk, move |holdings| holdings.records(validator, from, limit)).await?;
+    let records = frontend.read(Pool::Bulk, move |store| store.records(validator, from, limit)).await?;
     let next = records.last().map_or(from, |last| last.seal.header.sequence.next());
     Ok(Json(LogPage { records: records.iter().map(|record| Base64(wire::encode(record))).collect(), next }))
 }
@@ -51,6 +54,6 @@ pub(super) async fn log(
 /// The evidence that the archive has found.
 #[utoipa::path(get, path = "/v1/evidence",
     responses((status = 200, body = Vec<Accusation>), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn evidence(State(desk): State<Desk>) -> Answer<Json<Vec<Accusation>>> {
-    desk.read(Lane::Bulk, Holdings::accusations).await.map(Json)
+pub(super) async fn evidence(State(frontend): State<Frontend>) -> Answer<Json<Vec<Accusation>>> {
+    frontend.read(Pool::Bulk, Store::accusations).await.map(Json)
 }

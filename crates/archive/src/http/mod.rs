@@ -17,7 +17,7 @@ use tallyline_service::api::gateway::NetworkDescription;
 use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
 
-use crate::desk::Desk;
+use crate::frontend::Frontend;
 
 /// One file with no outside assets, built from `explorer/src` and committed.
 const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
@@ -55,8 +55,8 @@ type Answer<T> = Result<T, Problem>;
 )]
 struct Api;
 
-pub(crate) fn routes(desk: Desk) -> Router {
-    let monitor = desk.vitals.monitor.router();
+pub(crate) fn routes(frontend: Frontend) -> Router {
+    let monitor = frontend.metrics.monitor.router();
     Router::new()
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
@@ -76,7 +76,7 @@ pub(crate) fn routes(desk: Desk) -> Router {
         .route("/v1/bundles/{root}", get(logs::bundle))
         .route("/v1/validators/{index}/log", get(logs::log))
         .route("/v1/evidence", get(logs::evidence))
-        .with_state(desk)
+        .with_state(frontend)
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi()))
 }
@@ -84,15 +84,15 @@ pub(crate) fn routes(desk: Desk) -> Router {
 /// How far the archive has caught up, and how each validator is doing.
 #[utoipa::path(get, path = "/v1/status", operation_id = "archive_status",
     responses((status = 200, body = Status), (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn status(State(desk): State<Desk>) -> Json<Status> {
-    Json(desk.vitals.status(&desk.holdings, SystemClock.now()))
+async fn status(State(frontend): State<Frontend>) -> Json<Status> {
+    Json(frontend.metrics.status(&frontend.store, SystemClock.now()))
 }
 
 /// The network file. A client that has no copy of its own is trusting this archive.
 #[utoipa::path(get, path = "/v1/network",
     responses((status = 200, body = NetworkDescription), (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn network(State(desk): State<Desk>) -> Json<NetworkDescription> {
-    Json(NetworkDescription::from(&*desk.holdings.network))
+async fn network(State(frontend): State<Frontend>) -> Json<NetworkDescription> {
+    Json(NetworkDescription::from(&*frontend.store.network))
 }
 
 fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Answer<T> {

@@ -17,10 +17,10 @@ use tokio::sync::oneshot;
 
 use super::{Answer, page_size, parse, parse_cursor};
 use crate::address::Address;
-use crate::desk::{Desk, Lane};
-use crate::dossier::Dossier;
 use crate::error::Result;
-use crate::query::{Inquiry, Judgement};
+use crate::frontend::{Frontend, Pool};
+use crate::known_payment::KnownPayment;
+use crate::query::{Judgement, QueryContext};
 use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
@@ -29,15 +29,16 @@ const OCTET_STREAM: &str = "application/octet-stream";
 #[utoipa::path(get, path = "/v1/payments", operation_id = "search_payments", params(SearchQuery),
     responses((status = 200, body = History), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn search(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Query(query): Query<SearchQuery>,
 ) -> Answer<Json<History>> {
     let (from, limit) = (parse_cursor(query.cursor.as_deref())?, page_size(query.limit));
     if query.reference == Reference::EMPTY {
         return Err(Problem::bad_request("malformed", "the reference is empty"));
     }
-    desk.require_ready()?;
-    desk.inquire(Lane::Proofs, |inquiry| inquiry.with_reference(&query.reference, from, limit))
+    frontend.require_ready()?;
+    frontend
+        .query(Pool::Proofs, |context| context.with_reference(&query.reference, from, limit))
         .await
         .map(Json)
 }
@@ -47,14 +48,14 @@ pub(super) async fn search(
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn status(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
 ) -> Answer<Json<PaymentStatus>> {
     let began = Instant::now();
     let found =
-        find(&desk, Lane::Status, &id, |inquiry, dossier, judged| Ok(inquiry.status(dossier, judged.fate)))
+        find(&frontend, Pool::Status, &id, |context, known, judged| Ok(context.status(known, judged.fate)))
             .await;
-    desk.vitals.query_seconds.observe(began.elapsed().as_secs_f64());
+    frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
     found.map(Json)
 }
 
@@ -62,9 +63,9 @@ pub(super) async fn status(
 #[utoipa::path(get, path = "/v1/payments/{id}/votes",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
     responses((status = 200, body = Votes), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) -> Answer<Json<Votes>> {
-    let found = find(&desk, Lane::Proofs, &id, |inquiry, dossier, judged| {
-        Ok(Votes { status: inquiry.status(dossier, judged.fate), votes: inquiry.votes(dossier)? })
+pub(super) async fn votes(Shared(frontend): Shared<Frontend>, Path(id): Path<String>) -> Answer<Json<Votes>> {
+    let found = find(&frontend, Pool::Proofs, &id, |context, known, judged| {
+        Ok(Votes { status: context.status(known, judged.fate), votes: context.votes(known)? })
     });
     found.await.map(Json)
 }
@@ -75,16 +76,16 @@ pub(super) async fn votes(Shared(desk): Shared<Desk>, Path(id): Path<String>) ->
     responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn receipt(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
     Query(query): Query<ReceiptQuery>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let build = |inquiry: &mut Inquiry, dossier: &Dossier, _: &[Dossier]| match query.packed {
-        Some(true) => inquiry.packed_receipt(dossier),
-        _ => inquiry.receipt(dossier),
+    let build = |context: &mut QueryContext, known: &KnownPayment, _: &[KnownPayment]| match query.packed {
+        Some(true) => context.packed_receipt(known),
+        _ => context.receipt(known),
     };
-    proof(&desk, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
+    proof(&frontend, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
 }
 
 /// A dead payment's proof of death.
@@ -93,12 +94,12 @@ pub(super) async fn receipt(
     responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn death(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&desk, &id, &headers, (Fate::Dead, "not_dead"), |inquiry, dossier, rivals| {
-        inquiry.death(dossier, rivals)
+    proof(&frontend, &id, &headers, (Fate::Dead, "not_dead"), |context, known, rivals| {
+        context.death(known, rivals)
     })
     .await
 }
@@ -108,12 +109,12 @@ pub(super) async fn death(
 #[utoipa::path(post, path = "/v1/payments/lookup", request_body = Lookup,
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn lookup(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Json(lookup): Json<Lookup>,
 ) -> Answer<Json<PaymentStatus>> {
     let payment = wire::decode(&lookup.payment.0)
         .map_err(|error| Problem::bad_request("malformed", format!("this is not a payment: {error}")))?;
-    look_up(&desk, payment).await.map(Json)
+    look_up(&frontend, payment).await.map(Json)
 }
 
 /// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive. Success
@@ -121,11 +122,11 @@ pub(super) async fn lookup(
 #[utoipa::path(post, path = "/v1/receipts", operation_id = "import_receipt", request_body = Proof,
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn import(
-    Shared(desk): Shared<Desk>,
+    Shared(frontend): Shared<Frontend>,
     Json(offered): Json<Proof>,
 ) -> Answer<Json<PaymentStatus>> {
-    let verified = desk.read(Lane::Proofs, move |holdings| {
-        let network = &holdings.network;
+    let verified = frontend.read(Pool::Proofs, move |store| {
+        let network = &store.network;
         let checked = |receipt: Receipt| receipt.verify(network).map(|_| receipt);
         Ok(match ProofFile::decode(network, &offered.proof.0) {
             Ok(ProofFile::Receipt(receipt)) => checked(receipt).map_err(|error| error.to_string()),
@@ -139,29 +140,29 @@ pub(super) async fn import(
     let receipt = verified.await?.map_err(|why| unprocessable("invalid_receipt", why))?;
     let payment = *receipt.payment();
     // Nearly always the logs have shown every vote, and the writer need not be troubled.
-    if desk.read(Lane::Proofs, |holdings| Inquiry::new(holdings).adds_anything(&receipt)).await? {
+    if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await? {
         let (reply, imported) = oneshot::channel();
-        desk.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Desk::busy())?;
+        frontend.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Frontend::busy())?;
         if imported.await != Ok(true) {
             return Err(Problem::unavailable("catching_up", "the logs have not brought this payment yet"));
         }
     }
-    let written = desk.holdings.journal.written();
-    desk.read(Lane::Syncs, |holdings| holdings.journal.sync_up_to(written)).await?;
-    look_up(&desk, payment).await.map(Json)
+    let written = frontend.store.journal.written();
+    frontend.read(Pool::Syncs, |store| store.journal.sync_up_to(written)).await?;
+    look_up(&frontend, payment).await.map(Json)
 }
 
-async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
-    let readiness = desk.require_ready();
-    let status = desk.inquire(Lane::Proofs, |inquiry| {
-        if let Err(invalid) = payment.verify(&inquiry.holdings.network) {
+async fn look_up(frontend: &Frontend, payment: Payment) -> Answer<PaymentStatus> {
+    let readiness = frontend.require_ready();
+    let status = frontend.query(Pool::Proofs, |context| {
+        if let Err(invalid) = payment.verify(&context.store.network) {
             return Ok(Err(unprocessable("invalid_payment", invalid).with("reason", invalid)));
         }
-        let dossier = inquiry.dossier_of(payment)?;
-        let judged = judge_durably(inquiry, &dossier)?;
+        let known = context.with_votes(payment)?;
+        let judged = judge_durably(context, &known)?;
         Ok(Ok(PaymentStatus {
-            proof: inquiry.proof(&dossier, &judged)?,
-            ..inquiry.status(&dossier, judged.fate)
+            proof: context.proof(&known, &judged)?,
+            ..context.status(&known, judged.fate)
         }))
     });
     let status = status.await??;
@@ -169,24 +170,24 @@ async fn look_up(desk: &Desk, payment: Payment) -> Answer<PaymentStatus> {
 }
 
 /// Whoever hears that a payment is confirmed may stop offering its receipt, whose votes nothing else could bring back.
-fn judge_durably(inquiry: &mut Inquiry, dossier: &Dossier) -> Result<Judgement> {
+fn judge_durably(context: &mut QueryContext, known: &KnownPayment) -> Result<Judgement> {
     if let Some(receipt) =
-        dossier.casts().filter(|cast| cast.is_imported()).map(|cast| cast.ballot.source).max()
+        known.votes().filter(|stored| stored.is_imported()).map(|stored| stored.ballot.source).max()
     {
-        inquiry.holdings.journal.sync_up_to(Address(receipt.0 + 1))?;
+        context.store.journal.sync_up_to(Address(receipt.0 + 1))?;
     }
-    inquiry.judge(dossier)
+    context.judge(known)
 }
 
 async fn proof(
-    desk: &Desk,
+    frontend: &Frontend,
     id: &str,
     headers: &HeaderMap,
     (wanted, otherwise): (Fate, &'static str),
-    build: impl Fn(&mut Inquiry, &Dossier, &[Dossier]) -> Result<Base64>,
+    build: impl Fn(&mut QueryContext, &KnownPayment, &[KnownPayment]) -> Result<Base64>,
 ) -> Answer<Response> {
-    let found = find(desk, Lane::Proofs, id, |inquiry, dossier, Judgement { fate, rivals, .. }| {
-        Ok((*fate, (*fate == wanted).then(|| build(inquiry, dossier, rivals)).transpose()?))
+    let found = find(frontend, Pool::Proofs, id, |context, known, Judgement { fate, rivals, .. }| {
+        Ok((*fate, (*fate == wanted).then(|| build(context, known, rivals)).transpose()?))
     });
     match found.await? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
@@ -203,18 +204,18 @@ async fn proof(
 
 /// What is final is told at any time. Anything less might be only what an old disk thinks.
 async fn find<T>(
-    desk: &Desk,
-    lane: Lane,
+    frontend: &Frontend,
+    pool: Pool,
     id: &str,
-    answer: impl Fn(&mut Inquiry, &Dossier, &Judgement) -> Result<T>,
+    answer: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<T>,
 ) -> Answer<T> {
-    let (id, readiness) = (parse("id", id)?, desk.require_ready());
-    let found = desk.inquire(lane, |inquiry| {
-        let Some(dossier) = inquiry.dossier(id)? else {
-            return Ok(Err((inquiry.caught_up_to, inquiry.horizon)));
+    let (id, readiness) = (parse("id", id)?, frontend.require_ready());
+    let found = frontend.query(pool, |context| {
+        let Some(known) = context.find(id)? else {
+            return Ok(Err((context.caught_up_to, context.horizon)));
         };
-        let judged = judge_durably(inquiry, &dossier)?;
-        Ok(Ok((judged.fate, answer(inquiry, &dossier, &judged)?)))
+        let judged = judge_durably(context, &known)?;
+        Ok(Ok((judged.fate, answer(context, &known, &judged)?)))
     });
     match found.await? {
         Ok((state, answer)) if state.is_final() => Ok(answer),

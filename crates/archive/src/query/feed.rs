@@ -7,12 +7,12 @@ use tallyline_protocol::{BankIndex, Extract, Payment, Place, Terms, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
-use super::{Inquiry, Judgement, Parcel};
-use crate::address::{Address, Spot};
+use super::{Contents, Judgement, QueryContext};
+use crate::address::{Address, Location};
 use crate::cursor::Cursor;
 use crate::disk::{Direction, Entry};
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
+use crate::store::Store;
 use crate::tally::{Ballot, Tally};
 
 /// A page ends at whichever of these it reaches first, which keeps it to a few megabytes.
@@ -30,28 +30,28 @@ struct Page {
     proof_bytes: usize,
 }
 
-impl Holdings {
+impl Store {
     /// From where a cursor resumes, up to the end of what may be served.
-    pub fn unread(&self, cursor: Cursor) -> (Spot, Spot) {
+    pub fn unread(&self, cursor: Cursor) -> (Location, Location) {
         let summary = self.summary.read();
-        (summary.runs.resume(cursor, summary.end), summary.end.spot(0))
+        (summary.runs.resume(cursor, summary.end), summary.end.location(0))
     }
 
-    pub fn cursor(&self, spot: Spot) -> Cursor {
-        self.summary.read().runs.cursor(spot)
+    pub fn cursor(&self, location: Location) -> Cursor {
+        self.summary.read().runs.cursor(location)
     }
 
     /// The cursor after all that has been announced so far.
     pub fn newest_cursor(&self) -> Cursor {
         let summary = self.summary.read();
-        summary.runs.cursor(summary.end.spot(0))
+        summary.runs.cursor(summary.end.location(0))
     }
 }
 
-impl Inquiry<'_> {
+impl QueryContext<'_> {
     /// The page after `cursor`, and whether there is anything on it.
     pub fn feed(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
-        let (from, end) = self.holdings.unread(cursor);
+        let (from, end) = self.store.unread(cursor);
         let mut page = Page::default();
         let next = self.fill(&mut page, bank, from, end)?;
         self.finish(page, next, end)
@@ -59,30 +59,30 @@ impl Inquiry<'_> {
 
     /// The same for the bank's exceptions.
     pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
-        let ((from, end), bank, mut page) = (self.holdings.unread(cursor), bank.0.into(), Page::default());
-        for row in self.holdings.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
-            let spot = Spot(row?.0[1]);
+        let ((from, end), bank, mut page) = (self.store.unread(cursor), bank.0.into(), Page::default());
+        for row in self.store.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
+            let location = Location(row?.0[1]);
             if page.is_full() {
-                return self.finish(page, spot, end);
+                return self.finish(page, location, end);
             }
-            self.add_exception(&mut page, spot)?;
+            self.add_exception(&mut page, location)?;
         }
         self.finish(page, end, end)
     }
 
-    fn add_exception(&mut self, page: &mut Page, spot: Spot) -> Result<()> {
-        match self.holdings.journal.read(spot.address())? {
+    fn add_exception(&mut self, page: &mut Page, location: Location) -> Result<()> {
+        match self.store.journal.read(location.address())? {
             Entry::Outcome(outcome) => {
-                let payment = self.payment(outcome.bundle.spot(spot.index()))?;
-                let dossier = self.dossier_of(payment)?;
-                page.add_proof(self.receipt(&dossier)?);
+                let payment = self.payment(outcome.bundle.location(location.index()))?;
+                let known = self.with_votes(payment)?;
+                page.add_proof(self.receipt(&known)?);
             }
             Entry::Void(report) => {
                 // That copy may be a liar's, with the right terms and a wrong signature.
-                let id = self.payment(report.copy)?.id(&self.holdings.network);
-                let dossier = self.dossier(id)?.ok_or(Error::DamagedIndex)?;
-                let rivals = Judgement::against(self, &dossier, &report.rivals)?.rivals;
-                let votes = self.void_votes(&dossier, &rivals)?;
+                let id = self.payment(report.copy)?.id(&self.store.network);
+                let known = self.find(id)?.ok_or(Error::DamagedIndex)?;
+                let rivals = Judgement::against(self, &known, &report.rivals)?.rivals;
+                let votes = self.void_votes(&known, &rivals)?;
                 page.proof_bytes += votes.0.len();
                 page.void.push(votes);
             }
@@ -91,14 +91,13 @@ impl Inquiry<'_> {
         Ok(())
     }
 
-    fn finish(&self, page: Page, next: Spot, end: Spot) -> Result<(FeedPage, bool)> {
+    fn finish(&self, page: Page, next: Location, end: Location) -> Result<(FeedPage, bool)> {
         let has_news = !page.payments.is_empty() || page.proof_bytes > 0;
         let mut records = Vec::from_iter(page.records);
         records.sort_unstable();
-        let records =
-            records.into_iter().map(|address| self.holdings.record(address)).collect::<Result<_>>()?;
+        let records = records.into_iter().map(|address| self.store.record(address)).collect::<Result<_>>()?;
         let page = FeedPage {
-            cursor: self.holdings.cursor(next).to_string(),
+            cursor: self.store.cursor(next).to_string(),
             more: next < end,
             caught_up_to: self.caught_up_to,
             horizon: self.horizon,
@@ -109,11 +108,10 @@ impl Inquiry<'_> {
         Ok((page, has_news))
     }
 
-    /// Returns the first spot that it did not get to.
-    fn fill(&mut self, page: &mut Page, bank: BankIndex, from: Spot, end: Spot) -> Result<Spot> {
+    /// Returns the first location that it did not get to.
+    fn fill(&mut self, page: &mut Page, bank: BankIndex, from: Location, end: Location) -> Result<Location> {
         let range = [from.address().0]..=[end.address().0 - 1];
-        let rows =
-            self.holdings.index.outcomes.scan(range, Direction::Ascending, MAX_OUTCOMES_SCANNED + 1)?;
+        let rows = self.store.index.outcomes.scan(range, Direction::Ascending, MAX_OUTCOMES_SCANNED + 1)?;
         for ([address], _) in
             rows.iter().take(MAX_OUTCOMES_SCANNED).filter(|(_, banks)| banks.contains(&bank))
         {
@@ -121,7 +119,7 @@ impl Inquiry<'_> {
                 return Ok(stopped);
             }
         }
-        Ok(rows.get(MAX_OUTCOMES_SCANNED).map_or(end, |([address], _)| Address(*address).spot(0)))
+        Ok(rows.get(MAX_OUTCOMES_SCANNED).map_or(end, |([address], _)| Address(*address).location(0)))
     }
 
     /// Returns where it stopped, if the page filled up.
@@ -130,16 +128,16 @@ impl Inquiry<'_> {
         page: &mut Page,
         bank: BankIndex,
         address: Address,
-        from: Spot,
-    ) -> Result<Option<Spot>> {
-        let outcome = self.holdings.outcome(address)?;
-        let (parcel, tally) = (self.parcel(outcome.bundle)?, self.tally(outcome.bundle)?);
+        from: Location,
+    ) -> Result<Option<Location>> {
+        let outcome = self.store.outcome(address)?;
+        let (contents, tally) = (self.contents(outcome.bundle)?, self.tally(outcome.bundle)?);
         let mut backing = Backing::new(&tally);
         for (index, payment) in
-            parcel.payments().iter().enumerate().filter(|(index, _)| address.spot(*index) >= from)
+            contents.payments().iter().enumerate().filter(|(index, _)| address.location(*index) >= from)
         {
             if page.is_full() {
-                return Ok(Some(address.spot(index)));
+                return Ok(Some(address.location(index)));
             }
             let terms = payment.terms;
             if !outcome.confirmed.contains(index)
@@ -148,7 +146,7 @@ impl Inquiry<'_> {
             {
                 continue;
             }
-            let is_logged = !matches!(*parcel, Parcel::Imported(_));
+            let is_logged = !matches!(*contents, Contents::Imported(_));
             if is_logged && backing.add_quorum(index, self.quorum.size(), &mut page.records) {
                 page.payments.push((terms, vec![self.bundle(outcome.bundle)?.place(index)]));
             } else {
@@ -160,18 +158,18 @@ impl Inquiry<'_> {
 
     /// Adds a payment whose quorum is in several bundles. It needs a receipt only if the logs lack some of its votes.
     fn add_split(&mut self, page: &mut Page, payment: Payment) -> Result<()> {
-        let dossier = self.dossier_of(payment)?;
-        let mut logged = dossier.counted(self.quorum);
-        logged.retain(|cast| !cast.is_imported());
+        let known = self.with_votes(payment)?;
+        let mut logged = known.counted(self.quorum);
+        logged.retain(|stored| !stored.is_imported());
         // The earliest are those by which it was announced, and so lie in few bundles.
-        logged.sort_by_key(|cast| cast.ballot.source);
+        logged.sort_by_key(|stored| stored.ballot.source);
         let Some(quorum) = logged.get(..self.quorum.size()) else {
-            page.add_proof(self.receipt(&dossier)?);
+            page.add_proof(self.receipt(&known)?);
             return Ok(());
         };
-        page.records.extend(quorum.iter().map(|cast| cast.ballot.source));
-        let copies = BTreeSet::from_iter(quorum.iter().map(|cast| cast.spot));
-        let place = |spot: Spot| Ok(self.bundle(spot.address())?.place(spot.index()));
+        page.records.extend(quorum.iter().map(|stored| stored.ballot.source));
+        let copies = BTreeSet::from_iter(quorum.iter().map(|stored| stored.location));
+        let place = |location: Location| Ok(self.bundle(location.address())?.place(location.index()));
         page.payments.push((payment.terms, copies.into_iter().map(place).collect::<Result<_>>()?));
         Ok(())
     }

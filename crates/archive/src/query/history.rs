@@ -6,8 +6,8 @@ use std::str::FromStr;
 use tallyline_protocol::{Account, Fate, Payment, Reference, Terms};
 use tallyline_service::api::archive::{History, Incoming};
 
-use super::Inquiry;
-use crate::address::Spot;
+use super::QueryContext;
+use crate::address::Location;
 use crate::cursor::{BadCursor, Cursor, parse_pair};
 use crate::disk::{Direction, Table, account_tag, reference_tag};
 use crate::error::Result;
@@ -22,35 +22,35 @@ const PAGE_WORK: usize = 1 << 16;
 #[derive(Clone, Copy)]
 pub(crate) struct HistoryCursor(u64, u64);
 
-impl Inquiry<'_> {
+impl QueryContext<'_> {
     /// The valid payments seen from an account, highest range first.
     pub fn outgoing(&mut self, payer: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
         let tag = account_tag(payer);
         let range = [tag, 0, 0]..=[tag, from.0, from.1];
-        let rows = self.holdings.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
+        let rows = self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
-        for &([_, _, spot], _) in unread.by_ref().take(limit) {
-            let terms = self.payment(Spot(spot))?.terms;
-            let dossier = self.dossier(terms.id(&self.holdings.network))?;
+        for &([_, _, location], _) in unread.by_ref().take(limit) {
+            let terms = self.payment(Location(location))?.terms;
+            let known = self.find(terms.id(&self.store.network))?;
             // A payment is listed at its first copy, which a copy that arrives between two pages cannot change.
-            if let Some(dossier) = dossier.filter(|_| terms.payer == *payer)
-                && self.first_copy(&dossier)? == Some(Spot(spot))
+            if let Some(known) = known.filter(|_| terms.payer == *payer)
+                && self.first_copy(&known)? == Some(Location(location))
             {
-                let fate = self.judge(&dossier)?.fate;
-                payments.push(self.status(&dossier, fate));
+                let fate = self.judge(&known)?.fate;
+                payments.push(self.status(&known, fate));
             }
             if self.work >= PAGE_WORK {
                 break;
             }
         }
-        let next = unread.next().map(|&([_, end, spot], _)| HistoryCursor(end, spot).to_string());
+        let next = unread.next().map(|&([_, end, location], _)| HistoryCursor(end, location).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 
     /// The confirmed payments to an account, newest first.
     pub fn incoming(&mut self, payee: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
         let is_match = |terms: &Terms| terms.payee == *payee;
-        self.confirmed(&self.holdings.index.incoming, account_tag(payee), is_match, from, limit)
+        self.confirmed(&self.store.index.incoming, account_tag(payee), is_match, from, limit)
     }
 
     /// The confirmed payments with a reference, newest first.
@@ -61,7 +61,7 @@ impl Inquiry<'_> {
         limit: usize,
     ) -> Result<History> {
         let is_match = |terms: &Terms| terms.reference == *reference;
-        self.confirmed(&self.holdings.index.references, reference_tag(reference), is_match, from, limit)
+        self.confirmed(&self.store.index.references, reference_tag(reference), is_match, from, limit)
     }
 
     /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.
@@ -75,41 +75,41 @@ impl Inquiry<'_> {
     ) -> Result<History> {
         let rows = table.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
-        for &([_, spot], ()) in unread.by_ref().take(limit) {
-            let payment = self.announced(Spot(spot))?;
+        for &([_, location], ()) in unread.by_ref().take(limit) {
+            let payment = self.announced(Location(location))?;
             if is_match(&payment.terms) {
-                let dossier = self.dossier_of(payment)?;
-                payments.push(self.status(&dossier, Fate::Confirmed));
+                let known = self.with_votes(payment)?;
+                payments.push(self.status(&known, Fate::Confirmed));
             }
             if self.work >= PAGE_WORK {
                 break;
             }
         }
-        let next = unread.next().map(|&([_, spot], ())| HistoryCursor(0, spot).to_string());
+        let next = unread.next().map(|&([_, location], ())| HistoryCursor(0, location).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more.
     pub fn stream(&mut self, payee: &Account, cursor: Cursor) -> Result<(Vec<Incoming>, Option<Cursor>)> {
-        let (tag, (from, end)) = (account_tag(payee), self.holdings.unread(cursor));
+        let (tag, (from, end)) = (account_tag(payee), self.store.unread(cursor));
         let range = [tag, from.0]..=[tag, end.0 - 1];
-        let rows = self.holdings.index.incoming.scan(range, Direction::Ascending, STREAM_PAYMENTS)?;
+        let rows = self.store.index.incoming.scan(range, Direction::Ascending, STREAM_PAYMENTS)?;
         let (mut payments, mut last) = (Vec::new(), None);
-        for ([_, spot], ()) in rows {
-            let cursor = *last.insert(self.holdings.cursor(Spot(spot).next()));
-            let payment = self.announced(Spot(spot))?;
+        for ([_, location], ()) in rows {
+            let cursor = *last.insert(self.store.cursor(Location(location).next()));
+            let payment = self.announced(Location(location))?;
             if payment.terms.payee == *payee {
-                let dossier = self.dossier_of(payment)?;
-                let proof = self.receipt(&dossier)?;
-                payments.push(Incoming { id: dossier.id, cursor: cursor.to_string(), proof });
+                let known = self.with_votes(payment)?;
+                let proof = self.receipt(&known)?;
+                payments.push(Incoming { id: known.id, cursor: cursor.to_string(), proof });
             }
         }
         Ok((payments, last))
     }
 
-    /// The payment at a spot of an outcome.
-    fn announced(&mut self, spot: Spot) -> Result<Payment> {
-        self.payment(self.holdings.outcome(spot.address())?.bundle.spot(spot.index()))
+    /// The payment at a location of an outcome.
+    fn announced(&mut self, location: Location) -> Result<Payment> {
+        self.payment(self.store.outcome(location.address())?.bundle.location(location.index()))
     }
 }
 

@@ -8,11 +8,11 @@ use tallyline_protocol::{
     Fate, MAX_ISSUED_AHEAD, Obstacle, Offset, Opposition, PaymentId, Range, Terms, ValidatorSet,
 };
 
-use super::Inquiry;
-use crate::address::Spot;
+use super::QueryContext;
+use crate::address::Location;
 use crate::disk::{Entry, account_tag};
-use crate::dossier::{Cast, Dossier};
 use crate::error::{Error, Result};
+use crate::known_payment::{KnownPayment, StoredVote};
 
 /// A search goes this far even if the payment is already dead, so that in an ordinary dispute every rival is seen.
 const MIN_ROWS: usize = 16;
@@ -22,19 +22,19 @@ pub(crate) struct Judgement {
     pub fate: Fate,
     pub opposition: Opposition,
     /// Each has a voter that none before it has, so there are at most n.
-    pub rivals: Vec<Dossier>,
+    pub rivals: Vec<KnownPayment>,
     /// Whether the journal says that the payment is dead.
     pub is_recorded: bool,
 }
 
 impl Judgement {
     /// The judgement of a payment if these are all its rivals, and no floor is in its way.
-    pub fn against(inquiry: &mut Inquiry, dossier: &Dossier, rivals: &[PaymentId]) -> Result<Self> {
-        let find = |&id| inquiry.dossier(id)?.ok_or(Error::DamagedIndex);
+    pub fn against(context: &mut QueryContext, known: &KnownPayment, rivals: &[PaymentId]) -> Result<Self> {
+        let find = |&id| context.find(id)?.ok_or(Error::DamagedIndex);
         let (rivals, mut opposition) =
             (rivals.iter().map(find).collect::<Result<Vec<_>>>()?, Opposition::default());
         rivals.iter().for_each(|rival| opposition.add(Obstacle::Rival, rival.voters()));
-        let fate = Fate::of(inquiry.quorum, dossier.voters(), &opposition);
+        let fate = Fate::of(context.quorum, known.voters(), &opposition);
         Ok(Self { fate, opposition, rivals, is_recorded: false })
     }
 
@@ -43,24 +43,24 @@ impl Judgement {
     }
 }
 
-impl Inquiry<'_> {
+impl QueryContext<'_> {
     /// Fails with [`Error::LongSearch`] if it would have to read more than [`Self::max_rows`].
-    pub fn judge(&mut self, dossier: &Dossier) -> Result<Judgement> {
-        if dossier.is_confirmed(self.quorum) {
-            return Judgement::against(self, dossier, &[]);
+    pub fn judge(&mut self, known: &KnownPayment) -> Result<Judgement> {
+        if known.is_confirmed(self.quorum) {
+            return Judgement::against(self, known, &[]);
         }
-        self.recorded_death(dossier)?.map_or_else(|| self.search(dossier), Ok)
+        self.recorded_death(known)?.map_or_else(|| self.search(known), Ok)
     }
 
-    pub fn recorded_death(&mut self, dossier: &Dossier) -> Result<Option<Judgement>> {
-        for address in self.holdings.index.deaths(&dossier.id) {
-            let Entry::Void(report) = self.holdings.journal.read(address?)? else {
+    pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
+        for address in self.store.index.deaths(&known.id) {
+            let Entry::Void(report) = self.store.journal.read(address?)? else {
                 return Err(Error::DamagedIndex);
             };
-            if dossier.sightings.iter().any(|copy| copy.spot == report.copy) {
+            if known.copies.iter().any(|copy| copy.location == report.copy) {
                 return Ok(Some(Judgement {
                     is_recorded: true,
-                    ..Judgement::against(self, dossier, &report.rivals)?
+                    ..Judgement::against(self, known, &report.rivals)?
                 }));
             }
         }
@@ -69,15 +69,15 @@ impl Inquiry<'_> {
 
     /// The validators whose vote for these terms cannot lie in a part of their log that was skipped.
     pub fn whole_logs(&self, terms: &Terms) -> ValidatorSet {
-        let logs = self.holdings.network.validators().zip(&self.whole_since);
+        let logs = self.store.network.validators().zip(&self.whole_since);
         let whole =
             logs.filter(|(_, since)| since.is_none_or(|since| since + MAX_ISSUED_AHEAD < terms.issued_at));
         whole.map(|((validator, _), _)| validator).collect()
     }
 
-    fn search(&mut self, dossier: &Dossier) -> Result<Judgement> {
-        let (index, terms) = (&self.holdings.index, &dossier.payment.terms);
-        let (payer, range, voters) = (account_tag(&terms.payer), terms.range(), dossier.voters());
+    fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
+        let (index, terms) = (&self.store.index, &known.payment.terms);
+        let (payer, range, voters) = (account_tag(&terms.payer), terms.range(), known.voters());
         let (mut opposition, mut rivals) = (Opposition::default(), Vec::new());
         let may_be_floored = self.whole_logs(terms) - voters;
         let above = [payer, range.start.0.saturating_add(1), 0]..=[payer, u64::MAX, u64::MAX];
@@ -89,9 +89,9 @@ impl Inquiry<'_> {
                 return Err(Error::LongSearch);
             }
             self.work += 1;
-            let ([_, end, spot], (amount, floor)) = row?;
-            let (spot, other) =
-                (Spot(spot), Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) });
+            let ([_, end, location], (amount, floor)) = row?;
+            let (location, other) =
+                (Location(location), Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) });
             let Some(obstacle) = Obstacle::to(range, other, floor) else { continue };
             let wanted = match obstacle {
                 Obstacle::Rival => ValidatorSet::all(self.quorum) - opposition.rivals,
@@ -99,14 +99,15 @@ impl Inquiry<'_> {
             };
             // Most rows show no new validator, and then no payment is read.
             if wanted.is_empty()
-                || dossier.sightings.iter().any(|own| own.spot == spot)
-                || (index.tally(spot.address(), |tally| tally.voters(spot.index()))? & wanted).is_empty()
+                || known.copies.iter().any(|own| own.location == location)
+                || (index.tally(location.address(), |tally| tally.voters(location.index()))? & wanted)
+                    .is_empty()
             {
                 continue;
             }
-            let id = self.payment(spot)?.id(&self.holdings.network);
-            let is_other = |other: &Dossier| id != dossier.id && other.payment.terms.payer == terms.payer;
-            let Some(other) = self.dossier(id)?.filter(is_other) else { continue };
+            let id = self.payment(location)?.id(&self.store.network);
+            let is_other = |other: &KnownPayment| id != known.id && other.payment.terms.payer == terms.payer;
+            let Some(other) = self.find(id)?.filter(is_other) else { continue };
             match obstacle {
                 Obstacle::Rival if !(other.voters() & wanted).is_empty() => {
                     opposition.add(obstacle, other.voters());
@@ -125,10 +126,10 @@ impl Inquiry<'_> {
     }
 
     /// Leaves out votes that are ahead of the heads, before which a vote for another payment can still come.
-    fn logged_voters(&self, dossier: &Dossier) -> ValidatorSet {
-        let is_logged = |cast: &Cast| {
-            !cast.is_imported() && cast.ballot.timestamp <= self.heads[cast.ballot.validator.as_usize()]
+    fn logged_voters(&self, known: &KnownPayment) -> ValidatorSet {
+        let is_logged = |stored: &StoredVote| {
+            !stored.is_imported() && stored.ballot.timestamp <= self.heads[stored.ballot.validator.as_usize()]
         };
-        dossier.casts().filter(is_logged).map(|cast| cast.ballot.validator).collect()
+        known.votes().filter(is_logged).map(|stored| stored.ballot.validator).collect()
     }
 }

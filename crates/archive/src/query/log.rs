@@ -7,13 +7,13 @@ use tallyline_service::api::text::Base64;
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
+use crate::store::Store;
 
 const MAX_PAGE_RECORDS: usize = 2048;
 /// With the largest possible record on top, a page still fits in a frame.
 const PAGE_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
 
-impl Holdings {
+impl Store {
     pub fn record(&self, address: Address) -> Result<Record> {
         let Entry::Record(record) = self.journal.read(address)? else { return Err(Error::DamagedIndex) };
         Ok(record.into_owned())

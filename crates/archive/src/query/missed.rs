@@ -4,9 +4,9 @@ use std::collections::HashSet;
 
 use tallyline_protocol::{Body, PaymentId, Receipt, Sequence, Timestamp, ValidatorIndex, wire};
 
-use super::Inquiry;
+use super::QueryContext;
 use crate::error::Result;
-use crate::holdings::Holdings;
+use crate::store::Store;
 
 /// A receipt takes a reader a millisecond to check, on the thread that confirms payments.
 const MAX_RECEIPTS: usize = 16;
@@ -23,7 +23,7 @@ pub(crate) struct Receipts {
     covered: HashSet<PaymentId>,
 }
 
-impl Holdings {
+impl Store {
     /// The last record made before `time`, or the first. Records that were skipped count as earlier.
     pub fn sequence_before(&self, validator: ValidatorIndex, time: Timestamp) -> Result<Sequence> {
         let head = self.summary.read().head(validator);
@@ -46,20 +46,20 @@ impl Receipts {
         self.receipts.len() == MAX_RECEIPTS || self.bytes > ANSWER_BYTES
     }
 
-    pub fn add(&mut self, holdings: &Holdings, ids: &[PaymentId]) -> Result<()> {
-        let mut inquiry = Inquiry::new(holdings);
+    pub fn add(&mut self, store: &Store, ids: &[PaymentId]) -> Result<()> {
+        let mut context = QueryContext::new(store);
         for id in ids {
             if self.is_full() || self.covered.contains(id) {
                 continue;
             }
-            let Some(dossier) = inquiry.dossier(*id)?.filter(|it| it.is_confirmed(inquiry.quorum)) else {
+            let Some(known) = context.find(*id)?.filter(|it| it.is_confirmed(context.quorum)) else {
                 continue;
             };
-            let receipt = inquiry.plain_receipt(&dossier)?;
+            let receipt = context.plain_receipt(&known)?;
             self.bytes += wire::encode(&receipt).len();
             for root in receipt.0.parts.iter().filter_map(|part| part.place.bundle(id).ok()) {
-                if let Some(address) = holdings.index.bundle(&root)?.filter(|_| self.bytes <= ANSWER_BYTES) {
-                    let bundle = inquiry.bundle(address)?;
+                if let Some(address) = store.index.bundle(&root)?.filter(|_| self.bytes <= ANSWER_BYTES) {
+                    let bundle = context.bundle(address)?;
                     self.covered.extend(bundle.ids());
                     self.bytes += bundle.body().0.len();
                     self.bodies.push(bundle.body().clone());

@@ -1,13 +1,13 @@
 //! Answering questions from the disk. Every call here may block.
 
+mod context;
 mod feed;
 mod history;
-mod inquiry;
 mod judgement;
 mod log;
 pub(crate) mod missed;
 mod proof;
 
-pub(crate) use inquiry::Inquiry;
-pub(crate) use inquiry::Parcel;
+pub(crate) use context::Contents;
+pub(crate) use context::QueryContext;
 pub(crate) use judgement::Judgement;

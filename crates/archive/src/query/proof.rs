@@ -11,115 +11,115 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::VoteEntry;
 use tallyline_service::api::text::Base64;
 
-use super::{Inquiry, Judgement, Parcel};
+use super::{Contents, Judgement, QueryContext};
 use crate::address::Address;
 use crate::disk::Entry;
-use crate::dossier::{Cast, Dossier};
 use crate::error::{Error, Result};
+use crate::known_payment::{KnownPayment, StoredVote};
 
-impl Inquiry<'_> {
+impl QueryContext<'_> {
     pub fn bundle(&mut self, address: Address) -> Result<Arc<Bundle>> {
-        if let Some(bundle) = self.holdings.recent.read().get(address) {
+        if let Some(bundle) = self.store.recent.read().get(address) {
             return Ok(bundle);
         }
         self.bundles.get(address, || {
-            let Entry::Bundle(body) = self.holdings.journal.read(address)? else {
+            let Entry::Bundle(body) = self.store.journal.read(address)? else {
                 return Err(Error::DamagedIndex);
             };
-            Bundle::decode(&self.holdings.network, body).or(Err(Error::DamagedJournal(address.0)))
+            Bundle::decode(&self.store.network, body).or(Err(Error::DamagedJournal(address.0)))
         })
     }
 
     /// The proof file of a payment whose state is final.
-    pub fn proof(&mut self, dossier: &Dossier, judgement: &Judgement) -> Result<Option<Base64>> {
+    pub fn proof(&mut self, known: &KnownPayment, judgement: &Judgement) -> Result<Option<Base64>> {
         match judgement.fate {
-            Fate::Confirmed => self.receipt(dossier).map(Some),
-            Fate::Dead => self.death(dossier, &judgement.rivals).map(Some),
+            Fate::Confirmed => self.receipt(known).map(Some),
+            Fate::Dead => self.death(known, &judgement.rivals).map(Some),
             Fate::Pending | Fate::Contested => Ok(None),
         }
     }
 
     /// The receipt of a confirmed payment, with the shortest votes that make a quorum.
-    pub fn receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
-        Ok(Base64(ProofFile::Receipt(self.plain_receipt(dossier)?).encode(&self.holdings.network)))
+    pub fn receipt(&mut self, known: &KnownPayment) -> Result<Base64> {
+        Ok(Base64(ProofFile::Receipt(self.plain_receipt(known)?).encode(&self.store.network)))
     }
 
     /// The same, before it is made a file.
-    pub fn plain_receipt(&mut self, dossier: &Dossier) -> Result<Receipt> {
-        Ok(Receipt(self.endorsement(dossier.payment, dossier.counted(self.quorum), self.quorum.size())?))
+    pub fn plain_receipt(&mut self, known: &KnownPayment) -> Result<Receipt> {
+        Ok(Receipt(self.endorsement(known.payment, known.counted(self.quorum), self.quorum.size())?))
     }
 
     /// The same in about half the bytes, unless it needs a vote that came in a receipt and has no record here.
-    pub fn packed_receipt(&mut self, dossier: &Dossier) -> Result<Base64> {
-        let casts = dossier.counted(self.quorum).into_iter().filter(|cast| !cast.is_imported());
-        let mut votes: Vec<_> = casts.map(|cast| self.stamp(cast)).collect::<Result<_>>()?;
+    pub fn packed_receipt(&mut self, known: &KnownPayment) -> Result<Base64> {
+        let stored_votes = known.counted(self.quorum).into_iter().filter(|stored| !stored.is_imported());
+        let mut votes: Vec<_> = stored_votes.map(|stored| self.stamp(stored)).collect::<Result<_>>()?;
         if votes.len() < self.quorum.size() {
-            return self.receipt(dossier);
+            return self.receipt(known);
         }
         votes.sort_by_key(|(_, record, _)| record.stamps.len());
-        let packed = PackedReceipt::new(dossier.payment, &votes[..self.quorum.size()]);
-        Ok(Base64(ProofFile::Packed(packed).encode(&self.holdings.network)))
+        let packed = PackedReceipt::new(known.payment, &votes[..self.quorum.size()]);
+        Ok(Base64(ProofFile::Packed(packed).encode(&self.store.network)))
     }
 
-    pub fn death(&mut self, dossier: &Dossier, rivals: &[Dossier]) -> Result<Base64> {
-        let proof = DeathProof { payment: dossier.payment, rivals: self.one_vote_each(rivals)? };
-        Ok(Base64(ProofFile::Death(proof).encode(&self.holdings.network)))
+    pub fn death(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
+        let proof = DeathProof { payment: known.payment, rivals: self.one_vote_each(rivals)? };
+        Ok(Base64(ProofFile::Death(proof).encode(&self.store.network)))
     }
 
     /// Every vote for a cancel, or for a payment that these rivals have killed.
-    pub fn void_votes(&mut self, dossier: &Dossier, rivals: &[Dossier]) -> Result<Base64> {
-        let endorsement = self.endorsement(dossier.payment, dossier.counted(self.quorum), usize::MAX)?;
+    pub fn void_votes(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
+        let endorsement = self.endorsement(known.payment, known.counted(self.quorum), usize::MAX)?;
         Ok(Base64(wire::encode(&VoidVotes { endorsement, rivals: self.one_vote_each(rivals)? })))
     }
 
     /// What [`DeathProof::new`] would keep, without reading the rest.
-    fn one_vote_each(&mut self, rivals: &[Dossier]) -> Result<Vec<Endorsement>> {
+    fn one_vote_each(&mut self, rivals: &[KnownPayment]) -> Result<Vec<Endorsement>> {
         let (mut rivals, mut counted, mut endorsements) =
             (Vec::from_iter(rivals), ValidatorSet::default(), Vec::new());
         rivals.sort_by_cached_key(|rival| Reverse(rival.voters().len()));
         for rival in rivals {
-            let mut casts = rival.counted(self.quorum);
-            casts.retain(|cast| counted.insert(cast.ballot.validator));
-            if !casts.is_empty() {
-                endorsements.push(self.endorsement(rival.payment, casts, usize::MAX)?);
+            let mut stored_votes = rival.counted(self.quorum);
+            stored_votes.retain(|stored| counted.insert(stored.ballot.validator));
+            if !stored_votes.is_empty() {
+                endorsements.push(self.endorsement(rival.payment, stored_votes, usize::MAX)?);
             }
         }
         Ok(endorsements)
     }
 
-    pub fn votes(&mut self, dossier: &Dossier) -> Result<Vec<VoteEntry>> {
-        let first_votes = dossier.counted(self.quorum);
-        let entry = |cast: Cast| {
-            let bundle = self.part(cast)?.place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
-            Ok(VoteEntry { validator: cast.ballot.validator, timestamp: cast.ballot.timestamp, bundle })
+    pub fn votes(&mut self, known: &KnownPayment) -> Result<Vec<VoteEntry>> {
+        let first_votes = known.counted(self.quorum);
+        let entry = |stored: StoredVote| {
+            let bundle = self.part(stored)?.place.bundle(&known.id).or(Err(Error::DamagedIndex))?;
+            Ok(VoteEntry { validator: stored.ballot.validator, timestamp: stored.ballot.timestamp, bundle })
         };
         first_votes.into_iter().map(entry).collect()
     }
 
     /// Whether a verified receipt would confirm its payment, or has a vote that should be compared with its log.
     pub fn adds_anything(&mut self, receipt: &Receipt) -> Result<bool> {
-        let dossier = self.dossier_of(*receipt.payment())?;
-        Ok(!dossier.is_confirmed(self.quorum) || !self.unlogged(&dossier, receipt)?.is_empty())
+        let known = self.with_votes(*receipt.payment())?;
+        Ok(!known.is_confirmed(self.quorum) || !self.unlogged(&known, receipt)?.is_empty())
     }
 
     /// The votes of a verified receipt that no log has shown, and that are not yet kept to be compared with one.
-    pub fn unlogged(&self, dossier: &Dossier, receipt: &Receipt) -> Result<Vec<(BundleRoot, Vote)>> {
-        let (index, mut unlogged) = (&self.holdings.index, Vec::new());
-        let logged = dossier.casts().filter(|cast| !cast.is_imported());
+    pub fn unlogged(&self, known: &KnownPayment, receipt: &Receipt) -> Result<Vec<(BundleRoot, Vote)>> {
+        let (index, mut unlogged) = (&self.store.index, Vec::new());
+        let logged = known.votes().filter(|stored| !stored.is_imported());
         let logged: HashSet<_> = logged
-            .map(|Cast { spot, ballot }| (spot.address(), ballot.validator, ballot.timestamp))
+            .map(|StoredVote { location, ballot }| (location.address(), ballot.validator, ballot.timestamp))
             .collect();
         for Part { place, votes } in &receipt.0.parts {
-            let root = place.bundle(&dossier.id).expect("the receipt was verified");
+            let root = place.bundle(&known.id).expect("the receipt was verified");
             let bundle = index.bundle(&root)?;
             for vote in votes {
                 let is_logged =
                     bundle.is_some_and(|it| logged.contains(&(it, vote.validator, vote.timestamp)));
                 if !is_logged
-                    && let cast = (root, vote.clone())
-                    && !index.is_awaited(&cast)?
+                    && let stored = (root, vote.clone())
+                    && !index.is_awaited(&stored)?
                 {
-                    unlogged.push(cast);
+                    unlogged.push(stored);
                 }
             }
         }
@@ -127,14 +127,20 @@ impl Inquiry<'_> {
     }
 
     /// One vote, as evidence quotes it.
-    pub fn payment_vote(&mut self, cast: Cast) -> Result<PaymentVote> {
-        let (Part { place, mut votes }, mut payment) = (self.part(cast)?, self.payment(cast.spot)?);
+    pub fn payment_vote(&mut self, stored: StoredVote) -> Result<PaymentVote> {
+        let (Part { place, mut votes }, mut payment) = (self.part(stored)?, self.payment(stored.location)?);
         payment.signature = place.signature;
         Ok(PaymentVote { payment, path: place.path, vote: votes.remove(0) })
     }
 
-    fn endorsement(&mut self, payment: Payment, casts: Vec<Cast>, most_votes: usize) -> Result<Endorsement> {
-        let mut singles: Vec<_> = casts.into_iter().map(|cast| self.part(cast)).collect::<Result<_>>()?;
+    fn endorsement(
+        &mut self,
+        payment: Payment,
+        stored_votes: Vec<StoredVote>,
+        most_votes: usize,
+    ) -> Result<Endorsement> {
+        let mut singles: Vec<_> =
+            stored_votes.into_iter().map(|stored| self.part(stored)).collect::<Result<_>>()?;
         // A validator that had fallen behind seals many stamps at once, and so has a long path.
         singles.sort_by_cached_key(|single| wire::encode(&single.votes).len());
         let mut parts: Vec<Part> = Vec::new();
@@ -148,24 +154,24 @@ impl Inquiry<'_> {
     }
 
     /// One vote and the place that it was cast on.
-    fn part(&mut self, cast @ Cast { spot, ballot }: Cast) -> Result<Part> {
-        if let Parcel::Imported(imported) = &*self.parcel(spot.address())? {
+    fn part(&mut self, stored @ StoredVote { location, ballot }: StoredVote) -> Result<Part> {
+        if let Contents::Imported(imported) = &*self.contents(location.address())? {
             let single = |part: &Part| {
                 let vote: &Vote = part.votes.iter().find(|vote| vote.validator == ballot.validator)?;
                 Some(Part { place: part.place.clone(), votes: vec![vote.clone()] })
             };
             return imported.0.parts.iter().find_map(single).ok_or(Error::DamagedIndex);
         }
-        let (place, record, stamp) = self.stamp(cast)?;
+        let (place, record, stamp) = self.stamp(stored)?;
         Ok(Part { place, votes: vec![record.vote(stamp)] })
     }
 
     /// The place that a logged vote was cast on, its record, and which of that record's stamps it is.
-    fn stamp(&mut self, Cast { spot, ballot }: Cast) -> Result<(Place, Record, usize)> {
-        let (bundle, record) = (self.bundle(spot.address())?, self.holdings.record(ballot.source)?);
+    fn stamp(&mut self, StoredVote { location, ballot }: StoredVote) -> Result<(Place, Record, usize)> {
+        let (bundle, record) = (self.bundle(location.address())?, self.store.record(ballot.source)?);
         let stamp = (record.stamps.iter())
-            .position(|stamp| stamp.bundle == bundle.root() && !stamp.exclusions.contains(spot.index()))
+            .position(|stamp| stamp.bundle == bundle.root() && !stamp.exclusions.contains(location.index()))
             .ok_or(Error::DamagedIndex)?;
-        Ok((bundle.place(spot.index()), record, stamp))
+        Ok((bundle.place(location.index()), record, stamp))
     }
 }

@@ -12,13 +12,13 @@ use crate::address::Address;
 
 const MAX_DOUBTS: usize = 1 << 16;
 
-/// The bundles that had such a payment when they were last examined. A restart finds them again.
+/// The bundles that had such a payment when they were last reviewed. A restart finds them again.
 #[derive(Default)]
 pub(super) struct Doubts(BTreeSet<Address>);
 
 impl Doubts {
-    /// An examination found such a payment, or none. Only one of the whole bundle shows that there is none.
-    pub fn handle_examined(&mut self, bundle: Address, in_doubt: Option<PaymentId>, is_whole: bool) {
+    /// A review found such a payment, or none. Only one of the whole bundle shows that there is none.
+    pub fn handle_reviewed(&mut self, bundle: Address, in_doubt: Option<PaymentId>, is_whole: bool) {
         match in_doubt {
             Some(id) if self.0.len() < MAX_DOUBTS && self.0.insert(bundle) => {
                 tracing::warn!(%id, "votes that were skipped may have confirmed a payment; its receipt would tell");

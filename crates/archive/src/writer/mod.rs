@@ -3,14 +3,14 @@
 //! Almost every payment gets its quorum inside one bundle, and is announced from that bundle's tally with no lookup.
 //! That cannot announce it twice. Once a payment has α votes anywhere, α − β of them honest, no bundle without
 //! those votes can reach α; and a payment that is announced any other way is marked, by the same journal entry, in
-//! every held bundle that has some of those α votes. The rest are left to [`Writer::examine`].
+//! every held bundle that has some of those α votes. The rest are left to [`Writer::review`].
 
 mod doubts;
-mod examination;
-mod examine;
 mod pending;
 mod receipts;
 mod recover;
+mod review;
+mod reviewing;
 mod salvage;
 mod searches;
 #[cfg(test)]
@@ -30,35 +30,35 @@ pub(crate) use thread::Input;
 
 use self::doubts::Doubts;
 use self::searches::Searches;
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap, Location};
 use crate::background;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome, Stamped};
-use crate::docket::Docket;
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
+use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
+use crate::store::Store;
 use crate::tally::{Ballot, Tally};
 
 /// The most ballots that wait in memory for a checkpoint, at 48 bytes each.
 const MAX_CHANGED_BALLOTS: usize = 4 << 20;
 
 pub(crate) struct Writer {
-    pub holdings: Arc<Holdings>,
+    pub store: Arc<Store>,
     appender: Appender,
     indexer: Indexer,
-    resender: Resender<Spot>,
+    resender: Resender<Location>,
     pub searches: Arc<Searches>,
-    /// The payments that an examination had no time for, and whether they are due to be sent again.
+    /// The payments that a review had no time for, and whether they are due to be sent again.
     unfinished: BTreeMap<Address, (Bitmap, bool)>,
 }
 
 /// The part of the writer that a replay needs: it applies entries that are already in the journal.
 struct Indexer {
-    holdings: Arc<Holdings>,
-    docket: Docket,
+    store: Arc<Store>,
+    review_queue: ReviewQueue,
     splits: Splits,
     doubts: Doubts,
-    /// Bundles whose tally has changed, or that have gained a copy, since the docket was last told.
+    /// Bundles whose tally has changed, or that have gained a copy, since the review queue was last told.
     touched: BTreeSet<Address>,
     checkpoint_bytes: u64,
     checkpointed: Address,
@@ -73,8 +73,7 @@ impl Writer {
         for followed in batch {
             match followed {
                 Followed::Bundle(bundle)
-                    if self.holdings.index.bundle(&bundle.root())?.is_none()
-                        && roots.insert(bundle.root()) =>
+                    if self.store.index.bundle(&bundle.root())?.is_none() && roots.insert(bundle.root()) =>
                 {
                     bundles.push((self.appender.append(&Entry::Bundle(bundle.body().clone())), bundle));
                 }
@@ -90,13 +89,13 @@ impl Writer {
             }
         }
         self.appender.write()?;
-        losses.into_iter().for_each(|(address, lost)| self.holdings.index.losses.add(address, lost));
+        losses.into_iter().for_each(|(address, lost)| self.store.index.losses.add(address, lost));
         bundles.iter().for_each(|&(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()));
         self.indexer.apply_records(&records)?;
         bundles
             .iter()
             .try_for_each(|(address, bundle)| self.indexer.apply_late_stamps(*address, &bundle.root()))?;
-        self.holdings.summary.write().end = self.appender.end();
+        self.store.summary.write().end = self.appender.end();
         for followed in batch {
             if let Followed::Evidence(evidence) = followed {
                 self.accuse(evidence)?;
@@ -118,21 +117,21 @@ impl Writer {
     }
 
     fn announce_quorums(&mut self, now: Duration) -> Result<()> {
-        let (quorum, mut entries) = (self.holdings.network.quorum(), Vec::new());
+        let (quorum, mut entries) = (self.store.network.quorum(), Vec::new());
         for &bundle in &self.indexer.touched {
-            let confirmed = self.holdings.index.tally(bundle, |tally| tally.newly_confirmed(quorum))?;
+            let confirmed = self.store.index.tally(bundle, |tally| tally.newly_confirmed(quorum))?;
             if !confirmed.is_empty() {
                 entries.push(Entry::Outcome(Cow::Owned(Outcome { confirmed, ..Outcome::of(bundle) })));
             }
         }
         self.commit(&entries)?;
-        self.indexer.update_docket(now)
+        self.indexer.update_review_queue(now)
     }
 
     /// Keeps evidence that holds, unless there already is some of its kind against that validator.
     fn accuse(&mut self, evidence: &Evidence) -> Result<()> {
-        if self.holdings.summary.read().has_evidence(evidence.accused(), evidence.kind())
-            || evidence.verify(&self.holdings.network).is_err()
+        if self.store.summary.read().has_evidence(evidence.accused(), evidence.kind())
+            || evidence.verify(&self.store.network).is_err()
         {
             return Ok(());
         }
@@ -157,48 +156,48 @@ impl Indexer {
     fn apply(&mut self, address: Address, entry: &Entry, end: Address) -> Result<()> {
         let mut paid = Vec::new();
         match entry {
-            &Entry::Opened { network, .. } if network != self.holdings.network.id() => {
+            &Entry::Opened { network, .. } if network != self.store.network.id() => {
                 return Err(Error::WrongNetwork(network));
             }
-            Entry::Opened { run, .. } => self.holdings.summary.write().runs.begin(*run, address),
+            Entry::Opened { run, .. } => self.store.summary.write().runs.begin(*run, address),
             Entry::Bundle(body) => {
-                let bundle = Bundle::decode(&self.holdings.network, body.clone());
+                let bundle = Bundle::decode(&self.store.network, body.clone());
                 let bundle = Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?);
                 self.apply_bundle(address, bundle.clone());
                 self.apply_late_stamps(address, &bundle.root())?;
             }
-            Entry::Lost(notice) => self.holdings.index.losses.add(address, &notice.lost),
-            Entry::Record(record) if !self.holdings.summary.read().lacks(&record.seal) => {
+            Entry::Lost(notice) => self.store.index.losses.add(address, &notice.lost),
+            Entry::Record(record) if !self.store.summary.read().lacks(&record.seal) => {
                 return Err(Error::DamagedJournal(address.0));
             }
             Entry::Record(record) => self.apply_records(&[(address, record)])?,
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Outcome(outcome) => {
-                let parcel = self.holdings.parcel(outcome.bundle)?;
-                if !outcome.fits(parcel.payments(), &self.holdings.network) {
+                let contents = self.store.contents(outcome.bundle)?;
+                if !outcome.fits(contents.payments(), &self.store.network) {
                     return Err(Error::DamagedJournal(address.0));
                 }
-                paid = self.holdings.index.add_outcome(address, outcome, parcel.payments())?;
-                self.holdings.summary.write().add_outcome(outcome, parcel.payments());
+                paid = self.store.index.add_outcome(address, outcome, contents.payments())?;
+                self.store.summary.write().add_outcome(outcome, contents.payments());
                 self.touched.extend(outcome.copies.iter().map(|copy| copy.address()).chain([outcome.bundle]));
             }
-            Entry::Evidence(evidence) => self.holdings.summary.write().add_evidence(address, evidence),
+            Entry::Evidence(evidence) => self.store.summary.write().add_evidence(address, evidence),
             Entry::Void(report) => {
-                let parcel = self.holdings.parcel(report.copy.address())?;
+                let contents = self.store.contents(report.copy.address())?;
                 let payment =
-                    parcel.payments().get(report.copy.index()).ok_or(Error::DamagedJournal(address.0))?;
-                self.holdings.index.add_void(
+                    contents.payments().get(report.copy.index()).ok_or(Error::DamagedJournal(address.0))?;
+                self.store.index.add_void(
                     address,
                     report,
-                    &payment.id(&self.holdings.network),
+                    &payment.id(&self.store.network),
                     &payment.terms,
                 )?;
-                self.holdings.summary.write().dead += u64::from(report.is_first);
+                self.store.summary.write().dead += u64::from(report.is_first);
                 self.touched.insert(report.copy.address());
             }
             Entry::Awaited(votes) => {
-                self.holdings.index.add_awaited(address, votes);
-                let logs = &mut self.holdings.summary.write().validators;
+                self.store.index.add_awaited(address, votes);
+                let logs = &mut self.store.summary.write().validators;
                 for (_, vote) in votes {
                     let log =
                         logs.get_mut(vote.validator.as_usize()).ok_or(Error::DamagedJournal(address.0))?;
@@ -206,28 +205,27 @@ impl Indexer {
                 }
             }
         }
-        self.holdings.summary.write().end = end;
-        self.holdings.ring(&paid);
+        self.store.summary.write().end = end;
+        self.store.notify(&paid);
         Ok(())
     }
 
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) {
-        let (index, tally) =
-            (&self.holdings.index, Tally::new(bundle.ids().len(), self.holdings.network.quorum()));
+        let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
         index.add_payments(address, bundle.payments(), tally);
         index.add_root(&bundle.root(), address);
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
-        self.holdings.recent.write().push(address, bundle);
+        self.store.recent.write().push(address, bundle);
     }
 
     /// Counts the earlier stamps on a bundle that were passed as lost.
     fn apply_late_stamps(&mut self, bundle: Address, root: &BundleRoot) -> Result<()> {
-        for (validator, sequence) in self.holdings.index.losses.seals(root)? {
+        for (validator, sequence) in self.store.index.losses.seals(root)? {
             if let Some(source) =
-                self.holdings.index.log(validator, sequence, 1)?.pop().filter(|&it| it < bundle)
+                self.store.index.log(validator, sequence, 1)?.pop().filter(|&it| it < bundle)
             {
-                let record = self.holdings.record(source)?;
-                self.apply_stamped(&self.holdings.index.add_late_stamps((bundle, root), source, &record)?)?;
+                let record = self.store.record(source)?;
+                self.apply_stamped(&self.store.index.add_late_stamps((bundle, root), source, &record)?)?;
             }
         }
         Ok(())
@@ -236,20 +234,16 @@ impl Indexer {
     fn apply_stamped(&mut self, stamped: &Stamped) -> Result<()> {
         self.touched.insert(stamped.bundle);
         if let Some(last) = stamped.voted.iter().chain(stamped.unvoted.iter()).max() {
-            let parcel = self.holdings.parcel(stamped.bundle)?;
-            parcel.payments().get(last).ok_or(Error::DamagedIndex)?;
-            self.holdings.index.add_ids(stamped, |index| parcel.id(index, &self.holdings.network));
+            let contents = self.store.contents(stamped.bundle)?;
+            contents.payments().get(last).ok_or(Error::DamagedIndex)?;
+            self.store.index.add_ids(stamped, |index| contents.id(index, &self.store.network));
         }
         Ok(())
     }
 
     fn apply_records(&mut self, records: &[(Address, &Record)]) -> Result<()> {
-        self.holdings
-            .index
-            .add_records(records)?
-            .iter()
-            .try_for_each(|stamped| self.apply_stamped(stamped))?;
-        let mut summary = self.holdings.summary.write();
+        self.store.index.add_records(records)?.iter().try_for_each(|stamped| self.apply_stamped(stamped))?;
+        let mut summary = self.store.summary.write();
         for (_, Record { seal, .. }) in records {
             assert!(summary.lacks(seal), "the follower never goes back in a log");
             summary.add_seal(seal);
@@ -257,29 +251,29 @@ impl Indexer {
         Ok(())
     }
 
-    /// It goes straight to the docket, since it is never the only copy of its payment.
+    /// It goes straight to the review queue, since it is never the only copy of its payment.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
-        let mut tally = Tally::new(1, self.holdings.network.quorum());
+        let mut tally = Tally::new(1, self.store.network.quorum());
         for vote in receipt.0.votes() {
             let exclusions = Bitmap::default();
             tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
         }
-        let id = receipt.payment().id(&self.holdings.network);
-        self.holdings.index.add_payments(source, &[*receipt.payment()], tally);
+        let id = receipt.payment().id(&self.store.network);
+        self.store.index.add_payments(source, &[*receipt.payment()], tally);
         let stamped =
             Stamped { bundle: source, voted: [0].into_iter().collect(), unvoted: Bitmap::default() };
-        self.holdings.index.add_ids(&stamped, |_| id);
-        self.docket.handle_stamp(source, Duration::ZERO);
+        self.store.index.add_ids(&stamped, |_| id);
+        self.review_queue.handle_stamp(source, Duration::ZERO);
     }
 
-    fn update_docket(&mut self, now: Duration) -> Result<()> {
+    fn update_review_queue(&mut self, now: Duration) -> Result<()> {
         for bundle in std::mem::take(&mut self.touched) {
-            self.holdings.index.tally(bundle, |tally| {
-                self.splits.handle_ballots(bundle, tally.ballots(), self.holdings.network.quorum());
+            self.store.index.tally(bundle, |tally| {
+                self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
                 if tally.open().next().is_some() {
-                    self.docket.handle_stamp(bundle, now);
+                    self.review_queue.handle_stamp(bundle, now);
                 } else {
-                    self.docket.close(bundle);
+                    self.review_queue.close(bundle);
                     self.doubts.clear(bundle);
                 }
             })?;
@@ -291,8 +285,8 @@ impl Indexer {
         if self.checkpointing.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_checkpoint()?;
         }
-        let grown = self.holdings.summary.read().end.0 - self.checkpointed.0;
-        let ballots = self.holdings.index.changed_tallies() * self.holdings.network.quorum().validators();
+        let grown = self.store.summary.read().end.0 - self.checkpointed.0;
+        let ballots = self.store.index.changed_tallies() * self.store.network.quorum().validators();
         if grown >= self.checkpoint_bytes || ballots >= MAX_CHANGED_BALLOTS {
             self.start_checkpoint()?;
         }
@@ -301,17 +295,17 @@ impl Indexer {
 
     fn start_checkpoint(&mut self) -> Result<()> {
         self.finish_checkpoint()?;
-        self.update_docket(Duration::ZERO)?;
-        let holdings = self.holdings.clone();
-        let summary = holdings.summary.read().clone();
+        self.update_review_queue(Duration::ZERO)?;
+        let store = self.store.clone();
+        let summary = store.summary.read().clone();
         self.checkpointed = summary.end;
-        let open = self.docket.bundles();
-        holdings.index.freeze();
+        let open = self.review_queue.bundles();
+        store.index.freeze();
         let save = move || {
-            background::give_way();
+            background::lower_priority();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
-            holdings.journal.sync()?;
-            holdings.index.save(&Checkpoint { network: holdings.network.id(), summary, open })
+            store.journal.sync()?;
+            store.index.save(&Checkpoint { network: store.network.id(), summary, open })
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);
         Ok(())

@@ -9,43 +9,43 @@ use std::collections::BTreeMap;
 use tallyline_protocol::{BundleRoot, Evidence, Receipt, Utterance, Vote};
 
 use super::Writer;
-use super::examine::Due;
+use super::reviewing::Due;
 use crate::disk::Entry;
-use crate::dossier::Dossier;
 use crate::error::{Error, Result};
-use crate::query::Inquiry;
+use crate::known_payment::KnownPayment;
+use crate::query::QueryContext;
 
 impl Writer {
     /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
     pub fn import(&mut self, receipt: &Receipt) -> Result<bool> {
-        let holdings = self.holdings.clone();
-        let mut inquiry = Inquiry::new(&holdings);
-        let dossier = inquiry.dossier_of(*receipt.payment())?;
-        let is_needed = !dossier.is_confirmed(inquiry.quorum);
-        if is_needed && self.lacks_bundle(&dossier, receipt)? {
+        let store = self.store.clone();
+        let mut context = QueryContext::new(&store);
+        let known = context.with_votes(*receipt.payment())?;
+        let is_needed = !known.is_confirmed(context.quorum);
+        if is_needed && self.lacks_bundle(&known, receipt)? {
             return Ok(false);
         }
-        self.compare_or_keep(inquiry.unlogged(&dossier, receipt)?)?;
+        self.compare_or_keep(context.unlogged(&known, receipt)?)?;
         if is_needed {
             let address = self.appender.end();
             self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
-            self.examine(Due::whole(address))?;
+            self.review(Due::whole(address))?;
         }
         Ok(true)
     }
 
     /// A receipt waits for any bundle on which it has more than β votes that were not skipped. Only such a bundle could
     /// later reach a quorum alone and announce the payment again, and an honest validator's log is about to bring it.
-    fn lacks_bundle(&self, dossier: &Dossier, receipt: &Receipt) -> Result<bool> {
+    fn lacks_bundle(&self, known: &KnownPayment, receipt: &Receipt) -> Result<bool> {
         // Whoever holds a receipt can divide one bundle's votes among any number of parts.
-        let (holdings, mut to_come) = (&self.holdings, BTreeMap::<BundleRoot, usize>::new());
+        let (store, mut to_come) = (&self.store, BTreeMap::<BundleRoot, usize>::new());
         for part in &receipt.0.parts {
-            let root = part.place.bundle(&dossier.id).expect("the receipt was verified");
-            let votes = part.votes.iter().filter(|vote| !holdings.summary.read().has_skipped(vote));
+            let root = part.place.bundle(&known.id).expect("the receipt was verified");
+            let votes = part.votes.iter().filter(|vote| !store.summary.read().has_skipped(vote));
             *to_come.entry(root).or_default() += votes.count();
         }
         for (root, votes) in to_come {
-            if votes > holdings.network.quorum().byzantine() && holdings.index.bundle(&root)?.is_none() {
+            if votes > store.network.quorum().byzantine() && store.index.bundle(&root)?.is_none() {
                 return Ok(true);
             }
         }
@@ -55,9 +55,9 @@ impl Writer {
     /// Takes verified votes.
     pub(super) fn compare_or_keep(&mut self, votes: Vec<(BundleRoot, Vote)>) -> Result<()> {
         let mut ahead = Vec::new();
-        for cast in votes {
-            if !self.compare(&cast)? && !self.holdings.index.is_awaited(&cast)? {
-                ahead.push(cast);
+        for stored in votes {
+            if !self.compare(&stored)? && !self.store.index.is_awaited(&stored)? {
+                ahead.push(stored);
             }
         }
         if ahead.is_empty() { Ok(()) } else { self.commit(&[Entry::Awaited(ahead)]) }
@@ -65,21 +65,19 @@ impl Writer {
 
     /// Compares the kept votes that the logs have passed since the last call.
     pub(super) fn compare_awaited(&mut self) -> Result<()> {
-        let (holdings, mut moved) = (self.holdings.clone(), Vec::new());
-        for ((validator, _), log) in
-            holdings.network.validators().zip(&mut holdings.summary.write().validators)
-        {
+        let (store, mut moved) = (self.store.clone(), Vec::new());
+        for ((validator, _), log) in store.network.validators().zip(&mut store.summary.write().validators) {
             let to = (log.next(), log.time());
             let from = std::mem::replace(&mut log.compared, to);
             moved.extend((log.awaited >= Some(from.0) && from != to).then_some((validator, from, to)));
         }
         for (validator, from, to) in moved {
-            for address in holdings.index.awaited(validator, from, to)? {
-                let Entry::Awaited(votes) = holdings.journal.read(address)? else {
+            for address in store.index.awaited(validator, from, to)? {
+                let Entry::Awaited(votes) = store.journal.read(address)? else {
                     return Err(Error::DamagedIndex);
                 };
-                for cast in votes.iter().filter(|(_, vote)| vote.validator == validator) {
-                    self.compare(cast)?;
+                for stored in votes.iter().filter(|(_, vote)| vote.validator == validator) {
+                    self.compare(stored)?;
                 }
             }
         }
@@ -88,7 +86,7 @@ impl Writer {
 
     /// Accuses the validator if its log contradicts the vote. Returns false if it is too soon to tell.
     fn compare(&mut self, (bundle, vote): &(BundleRoot, Vote)) -> Result<bool> {
-        let Some(head) = self.holdings.summary.read().head(vote.validator) else { return Ok(false) };
+        let Some(head) = self.store.summary.read().head(vote.validator) else { return Ok(false) };
         let said = Utterance::Vote(*bundle, vote.clone());
         let evidence = if vote.sequence > head.header.sequence {
             if vote.timestamp >= head.header.timestamp {
@@ -97,7 +95,7 @@ impl Writer {
             Evidence::TimeReversed(Utterance::Seal(head), said)
         } else {
             // The record is missing only if that part of the log was skipped.
-            let Some(record) = self.holdings.records(vote.validator, vote.sequence, 1)?.pop() else {
+            let Some(record) = self.store.records(vote.validator, vote.sequence, 1)?.pop() else {
                 return Ok(true);
             };
             if record.seal.header.timestamp != vote.timestamp {

@@ -10,12 +10,12 @@ use tallyline_store::Disk;
 
 use super::{Indexer, Writer};
 use crate::address::Address;
+use crate::disk::summary::Summary;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
-use crate::docket::Docket;
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
+use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
-use crate::summary::Summary;
+use crate::store::Store;
 
 const JOURNAL_FILE_BYTES: u64 = 1 << 30;
 
@@ -46,10 +46,10 @@ impl Writer {
     ) -> Result<Self> {
         let (index, summary, open) = open_index(&network, &journal, folder)?;
         let mut end = summary.end;
-        let holdings = Arc::new(Holdings::new(network, journal.clone(), index, summary));
+        let store = Arc::new(Store::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
-            holdings: holdings.clone(),
-            docket: Docket::new(),
+            store: store.clone(),
+            review_queue: ReviewQueue::new(),
             splits: Splits::default(),
             doubts: Default::default(),
             touched: BTreeSet::new(),
@@ -57,19 +57,19 @@ impl Writer {
             checkpointed: end,
             checkpointing: None,
         };
-        open.into_iter().for_each(|bundle| indexer.docket.handle_stamp(bundle, Duration::ZERO));
+        open.into_iter().for_each(|bundle| indexer.review_queue.handle_stamp(bundle, Duration::ZERO));
         while let Some((entry, next)) = journal.read_if_whole(end)? {
             indexer.apply(end, &entry, next)?;
             indexer.checkpoint_if_due()?;
             end = next;
         }
-        // A quorum whose outcome was lost leaves its bundle open, so the docket finds it again.
-        indexer.update_docket(Duration::ZERO)?;
+        // A quorum whose outcome was lost leaves its bundle open, so the review queue finds it again.
+        indexer.update_review_queue(Duration::ZERO)?;
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
-        let opened = Entry::Opened { network: holdings.network.id(), run: rand::random() };
+        let opened = Entry::Opened { network: store.network.id(), run: rand::random() };
         let (resender, searches, unfinished) = Default::default();
-        let mut writer = Self { holdings, appender, indexer, resender, searches, unfinished };
+        let mut writer = Self { store, appender, indexer, resender, searches, unfinished };
         writer.commit(&[opened])?;
         // A run that was forgotten would send its cursors back to the very beginning.
         journal.sync()?;
@@ -77,7 +77,7 @@ impl Writer {
     }
 }
 
-/// Returns the index with its summary and docket. Unless a checkpoint fits the journal, nothing in
+/// Returns the index with its summary and review queue. Unless a checkpoint fits the journal, nothing in
 /// the index can be believed, and it is built afresh.
 fn open_index(network: &Network, journal: &Journal, folder: &Path) -> Result<(Index, Summary, Vec<Address>)> {
     match Index::open(folder)? {

@@ -43,7 +43,7 @@ struct Strand {
 impl Writer {
     /// One pass over `damaged`. With `skip_lost`, a log goes on past what it lacks, and so has a hole there.
     pub fn salvage(&mut self, damaged: &Journal, skip_lost: bool) -> Result<Vec<Stall>> {
-        let heads = self.holdings.summary.read().heads();
+        let heads = self.store.summary.read().heads();
         let mut strands: Vec<_> =
             heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
         let mut end = Address(0);
@@ -63,25 +63,25 @@ impl Writer {
             }
             self.checkpoint_if_due()?;
         }
-        self.holdings.journal.sync()?;
+        self.store.journal.sync()?;
         Ok(strands.into_iter().filter_map(|strand| strand.stall).filter(|_| !skip_lost).collect())
     }
 
     fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_lost: bool) -> Result<()> {
         let SealHeader { validator, sequence, previous, .. } = record.seal.header;
         let (head, next) = {
-            let summary = self.holdings.summary.read();
+            let summary = self.store.summary.read();
             (summary.head(validator), summary.validators[validator.as_usize()].next())
         };
         if sequence < next {
             strand.unbroken = head == Some(record.seal);
             return Ok(());
         }
-        if record.clone().verify(&self.holdings.network).is_err() {
+        if record.clone().verify(&self.store.network).is_err() {
             strand.unbroken = false;
             return Ok(());
         }
-        let is_linked = || head.is_none_or(|head| head.header.hash(&self.holdings.network) == previous);
+        let is_linked = || head.is_none_or(|head| head.header.hash(&self.store.network) == previous);
         let follows = strand.unbroken || if sequence == next { is_linked() } else { skip_lost };
         let body = if follows { self.missing_body(record)? } else { None };
         strand.unbroken = follows && body.is_none();
@@ -94,7 +94,7 @@ impl Writer {
     }
 
     fn missing_body(&self, record: &Record) -> Result<Option<BundleRoot>> {
-        let (index, SealHeader { validator, sequence, .. }) = (&self.holdings.index, record.seal.header);
+        let (index, SealHeader { validator, sequence, .. }) = (&self.store.index, record.seal.header);
         for stamp in &record.stamps {
             if index.bundle(&stamp.bundle)?.is_none()
                 && !index.losses.contains(validator, sequence, &stamp.bundle)?
@@ -106,7 +106,7 @@ impl Writer {
     }
 
     fn salvage_unordered(&mut self, entry: &Entry) -> Result<()> {
-        let network = &self.holdings.network;
+        let network = &self.store.network;
         match entry {
             Entry::Bundle(body) if let Ok(bundle) = Bundle::decode(network, body.clone()) => {
                 self.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO)
@@ -114,11 +114,7 @@ impl Writer {
             Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt).map(drop),
             Entry::Lost(notice)
                 if let Ok(lost) = notice.verify(network)
-                    && !self.holdings.index.losses.contains(
-                        lost.validator,
-                        lost.sequence,
-                        &lost.bundle,
-                    )? =>
+                    && !self.store.index.losses.contains(lost.validator, lost.sequence, &lost.bundle)? =>
             {
                 self.commit(std::slice::from_ref(entry))
             }

@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use parking_lot::Mutex;
 use tallyline_protocol::PaymentId;
 
-use crate::address::Spot;
+use crate::address::Location;
 use crate::error::Result;
-use crate::holdings::Holdings;
-use crate::query::Inquiry;
+use crate::query::QueryContext;
+use crate::store::Store;
 
-/// For each account. A payment that finds no room asks again when it is next examined.
+/// For each account. A payment that finds no room asks again when it is next reviewed.
 const MAX_WAITING: usize = 1 << 16;
 
 /// A payment, and rivals of it that a long search found.
 pub(crate) struct Found {
-    pub copy: Spot,
+    pub copy: Location,
     pub rivals: Vec<PaymentId>,
 }
 
@@ -28,13 +28,13 @@ pub(crate) struct Searches(Mutex<Queue>);
 #[derive(Default)]
 struct Queue {
     /// By account tag.
-    waiting: BTreeMap<u64, VecDeque<Spot>>,
+    waiting: BTreeMap<u64, VecDeque<Location>>,
     turns: VecDeque<u64>,
-    all: BTreeSet<Spot>,
+    all: BTreeSet<Location>,
 }
 
 impl Searches {
-    pub fn push(&self, account: u64, copy: Spot) {
+    pub fn push(&self, account: u64, copy: Location) {
         let Queue { waiting, turns, all } = &mut *self.0.lock();
         if waiting.get(&account).is_none_or(|own| own.len() < MAX_WAITING) && all.insert(copy) {
             let own = waiting.entry(account).or_default();
@@ -44,19 +44,19 @@ impl Searches {
     }
 
     /// Makes the next search, if any is waiting.
-    pub fn run_next(&self, holdings: &Holdings) -> Result<Option<Found>> {
+    pub fn run_next(&self, store: &Store) -> Result<Option<Found>> {
         let Some(copy) = self.pop() else { return Ok(None) };
-        let mut inquiry = Inquiry::new(holdings);
-        let payment = inquiry.payment(copy)?;
-        let dossier = inquiry.dossier_of(payment)?;
-        Ok(Some(Found { copy, rivals: inquiry.judge(&dossier)?.rival_ids() }))
+        let mut context = QueryContext::new(store);
+        let payment = context.payment(copy)?;
+        let known = context.with_votes(payment)?;
+        Ok(Some(Found { copy, rivals: context.judge(&known)?.rival_ids() }))
     }
 
     pub fn len(&self) -> usize {
         self.0.lock().all.len()
     }
 
-    fn pop(&self) -> Option<Spot> {
+    fn pop(&self) -> Option<Location> {
         let Queue { waiting, turns, all } = &mut *self.0.lock();
         let account = turns.pop_front()?;
         let own = waiting.get_mut(&account)?;

@@ -1,4 +1,4 @@
-//! The writer's thread, and how it shares its time between new records and the docket.
+//! The writer's thread, and how it shares its time between new records and the review queue.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
@@ -12,10 +12,10 @@ use super::Writer;
 use super::searches::Found;
 use crate::background;
 use crate::error::Result;
-use crate::vitals::Vitals;
+use crate::metrics::Metrics;
 
 const IDLE_TICK: Duration = Duration::from_millis(20);
-/// How long examining goes on before new records are looked at again.
+/// How long reviewing goes on before new records are looked at again.
 const SLICE: Duration = Duration::from_millis(5);
 
 /// Results of long searches that wait for the writer.
@@ -34,15 +34,15 @@ impl Writer {
         mut self,
         inputs: &Receiver<Input>,
         resends: &mpsc::Sender<Resend>,
-        vitals: &Vitals,
+        metrics: &Metrics,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let (holdings, searches, stop) = (self.holdings.clone(), self.searches.clone(), shutdown.child());
+        let (store, searches, stop) = (self.store.clone(), self.searches.clone(), shutdown.child());
         let (results, found) = sync_channel(QUEUED_RESULTS);
         let search = || {
-            background::give_way();
+            background::lower_priority();
             while !stop.is_triggered() {
-                match searches.run_next(&holdings).transpose() {
+                match searches.run_next(&store).transpose() {
                     Some(result) => _ = results.send(result),
                     None => std::thread::sleep(IDLE_TICK),
                 }
@@ -50,7 +50,7 @@ impl Writer {
         };
         std::thread::scope(|scope| {
             std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
-            let worked = self.work(inputs, found, resends, vitals, shutdown);
+            let worked = self.work(inputs, found, resends, metrics, shutdown);
             stop.trigger();
             worked
         })?;
@@ -62,7 +62,7 @@ impl Writer {
         inputs: &Receiver<Input>,
         found: Receiver<Result<Found>>,
         resends: &mpsc::Sender<Resend>,
-        vitals: &Vitals,
+        metrics: &Metrics,
         shutdown: &Shutdown,
     ) -> Result<()> {
         let (started, mut rest_until) = (Instant::now(), Instant::now());
@@ -73,16 +73,16 @@ impl Writer {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            // Examining gets at most half the time, so that no flood of stuck payments holds up the others.
+            // Reviewing gets at most half the time, so that no flood of stuck payments holds up the others.
             let began = Instant::now();
-            if began >= rest_until || self.indexer.docket.is_full() {
-                while began.elapsed() < SLICE || self.indexer.docket.is_full() {
+            if began >= rest_until || self.indexer.review_queue.is_full() {
+                while began.elapsed() < SLICE || self.indexer.review_queue.is_full() {
                     let had_result =
                         found.try_recv().ok().map(|found| self.handle_found(found?)).transpose()?;
-                    if !self.examine_next(started.elapsed())? && had_result.is_none() {
+                    if !self.review_next(started.elapsed())? && had_result.is_none() {
                         break;
                     }
-                    vitals.examinations.inc();
+                    metrics.reviews.inc();
                 }
                 rest_until = Instant::now() + began.elapsed();
             }
@@ -90,10 +90,10 @@ impl Writer {
                 // If the follower is held up, these payments go when they are next due.
                 _ = resends.try_send(resend);
             }
-            vitals.open_bundles.set(self.indexer.docket.len() as i64);
-            vitals.long_searches.set(self.searches.len() as i64);
-            vitals.bundles_in_doubt.set(self.indexer.doubts.len() as i64);
-            vitals.docket_lag_ms.set(self.indexer.docket.lag(started.elapsed()).as_millis() as i64);
+            metrics.open_bundles.set(self.indexer.review_queue.len() as i64);
+            metrics.long_searches.set(self.searches.len() as i64);
+            metrics.bundles_in_doubt.set(self.indexer.doubts.len() as i64);
+            metrics.review_lag_ms.set(self.indexer.review_queue.lag(started.elapsed()).as_millis() as i64);
             self.checkpoint_if_due()?;
         }
         Ok(())

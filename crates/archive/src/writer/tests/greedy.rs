@@ -4,7 +4,7 @@ use tallyline_protocol::{BankIndex, Bundle, Receipt};
 
 use super::Bank;
 use super::incomplete::Stage;
-use crate::query::Inquiry;
+use crate::query::QueryContext;
 
 #[test]
 fn copies_without_a_vote_cost_nothing() {
@@ -13,11 +13,11 @@ fn copies_without_a_vote_cost_nothing() {
     for offset in 20..220 {
         stage.stamp_but(0..5, &[&old[..], &[stage.sample.payment(0, 1, offset, 1)]].concat(), 0..20);
     }
-    assert_eq!(stage.writer.indexer.docket.len(), 0);
+    assert_eq!(stage.writer.indexer.review_queue.len(), 0);
     stage.stamp(0..5, &old);
-    let mut inquiry = Inquiry::new(&stage.writer.holdings);
-    assert!(inquiry.dossier_of(old[0]).unwrap().is_confirmed(inquiry.quorum));
-    assert!(inquiry.work <= 2, "{}", inquiry.work);
+    let mut context = QueryContext::new(&stage.writer.store);
+    assert!(context.with_votes(old[0]).unwrap().is_confirmed(context.quorum));
+    assert!(context.work <= 2, "{}", context.work);
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn a_long_search_holds_up_neither_a_confirmation_nor_another_accounts_search() {
     stage.wait();
     assert_eq!(stage.confirmed(), 1);
     assert!(stage.writer.searches.len() > 900);
-    let next = || stage.writer.searches.run_next(&stage.writer.holdings).unwrap().unwrap().copy.address();
+    let next = || stage.writer.searches.run_next(&stage.writer.store).unwrap().unwrap().copy.address();
     assert_ne!(next(), next());
 }
 
@@ -49,13 +49,13 @@ fn a_death_that_took_a_long_search_is_served_without_one() {
     stage.stamp([5], &[payment]);
     stage.stamp(0..5, &[stage.sample.payment(0, 2, 999, 1)]);
     stage.wait();
-    let found = stage.writer.searches.run_next(&stage.writer.holdings).unwrap().unwrap();
+    let found = stage.writer.searches.run_next(&stage.writer.store).unwrap().unwrap();
     stage.writer.handle_found(found).unwrap();
-    let mut inquiry = Inquiry::new(&stage.writer.holdings);
-    let dossier = inquiry.dossier_of(payment).unwrap();
-    assert!(inquiry.judge(&dossier).unwrap().is_recorded);
-    assert_eq!(inquiry.exceptions(BankIndex(0), Default::default()).unwrap().0.void.len(), 1);
-    assert!(inquiry.work < 20, "{}", inquiry.work);
+    let mut context = QueryContext::new(&stage.writer.store);
+    let known = context.with_votes(payment).unwrap();
+    assert!(context.judge(&known).unwrap().is_recorded);
+    assert_eq!(context.exceptions(BankIndex(0), Default::default()).unwrap().0.void.len(), 1);
+    assert!(context.work < 20, "{}", context.work);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_payment_with_each_vote_in_another_bundle_is_credited_apart_from_the_rest() 
     let payment = stage.sample.payment(1, 0, 0, 1);
     (0..9).for_each(|it| stage.stamp([it], &[payment, stage.sample.payment(10 + u64::from(it), 1, 0, 1)]));
     stage.wait();
-    assert!(!Inquiry::new(&stage.writer.holdings).feed(BankIndex(0), Default::default()).unwrap().1);
+    assert!(!QueryContext::new(&stage.writer.store).feed(BankIndex(0), Default::default()).unwrap().1);
     let mut bank = Bank::default();
     bank.read(&stage.writer);
     assert_eq!(bank.confirmed, [payment.id(&stage.sample.network)]);

@@ -12,8 +12,8 @@ use tallyline_protocol::{Bundle, Payment, Record, Stamp, Timestamp};
 use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
 
-use crate::address::{Bitmap, Spot};
-use crate::drill::script::examine;
+use crate::address::{Bitmap, Location};
+use crate::fuzzing::script::review;
 use crate::writer::Writer;
 
 const TICK: Duration = Duration::from_millis(10);
@@ -210,7 +210,7 @@ fn play(
 }
 
 fn confirmed(writer: &Writer) -> u64 {
-    writer.holdings.summary.read().confirmed
+    writer.store.summary.read().confirmed
 }
 
 #[test]
@@ -232,26 +232,26 @@ fn every_quorum_is_announced_once_and_every_decided_bundle_is_closed_however_lat
         };
         let mut world = World::new(&sample, conditions, seed);
         let (mut writer, _folder) = play(&mut world, 30, 12, |writer, world| {
-            examine(writer, world.now(), rng.random_range(0..3)).unwrap();
+            review(writer, world.now(), rng.random_range(0..3)).unwrap();
             assert!(confirmed(writer) <= world.quorums_shown, "seed {seed}");
         });
-        examine(&mut writer, world.now() + Duration::from_secs(1), usize::MAX).unwrap();
+        review(&mut writer, world.now() + Duration::from_secs(1), usize::MAX).unwrap();
         assert_eq!(confirmed(&writer), world.quorums_shown, "seed {seed}");
         assert!(world.quorums_shown > 100, "seed {seed} tests too little");
 
-        examine(&mut writer, world.now() + Duration::from_secs(60), usize::MAX).unwrap();
+        review(&mut writer, world.now() + Duration::from_secs(60), usize::MAX).unwrap();
         let is_undecided = |(payment, voters): &(Payment, Bitmap)| {
             (voters.iter().count() < sample.network.quorum().size()).then(|| payment.id(&sample.network))
         };
         let undecided = world.payments.iter().filter_map(is_undecided);
-        let copies = undecided.flat_map(|id| writer.holdings.index.voted(&id).map(Result::unwrap));
-        let open = BTreeSet::from_iter(copies.map(Spot::address));
-        assert_eq!(writer.indexer.docket.bundles(), Vec::from_iter(open), "seed {seed}");
+        let copies = undecided.flat_map(|id| writer.store.index.voted(&id).map(Result::unwrap));
+        let open = BTreeSet::from_iter(copies.map(Location::address));
+        assert_eq!(writer.indexer.review_queue.bundles(), Vec::from_iter(open), "seed {seed}");
     }
 }
 
 #[test]
-fn no_split_quorum_waits_for_a_docket_that_is_behind() {
+fn no_split_quorum_waits_for_a_review_queue_that_is_behind() {
     let sample = Sample::new(1, 11);
     for (seed, rate) in [(0, 3), (1, 30), (2, 200)] {
         let conditions = Conditions {
@@ -265,8 +265,8 @@ fn no_split_quorum_waits_for_a_docket_that_is_behind() {
         };
         let mut world = World::new(&sample, conditions, seed);
         let (writer, _folder) = play(&mut world, 30, rate, |writer, world| {
-            // For the docket no time passes, so nothing that waits its turn is ever examined.
-            examine(writer, Duration::ZERO, usize::MAX).unwrap();
+            // For the review queue no time passes, so nothing that waits its turn is ever reviewed.
+            review(writer, Duration::ZERO, usize::MAX).unwrap();
             assert_eq!(confirmed(writer), world.quorums_shown, "seed {seed}, tick {}", world.tick);
         });
         assert_eq!(confirmed(&writer), 30 * rate);
@@ -281,7 +281,7 @@ fn play_on(writer: &mut Writer, world: &mut World, until: u32) -> usize {
             world.beat();
         }
         writer.take(&world.step(Vec::new(), 3), world.now()).unwrap();
-        while writer.examine_next(world.now()).unwrap() {}
+        while writer.review_next(world.now()).unwrap() {}
         sent += writer.poll_resend(world.now()).unwrap().map_or(0, |resend| {
             world.resend(resend);
             1

@@ -12,7 +12,7 @@ use tallyline_reader::{Followed, Resend};
 use tallyline_store::MemoryDisk;
 
 use crate::config::DEFAULT_CHECKPOINT_KIB;
-use crate::query::Inquiry;
+use crate::query::QueryContext;
 use crate::writer::Writer;
 
 /// Six validators, of which five confirm and one may lie.
@@ -90,7 +90,7 @@ impl Stage {
 
     fn sent_after(&mut self, wait: Duration) -> Vec<Resend> {
         self.now += wait;
-        while self.writer.examine_next(self.now).unwrap() {}
+        while self.writer.review_next(self.now).unwrap() {}
         std::iter::from_fn(|| self.writer.poll_resend(self.now).unwrap()).collect()
     }
 
@@ -102,11 +102,11 @@ impl Stage {
     }
 
     fn horizon(&self) -> Option<Timestamp> {
-        Inquiry::new(&self.writer.holdings).horizon
+        QueryContext::new(&self.writer.store).horizon
     }
 
     pub fn confirmed(&self) -> u64 {
-        self.writer.holdings.summary.read().confirmed
+        self.writer.store.summary.read().confirmed
     }
 }
 
@@ -179,18 +179,18 @@ fn a_lost_vote_bounds_its_payment_and_counts_once_the_bundle_comes_from_another(
     let mut stage = Stage::new();
     let [payment, companion] = [0, 1].map(|payer| stage.sample.payment(payer, 2, 0, 1));
     let status = |stage: &Stage| {
-        let mut inquiry = Inquiry::new(&stage.writer.holdings);
-        let dossier = inquiry.dossier_of(payment).unwrap();
-        inquiry.status(&dossier, tallyline_protocol::Fate::Pending)
+        let mut context = QueryContext::new(&stage.writer.store);
+        let known = context.with_votes(payment).unwrap();
+        context.status(&known, tallyline_protocol::Fate::Pending)
     };
     (0..2).for_each(|validator| stage.lose(validator, &[payment, companion]));
     stage.wait();
     stage.stamp([2], &[payment]);
     assert_eq!((status(&stage).votes, status(&stage).min), (1, Sample::EPOCH));
     let root = tallyline_protocol::Bundle::new(&stage.sample.network, vec![payment, companion]).root();
-    assert_eq!(stage.writer.holdings.losses(&root).unwrap().len(), 2);
+    assert_eq!(stage.writer.store.losses(&root).unwrap().len(), 2);
 
     stage.stamp(3..5, &[payment, companion]);
     stage.wait();
-    assert_eq!((status(&stage).votes, stage.writer.holdings.summary.read().confirmed), (5, 1));
+    assert_eq!((status(&stage).votes, stage.writer.store.summary.read().confirmed), (5, 1));
 }

@@ -23,9 +23,9 @@ use tallyline_store::drill::Snapshot;
 
 use super::Writer;
 use crate::cursor::Cursor;
-use crate::drill::script::{VALIDATORS, examine, feed, script, void_votes};
 use crate::error::Error;
-use crate::query::Inquiry;
+use crate::fuzzing::script::{VALIDATORS, feed, review, script, void_votes};
+use crate::query::QueryContext;
 
 /// A bank that keeps its cursor whatever happens to the archive.
 #[derive(Default)]
@@ -41,15 +41,15 @@ fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Err
 
 fn open_with_no_room(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Writer {
     let mut writer = open(sample, disk, folder).unwrap();
-    writer.indexer.docket.room = 0;
+    writer.indexer.review_queue.room = 0;
     writer
 }
 
 impl Bank {
     fn read(&mut self, writer: &Writer) {
-        for (cursor, read) in self.cursors.iter_mut().zip([Inquiry::feed, Inquiry::exceptions]) {
-            let (page, _) = read(&mut Inquiry::new(&writer.holdings), BankIndex(0), *cursor).unwrap();
-            let feed = page.verify(&writer.holdings.network).unwrap();
+        for (cursor, read) in self.cursors.iter_mut().zip([QueryContext::feed, QueryContext::exceptions]) {
+            let (page, _) = read(&mut QueryContext::new(&writer.store), BankIndex(0), *cursor).unwrap();
+            let feed = page.verify(&writer.store.network).unwrap();
             self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
             self.void.extend(void_votes(&feed.void));
             *cursor = page.cursor.parse().unwrap();
@@ -78,7 +78,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
         }
         let mut writer = open(&sample, &disk, folder.path()).unwrap();
         feed(&mut writer, &script, usize::MAX).unwrap();
-        examine(&mut writer, Duration::from_secs(3600), usize::MAX).unwrap();
+        review(&mut writer, Duration::from_secs(3600), usize::MAX).unwrap();
         bank.read(&writer);
         assert_eq!(BTreeSet::from_iter(bank.confirmed), script.confirmed, "seed {seed}");
         assert_eq!(bank.void, script.void, "seed {seed}");
@@ -91,7 +91,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
             "seed {seed}"
         );
         let (summary, dead) =
-            (writer.holdings.summary.read(), BTreeSet::from_iter(script.void.iter().map(|it| it.0)));
+            (writer.store.summary.read(), BTreeSet::from_iter(script.void.iter().map(|it| it.0)));
         assert_eq!(
             [summary.confirmed, summary.dead],
             [script.confirmed.len() as u64, dead.len() as u64],
@@ -119,14 +119,14 @@ fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
         [vec![payment, other], vec![payment]].map(|all| Arc::new(Bundle::new(&sample.network, all)));
     stamp_first(&mut writer, &sample, 5, &[&minor]);
     (0..4).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&major]));
-    examine(&mut writer, Duration::from_secs(1), 1).unwrap();
-    assert_eq!(writer.holdings.summary.read().confirmed, 1);
+    review(&mut writer, Duration::from_secs(1), 1).unwrap();
+    assert_eq!(writer.store.summary.read().confirmed, 1);
     stamp_first(&mut writer, &sample, 4, &[&major]);
-    assert_eq!(writer.holdings.summary.read().confirmed, 1);
+    assert_eq!(writer.store.summary.read().confirmed, 1);
 }
 
 #[test]
-fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announced() {
+fn a_bundle_that_is_crowded_off_the_review_queue_is_still_re_sent_and_its_death_announced() {
     let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
     let [loser, winner] =
         [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
@@ -142,18 +142,18 @@ fn a_bundle_that_is_crowded_off_the_docket_is_still_re_sent_and_its_death_announ
     };
     let mut writer = open_with_no_room(&sample, &disk, folder.path());
     seal(&mut writer, 5, 0, Some(&loser));
-    (1..10).for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
-    assert_eq!(writer.indexer.docket.len(), 0);
+    (1..10).for_each(|second| review(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
+    assert_eq!(writer.indexer.review_queue.len(), 0);
     writer.close().unwrap();
 
     let mut writer = open_with_no_room(&sample, &disk, folder.path());
     seal(&mut writer, 0, 10, None);
-    assert!(writer.examine_next(Duration::from_secs(10)).unwrap());
+    assert!(writer.review_next(Duration::from_secs(10)).unwrap());
     assert_eq!(writer.poll_resend(Duration::from_secs(10)).unwrap().unwrap().0.root(), loser.root());
     (0..5).for_each(|validator| seal(&mut writer, validator, 11, Some(&winner)));
     [12, 70]
         .into_iter()
-        .for_each(|second| examine(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
+        .for_each(|second| review(&mut writer, Duration::from_secs(second), usize::MAX).unwrap());
     let mut bank = Bank::default();
     bank.read(&writer);
     assert_eq!(bank.void, [(loser.ids()[0], ValidatorIndex(5))].into());
@@ -182,7 +182,7 @@ fn stamp_after(
 }
 
 #[test]
-fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination() {
+fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_review() {
     let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let halves = [2, 3].map(|payer| {
@@ -195,8 +195,8 @@ fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_examination
         assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
         stamp_first(&mut writer, &sample, validator, &[&halves[usize::from(validator % 2)]]);
     }
-    examine(&mut writer, Duration::ZERO, 1).unwrap();
-    assert_eq!(writer.holdings.summary.read().confirmed, 1);
+    review(&mut writer, Duration::ZERO, 1).unwrap();
+    assert_eq!(writer.store.summary.read().confirmed, 1);
     assert_eq!(writer.poll_due(Duration::ZERO).unwrap(), None);
 }
 
@@ -209,8 +209,8 @@ fn a_second_vote_in_the_copy_of_a_confirmed_payment_is_still_evidence() {
         [vec![payment], vec![payment, other]].map(|all| Arc::new(Bundle::new(&sample.network, all)));
     (0..5).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&first]));
     stamp_first(&mut writer, &sample, 5, &[&first, &hedge]);
-    examine(&mut writer, Duration::from_secs(1), usize::MAX).unwrap();
-    assert!(writer.holdings.summary.read().has_evidence(ValidatorIndex(5), "double_vote"));
+    review(&mut writer, Duration::from_secs(1), usize::MAX).unwrap();
+    assert!(writer.store.summary.read().has_evidence(ValidatorIndex(5), "double_vote"));
 }
 
 #[test]
@@ -221,9 +221,9 @@ fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
         [0, 2].map(|payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)])));
     stamp_first(&mut writer, &sample, 0, &[&ours, &other]);
     (1..6).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&ours]));
-    let mut inquiry = Inquiry::new(&writer.holdings);
-    let dossier = inquiry.dossier(ours.ids()[0]).unwrap().unwrap();
-    let proof = ProofFile::decode(&sample.network, &inquiry.receipt(&dossier).unwrap().0);
+    let mut context = QueryContext::new(&writer.store);
+    let known = context.find(ours.ids()[0]).unwrap().unwrap();
+    let proof = ProofFile::decode(&sample.network, &context.receipt(&known).unwrap().0);
     let Ok(ProofFile::Receipt(receipt)) = proof else { panic!("not a receipt") };
     assert!(receipt.0.votes().map(|vote| vote.validator.0).eq(1..6));
 }
@@ -242,7 +242,7 @@ fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
     (0..6).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&bundle]));
     let mut bank = Bank::default();
     bank.read(&writer);
-    assert_eq!((bank.confirmed.len(), writer.holdings.summary.read().confirmed, was_taken), (1, 1, false));
+    assert_eq!((bank.confirmed.len(), writer.store.summary.read().confirmed, was_taken), (1, 1, false));
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
     let first = |it| stamp_after(&mut writer, &sample, (it, None), if it < 4 { &stuck } else { &[] });
     let logs: Vec<_> = (0..5).map(first).collect();
     let now = Duration::from_secs(1);
-    while writer.examine_next(now).unwrap() {}
+    while writer.review_next(now).unwrap() {}
 
     // The quorum comes back: the stuck get their votes, and a hedged payment gets a quorum over two bundles.
     let halves = [bundle(&[0, 2]), bundle(&[0, 3])];
@@ -267,8 +267,8 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
         let bundles = [late, &[&halves[usize::from(validator % 2)]]].concat();
         stamp_after(&mut writer, &sample, (validator, Some(last)), &bundles);
     }
-    assert!(writer.examine_next(Duration::ZERO).unwrap());
-    assert_eq!(writer.holdings.summary.read().confirmed, 21);
+    assert!(writer.review_next(Duration::ZERO).unwrap());
+    assert_eq!(writer.store.summary.read().confirmed, 21);
     assert!(writer.poll_resend(now).unwrap().is_none(), "a decided payment is still sent");
 }
 
@@ -282,7 +282,7 @@ fn a_pending_payment_is_resent_with_backoff_to_those_that_have_neither_voted_nor
     stamp_first(&mut writer, &sample, 3, &[&rival]);
     let mut sent_at_ms = Vec::new();
     for ms in (0..35_000).step_by(50) {
-        while writer.examine_next(Duration::from_millis(ms)).unwrap() {}
+        while writer.review_next(Duration::from_millis(ms)).unwrap() {}
         if let Some((bundle, to)) = writer.poll_resend(Duration::from_millis(ms)).unwrap() {
             assert!(bundle.root() == pending.root() && to.iter().map(|to| to.0).eq([4, 5]));
             sent_at_ms.push(ms);

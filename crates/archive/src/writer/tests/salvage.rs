@@ -28,7 +28,7 @@ fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
 
     let mut writer = open(&sample, &MemoryDisk::new(), folder.path()).unwrap();
     let stalls = writer.salvage(&backup, false).unwrap();
-    (writer.holdings.summary.read().confirmed, stalls.len())
+    (writer.store.summary.read().confirmed, stalls.len())
 }
 
 #[test]

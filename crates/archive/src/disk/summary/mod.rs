@@ -8,9 +8,9 @@ use tallyline_protocol::{
     ValidatorIndex, Vote,
 };
 
+use super::entry::Outcome;
 use crate::address::Address;
 use crate::cursor::Runs;
-use crate::disk::Outcome;
 
 const MAX_GAPS_SHOWN: usize = 16;
 
@@ -19,7 +19,7 @@ const MAX_GAPS_SHOWN: usize = 16;
 pub(crate) struct Summary {
     pub end: Address,
     pub runs: Runs,
-    pub validators: Vec<Standing>,
+    pub validators: Vec<LogSummary>,
     pub banks: Vec<Totals>,
     pub confirmed: u64,
     pub dead: u64,
@@ -27,7 +27,7 @@ pub(crate) struct Summary {
 
 /// What is known of one validator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct LogSummary {
     pub head: Option<Seal>,
     /// If part of its log was skipped, the time of the first record after the last such hole.
     pub whole_since: Option<Timestamp>,
@@ -48,7 +48,7 @@ pub(crate) struct Totals {
     pub received: u128,
 }
 
-impl Standing {
+impl LogSummary {
     /// The first record that the archive lacks.
     pub fn next(&self) -> Sequence {
         self.head.map_or(Sequence(0), |seal| seal.header.sequence.next())
@@ -64,7 +64,7 @@ impl Summary {
         Self {
             end: Address(0),
             runs: Runs::default(),
-            validators: vec![Standing::default(); network.quorum().validators()],
+            validators: vec![LogSummary::default(); network.quorum().validators()],
             banks: vec![Totals::default(); network.file().banks.len()],
             confirmed: 0,
             dead: 0,
@@ -82,11 +82,11 @@ impl Summary {
     }
 
     pub fn heads(&self) -> Vec<Option<Seal>> {
-        self.validators.iter().map(|standing| standing.head).collect()
+        self.validators.iter().map(|log| log.head).collect()
     }
 
     pub fn head_times(&self) -> Vec<Timestamp> {
-        self.validators.iter().map(Standing::time).collect()
+        self.validators.iter().map(LogSummary::time).collect()
     }
 
     /// The time up to which a quorum of the logs is held.
@@ -97,7 +97,7 @@ impl Summary {
     /// The latest `issued_at` of a payment that may have votes in skipped parts of more than β logs. Any later one that is
     /// confirmed has honest votes here, and liars alone can neither set this nor put it past an honest validator's hole.
     pub fn horizon(&self, quorum: Quorum) -> Option<Timestamp> {
-        let mut holes: Vec<_> = self.validators.iter().map(|standing| standing.whole_since).collect();
+        let mut holes: Vec<_> = self.validators.iter().map(|log| log.whole_since).collect();
         Some((*holes.select_nth_unstable(quorum.validators() - 1 - quorum.byzantine()).1)? + MAX_ISSUED_AHEAD)
     }
 
@@ -107,32 +107,32 @@ impl Summary {
     }
 
     pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {
-        let standing = self.validators.get(validator.as_usize());
-        standing.is_some_and(|standing| standing.evidence.iter().any(|(held, _)| held == kind))
+        let log = self.validators.get(validator.as_usize());
+        log.is_some_and(|log| log.evidence.iter().any(|(held, _)| held == kind))
     }
 
     /// Whether a seal's validator exists, and its log has not got this far.
     pub fn lacks(&self, seal: &Seal) -> bool {
         let SealHeader { validator, sequence, .. } = seal.header;
-        self.validators.get(validator.as_usize()).is_some_and(|standing| sequence >= standing.next())
+        self.validators.get(validator.as_usize()).is_some_and(|log| sequence >= log.next())
     }
 
     pub fn add_seal(&mut self, seal: &Seal) {
-        let standing = &mut self.validators[seal.header.validator.as_usize()];
-        if seal.header.sequence != standing.next() {
-            standing.whole_since = Some(seal.header.timestamp);
+        let log = &mut self.validators[seal.header.validator.as_usize()];
+        if seal.header.sequence != log.next() {
+            log.whole_since = Some(seal.header.timestamp);
         }
-        let previous = standing.head.replace(*seal).map(|previous| previous.header);
+        let previous = log.head.replace(*seal).map(|previous| previous.header);
         let was_idle =
             || previous.is_some_and(|it| it.gap.is_some() && it.stamps == SealHeader::stamps_root(&[]));
-        match (seal.header.gap, standing.gaps.back_mut()) {
+        match (seal.header.gap, log.gaps.back_mut()) {
             (None, _) => {}
             // A validator with no clients declares a gap in every heartbeat. No stamp may end up inside one.
             (Some(gap), Some(last)) if last.to == gap.from && was_idle() => last.to = gap.to,
             (Some(gap), _) => {
-                standing.gap_count += 1;
-                standing.gaps.push_back(gap);
-                standing.gaps.drain(..standing.gaps.len().saturating_sub(MAX_GAPS_SHOWN));
+                log.gap_count += 1;
+                log.gaps.push_back(gap);
+                log.gaps.drain(..log.gaps.len().saturating_sub(MAX_GAPS_SHOWN));
             }
         }
     }

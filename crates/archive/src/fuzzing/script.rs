@@ -69,27 +69,27 @@ pub fn script(sample: &Sample, rng: &mut StdRng, payers: u64) -> Script {
 
 /// Gives the writer up to `most` of the records that it lacks, with a second between each.
 pub fn feed(writer: &mut Writer, script: &Script, most: usize) -> Result<()> {
-    let next: Vec<Sequence> = writer.holdings.summary.read().validators.iter().map(|it| it.next()).collect();
+    let next: Vec<Sequence> = writer.store.summary.read().validators.iter().map(|it| it.next()).collect();
     let lacks = |(_, Record { seal, .. }): &&(_, Record)| {
         seal.header.sequence >= next[seal.header.validator.as_usize()]
     };
     for (second, (bundle, record)) in (0..).zip(script.steps.iter().filter(lacks).take(most)) {
-        let record = Arc::new(record.clone().verify(&writer.holdings.network).unwrap());
+        let record = Arc::new(record.clone().verify(&writer.store.network).unwrap());
         let now = Duration::from_secs(second);
         writer.take(&[Followed::Bundle(bundle.clone()), Followed::Record(record)], now)?;
-        // In every other life the docket falls behind, so that stamps overtake examinations.
-        examine(writer, now, if most.is_multiple_of(2) { usize::MAX } else { 1 })?;
+        // In every other run the review queue falls behind, so that stamps overtake reviews.
+        review(writer, now, if most.is_multiple_of(2) { usize::MAX } else { 1 })?;
         writer.checkpoint_if_due()?;
     }
     Ok(())
 }
 
-pub fn examine(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
+pub fn review(writer: &mut Writer, now: Duration, most: usize) -> Result<()> {
     for _ in 0..most {
-        if !writer.examine_next(now)? {
+        if !writer.review_next(now)? {
             break;
         }
-        while let Some(found) = writer.searches.run_next(&writer.holdings)? {
+        while let Some(found) = writer.searches.run_next(&writer.store)? {
             writer.handle_found(found)?;
         }
     }

@@ -12,7 +12,7 @@ use tallyline_protocol::{Network, Timestamp};
 use tallyline_service::Monitor;
 use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
 
-use crate::holdings::Holdings;
+use crate::store::Store;
 
 /// How records have been arriving from one validator.
 #[derive(Clone, Copy, Default)]
@@ -22,15 +22,15 @@ pub(crate) struct Contact {
     pub last: Option<(Instant, i64)>,
 }
 
-pub(crate) struct Vitals {
+pub(crate) struct Metrics {
     pub monitor: Monitor,
     pub contacts: Mutex<Vec<Contact>>,
-    pub examinations: Counter,
+    pub reviews: Counter,
     pub resent: Counter,
     pub open_bundles: Gauge,
     pub long_searches: Gauge,
     pub bundles_in_doubt: Gauge,
-    pub docket_lag_ms: Gauge,
+    pub review_lag_ms: Gauge,
     pub query_seconds: Histogram,
     confirmed: Counter,
     rate: Gauge,
@@ -43,14 +43,14 @@ pub(crate) struct Vitals {
     net_positions: Family<[(&'static str, usize); 1], Gauge<f64, AtomicU64>>,
 }
 
-impl Vitals {
+impl Metrics {
     pub fn new(network: &Network) -> Self {
         let monitor = Monitor::new();
         let gauge = |name: &str, help| monitor.gauge(&format!("archive_{name}"), help);
         let counter = |name: &str, help| monitor.counter(&format!("archive_{name}"), help);
         Self {
             contacts: Mutex::new(vec![Contact::default(); network.quorum().validators()]),
-            examinations: counter("examinations", "Looks at bundles that did not simply get their quorum"),
+            reviews: counter("reviews", "Looks at bundles that did not simply get their quorum"),
             resent: counter("resent_payments", "Pending payments offered to validators again"),
             open_bundles: gauge("open_bundles", "Bundles with a payment whose fate is open"),
             long_searches: gauge("long_searches", "Payments that wait for a long search for their rivals"),
@@ -58,7 +58,7 @@ impl Vitals {
                 "bundles_in_doubt",
                 "Bundles with a payment that skipped votes may have confirmed",
             ),
-            docket_lag_ms: gauge("docket_lag_ms", "How overdue the next look at an open bundle is"),
+            review_lag_ms: gauge("review_lag_ms", "How overdue the next look at an open bundle is"),
             query_seconds: monitor.histogram("archive_query_seconds", "Time to answer about one payment"),
             confirmed: counter("confirmed_payments", "Payments confirmed, ever"),
             rate: gauge("payments_per_second", "Payments confirmed in the last second"),
@@ -80,42 +80,42 @@ impl Vitals {
         self.monitor.readiness().is_ok()
     }
 
-    /// Updates the metrics that follow from the holdings, `elapsed` after the last call if there was one.
-    pub fn sample(&self, holdings: &Holdings, now: Timestamp, elapsed: Option<Duration>) {
-        let status = self.status(holdings, now);
+    /// Updates the metrics that follow from the store, `elapsed` after the last call if there was one.
+    pub fn sample(&self, store: &Store, now: Timestamp, elapsed: Option<Duration>) {
+        let status = self.status(store, now);
         let confirmed = status.confirmed - self.confirmed.get();
         self.confirmed.inc_by(confirmed);
         self.rate.set(elapsed.map_or(0, |elapsed| (confirmed as f64 / elapsed.as_secs_f64()) as i64));
-        self.journal_bytes.set(holdings.summary.read().end.0 as i64);
+        self.journal_bytes.set(store.summary.read().end.0 as i64);
         self.lag_ms.set(now.since(status.caught_up_to).as_millis() as i64);
         self.past_perfect_lag_ms.set(now.since(status.past_perfect).as_millis() as i64);
         self.connected.set(status.validators.iter().filter(|it| it.connected).count() as i64);
         self.accused.set(status.validators.iter().filter(|it| !it.evidence.is_empty()).count() as i64);
-        for (bank, totals) in holdings.summary.read().banks.iter().enumerate() {
+        for (bank, totals) in store.summary.read().banks.iter().enumerate() {
             let net = totals.received.cast_signed() - totals.paid.cast_signed();
             self.net_positions.get_or_create(&[("bank", bank)]).set(net as f64);
         }
     }
 
-    pub fn status(&self, holdings: &Holdings, now: Timestamp) -> Status {
-        let (quorum, contacts) = (holdings.network.quorum(), self.contacts.lock().clone());
+    pub fn status(&self, store: &Store, now: Timestamp) -> Status {
+        let (quorum, contacts) = (store.network.quorum(), self.contacts.lock().clone());
         let mut offsets: Vec<_> = contacts.iter().filter_map(|contact| Some(contact.last?.1)).collect();
         offsets.sort_unstable();
         let median = offsets.get(offsets.len() / 2).copied().unwrap_or(0);
-        let summary = holdings.summary.read();
-        let validators = holdings.network.validators().zip(&summary.validators).zip(contacts);
-        let validators = validators.map(|(((index, info), standing), contact)| ValidatorStatus {
+        let summary = store.summary.read();
+        let validators = store.network.validators().zip(&summary.validators).zip(contacts);
+        let validators = validators.map(|(((index, info), log), contact)| ValidatorStatus {
             index,
             name: info.name.clone(),
             connected: contact.connected,
-            next: standing.next(),
-            head: standing.time(),
-            whole_since: standing.whole_since,
+            next: log.next(),
+            head: log.time(),
+            whole_since: log.whole_since,
             lag_ms: contact.last.map(|(at, _)| at.elapsed().as_millis() as u64),
             skew_ms: contact.last.map(|(_, offset)| offset.saturating_sub(median) / 1000),
-            gap_count: standing.gap_count,
-            gaps: standing.gaps.iter().map(|gap| Gap { from: gap.from, to: gap.to }).collect(),
-            evidence: standing.evidence.iter().map(|(kind, _)| kind.clone()).collect(),
+            gap_count: log.gap_count,
+            gaps: log.gaps.iter().map(|gap| Gap { from: gap.from, to: gap.to }).collect(),
+            evidence: log.evidence.iter().map(|(kind, _)| kind.clone()).collect(),
         });
         Status {
             ready: self.is_ready(),

@@ -1,4 +1,4 @@
-//! Which bundle is examined next, and what is done with the [`Findings`].
+//! Which bundle is reviewed next, and what is done with the [`Findings`].
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -7,14 +7,14 @@ use tallyline_protocol::Timestamp;
 use tallyline_reader::Resend;
 
 use super::Writer;
-use super::examination::{Examination, Findings};
+use super::review::{Findings, Review};
 use super::searches::Found;
 use crate::address::{Address, Bitmap};
 use crate::disk::{Direction, Entry};
 use crate::error::Result;
-use crate::query::Inquiry;
+use crate::query::QueryContext;
 
-/// What to examine next.
+/// What to review next.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Due {
     bundle: Address,
@@ -33,12 +33,12 @@ impl Due {
 impl Writer {
     /// Split quorums come first, so that no backlog of bundles that only need closing can hold up a payment.
     pub fn poll_due(&mut self, now: Duration) -> Result<Option<Due>> {
-        while let Some((bundle, ripe)) = self.indexer.splits.poll_ripe() {
-            if self.holdings.index.tally(bundle, |tally| ripe.iter().any(|index| tally.is_open(index)))? {
-                return Ok(Some(Due { bundle, only: Some(ripe), resend: false }));
+        while let Some((bundle, complete)) = self.indexer.splits.poll_complete() {
+            if self.store.index.tally(bundle, |tally| complete.iter().any(|index| tally.is_open(index)))? {
+                return Ok(Some(Due { bundle, only: Some(complete), resend: false }));
             }
         }
-        let Some((bundle, resend)) = self.poll_docket(now)? else {
+        let Some((bundle, resend)) = self.poll_review_queue(now)? else {
             let unfinished = self.unfinished.pop_first();
             return Ok(unfinished.map(|(bundle, (rest, resend))| Due { bundle, only: Some(rest), resend }));
         };
@@ -47,32 +47,32 @@ impl Writer {
         Ok(Some(Due { bundle, only, resend: resend || was_due == Some(true) }))
     }
 
-    /// Examines the next bundle that is due, and says whether there was one.
-    pub fn examine_next(&mut self, now: Duration) -> Result<bool> {
-        self.poll_due(now)?.map_or(Ok(false), |due| self.examine(due).map(|()| true))
+    /// Reviews the next bundle that is due, and says whether there was one.
+    pub fn review_next(&mut self, now: Duration) -> Result<bool> {
+        self.poll_due(now)?.map_or(Ok(false), |due| self.review(due).map(|()| true))
     }
 
     /// The next bundle to submit to validators.
     pub fn poll_resend(&mut self, now: Duration) -> Result<Option<Resend>> {
-        let (network, now) = (&self.holdings.network, Timestamp::ZERO + now);
-        self.resender.handle_timeout(network, &mut Inquiry::new(&self.holdings), now)?;
+        let (network, now) = (&self.store.network, Timestamp::ZERO + now);
+        self.resender.handle_timeout(network, &mut QueryContext::new(&self.store), now)?;
         Ok(self.resender.poll())
     }
 
-    /// The next bundle that is due, if any: from the docket, or else in its turn among the parked.
-    fn poll_docket(&mut self, now: Duration) -> Result<Option<(Address, bool)>> {
-        let (docket, index) = (&mut self.indexer.docket, &self.holdings.index);
-        if let Some((bundle, resend)) = docket.poll_due(now) {
-            if !docket.holds(bundle) {
+    /// The next bundle that is due, if any: from the review queue, or else in its turn among the parked.
+    fn poll_review_queue(&mut self, now: Duration) -> Result<Option<(Address, bool)>> {
+        let (review_queue, index) = (&mut self.indexer.review_queue, &self.store.index);
+        if let Some((bundle, resend)) = review_queue.poll_due(now) {
+            if !review_queue.holds(bundle) {
                 index.parked.insert([([bundle.0], ())]);
             }
             return Ok(Some((bundle, resend)));
         }
-        while let Some(from) = docket.poll_round(now) {
+        while let Some(from) = review_queue.poll_round(now) {
             let next = index.parked.scan([from.0]..=[u64::MAX], Direction::Ascending, 1)?;
             let next = next.first().map(|&([bundle], ())| Address(bundle));
-            docket.handle_parked(next, now);
-            if let Some(bundle) = next.filter(|&bundle| !docket.holds(bundle))
+            review_queue.handle_parked(next, now);
+            if let Some(bundle) = next.filter(|&bundle| !review_queue.holds(bundle))
                 && index.tally(bundle, |tally| tally.open().next().is_some())?
             {
                 return Ok(Some((bundle, true)));
@@ -82,31 +82,31 @@ impl Writer {
     }
 
     /// Announces whatever fates can now be told among a bundle's open payments.
-    pub fn examine(&mut self, Due { bundle, only, resend }: Due) -> Result<()> {
-        let findings = self.examination(bundle).run(only.as_ref())?;
+    pub fn review(&mut self, Due { bundle, only, resend }: Due) -> Result<()> {
+        let findings = self.start_review(bundle).run(only.as_ref())?;
         let is_whole = only.is_none() && findings.unfinished.is_empty();
-        self.indexer.doubts.handle_examined(bundle, findings.in_doubt, is_whole);
+        self.indexer.doubts.handle_reviewed(bundle, findings.in_doubt, is_whole);
         if !findings.pending.is_empty() {
-            self.indexer.docket.handle_pending(bundle);
+            self.indexer.review_queue.handle_pending(bundle);
         }
         if resend {
-            findings.pending.iter().for_each(|&(spot, undecided)| self.resender.add(spot, undecided));
+            findings.pending.iter().for_each(|&(location, undecided)| self.resender.add(location, undecided));
         }
         self.record(findings, resend)
     }
 
-    /// Examines a payment again, with the rivals that a long search has found.
+    /// Reviews a payment again, with the rivals that a long search has found.
     pub fn handle_found(&mut self, Found { copy, rivals }: Found) -> Result<()> {
         if rivals.is_empty() {
             return Ok(());
         }
-        let examination = self.examination(copy.address());
-        let findings = examination.with_rivals(&rivals).run(Some(&[copy.index()].into_iter().collect()))?;
+        let review = self.start_review(copy.address());
+        let findings = review.with_rivals(&rivals).run(Some(&[copy.index()].into_iter().collect()))?;
         self.record(findings, false)
     }
 
-    fn examination(&self, bundle: Address) -> Examination<'_> {
-        Examination::new(&self.holdings, &self.indexer.splits, &self.searches, bundle)
+    fn start_review(&self, bundle: Address) -> Review<'_> {
+        Review::new(&self.store, &self.indexer.splits, &self.searches, bundle)
     }
 
     fn record(
@@ -114,7 +114,7 @@ impl Writer {
         Findings { outcome, void, evidence, unfinished, .. }: Findings,
         resend: bool,
     ) -> Result<()> {
-        let (holdings, bundle) = (self.holdings.clone(), outcome.bundle);
+        let (store, bundle) = (self.store.clone(), outcome.bundle);
         if !unfinished.is_empty() {
             let (rest, was_due) = self.unfinished.entry(bundle).or_default();
             rest.unite(&unfinished);
@@ -125,8 +125,8 @@ impl Writer {
         let outcome = (!outcome.is_empty()).then_some(Entry::Outcome(Cow::Owned(outcome)));
         self.commit(&Vec::from_iter(outcome.into_iter().chain(void.into_iter().map(Entry::Void))))?;
         for bundle in std::mem::take(&mut self.indexer.touched).into_iter().chain([bundle]) {
-            if holdings.index.tally(bundle, |tally| tally.open().next().is_none())? {
-                self.indexer.docket.close(bundle);
+            if store.index.tally(bundle, |tally| tally.open().next().is_none())? {
+                self.indexer.review_queue.close(bundle);
                 self.indexer.doubts.clear(bundle);
             }
         }

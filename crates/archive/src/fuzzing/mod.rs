@@ -1,6 +1,6 @@
 //! Opening an archive whose files were damaged. Fuzz targets choose the damage, and tests replay what they found.
 //!
-//! After any *rot* the archive either reports an error or tells the truth. A *forgery* is damage under a checksum that
+//! After any *corruption* the archive either reports an error or tells the truth. A *forgery* is damage under a checksum that
 //! holds, so no truth can be asked of it, but it too must end in an error or an answer, and not in a panic.
 
 mod damage;
@@ -22,47 +22,47 @@ use tallyline_store::MemoryDisk;
 
 pub use self::damage::Damage;
 use self::damage::Files;
-use self::script::{Script, VALIDATORS, examine, feed, script, void_votes};
+use self::script::{Script, VALIDATORS, feed, review, script, void_votes};
 use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::error::Result;
-use crate::holdings::Holdings;
-use crate::query::Inquiry;
+use crate::query::QueryContext;
+use crate::store::Store;
 use crate::writer::Writer;
 
-/// Few, so that a fuzzer gets through many drills.
+/// Few, so that a fuzzer gets through many cases.
 const PAYERS: u64 = 6;
 
 /// An archive's files just after a `kill -9`, with a checkpoint and a tail to replay, and what it had been told.
-pub struct Drill {
+pub struct Fixture {
     sample: Sample,
     script: Script,
     files: Files,
 }
 
-impl Drill {
+impl Fixture {
     /// Here and below, `folder` is scratch space, and is emptied.
     pub fn new(folder: &Path) -> Self {
         let (sample, disk) = (Sample::new(1, VALIDATORS.into()), MemoryDisk::new());
         let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0), PAYERS), Files::default());
         assert!(!script.confirmed.is_empty() && !script.void.is_empty(), "the script tests too little");
-        let mut drill = Self { sample, script, files };
-        drill.files.lay_out(folder);
+        let mut fixture = Self { sample, script, files };
+        fixture.files.lay_out(folder);
         let life = |records| {
-            let mut writer = drill.open(&disk, folder).unwrap();
-            feed(&mut writer, &drill.script, records).unwrap();
+            let mut writer = fixture.open(&disk, folder).unwrap();
+            feed(&mut writer, &fixture.script, records).unwrap();
             writer
         };
         // Two checkpoints, so that newer rows hide older ones.
-        (0..2).for_each(|_| life(drill.script.steps.len() / 4).close().unwrap());
-        drop(life(drill.script.steps.len() / 3));
-        drill.files = Files::gather(&disk, folder);
-        drill
+        (0..2).for_each(|_| life(fixture.script.steps.len() / 4).close().unwrap());
+        drop(life(fixture.script.steps.len() / 3));
+        fixture.files = Files::gather(&disk, folder);
+        fixture
     }
 
     /// Panics if the archive does, or if it gives a wrong answer. Returns the first error that it reported.
-    pub fn rot(&self, folder: &Path, damage: &[Damage]) -> Result<()> {
+    pub fn corrupt(&self, folder: &Path, damage: &[Damage]) -> Result<()> {
         let mut files = self.files.clone();
-        damage.iter().for_each(|damage| files.rot(damage));
+        damage.iter().for_each(|damage| files.corrupt(damage));
         self.recover(&files.lay_out(folder), folder, true)
     }
 
@@ -84,51 +84,51 @@ impl Drill {
     fn recover(&self, disk: &MemoryDisk, folder: &Path, is_truthful: bool) -> Result<()> {
         let mut writer = self.open(disk, folder)?;
         feed(&mut writer, &self.script, usize::MAX - 1)?;
-        examine(&mut writer, Duration::from_secs(3600), 1000)?;
-        let (holdings, bundles) = (&*writer.holdings, self.script.steps.iter().map(|(bundle, _)| bundle));
+        review(&mut writer, Duration::from_secs(3600), 1000)?;
+        let (store, bundles) = (&*writer.store, self.script.steps.iter().map(|(bundle, _)| bundle));
         let payments: BTreeMap<_, _> = bundles.flat_map(|it| it.ids().iter().zip(it.payments())).collect();
-        let fates = payments.keys().map(|&&id| self.ask_fate(holdings, id, is_truthful));
+        let fates = payments.keys().map(|&&id| self.ask_fate(store, id, is_truthful));
         // One error does not end the questions, as it does not end a real archive's.
-        let answers: Vec<_> = fates.chain([self.ask_lists(holdings, is_truthful)]).collect();
+        let answers: Vec<_> = fates.chain([self.ask_lists(store, is_truthful)]).collect();
         answers.into_iter().collect()
     }
 
-    fn ask_fate(&self, holdings: &Holdings, id: PaymentId, is_truthful: bool) -> Result<()> {
-        let (mut inquiry, Script { confirmed, dead, .. }) = (Inquiry::new(holdings), &self.script);
-        let Some(dossier) = inquiry.dossier(id)? else {
+    fn ask_fate(&self, store: &Store, id: PaymentId, is_truthful: bool) -> Result<()> {
+        let (mut context, Script { confirmed, dead, .. }) = (QueryContext::new(store), &self.script);
+        let Some(known) = context.find(id)? else {
             assert!(!is_truthful, "a payment was forgotten");
             return Ok(());
         };
-        let judged = inquiry.judge(&dossier)?;
-        let state = inquiry.status(&dossier, judged.fate).state;
+        let judged = context.judge(&known)?;
+        let state = context.status(&known, judged.fate).state;
         let fate = (state == State::Confirmed, state == State::Dead);
         assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
-        inquiry.votes(&dossier)?;
-        inquiry.packed_receipt(&dossier)?;
-        if let Some(proof) = inquiry.proof(&dossier, &judged)?.filter(|_| is_truthful) {
-            ProofFile::decode(&holdings.network, &proof.0).unwrap().verify(&holdings.network).unwrap();
+        context.votes(&known)?;
+        context.packed_receipt(&known)?;
+        if let Some(proof) = context.proof(&known, &judged)?.filter(|_| is_truthful) {
+            ProofFile::decode(&store.network, &proof.0).unwrap().verify(&store.network).unwrap();
         }
         Ok(())
     }
 
-    fn ask_lists(&self, holdings: &Holdings, is_truthful: bool) -> Result<()> {
-        let (mut inquiry, Script { confirmed, void, steps, .. }) = (Inquiry::new(holdings), &self.script);
+    fn ask_lists(&self, store: &Store, is_truthful: bool) -> Result<()> {
+        let (mut context, Script { confirmed, void, steps, .. }) = (QueryContext::new(store), &self.script);
         let (payee, mut records) = (self.sample.account(999), 0);
-        let history = inquiry.incoming(&payee, Default::default(), 500)?;
-        let (page, _) = inquiry.feed(BankIndex(0), Default::default())?;
-        let (exceptions, _) = inquiry.exceptions(BankIndex(0), Default::default())?;
-        inquiry.stream(&payee, Default::default())?;
-        inquiry.outgoing(&self.sample.account(0), Default::default(), 500)?;
-        holdings.accusations()?;
-        for (validator, _) in holdings.network.validators() {
-            records += holdings.records(validator, Sequence(0), usize::MAX)?.len();
+        let history = context.incoming(&payee, Default::default(), 500)?;
+        let (page, _) = context.feed(BankIndex(0), Default::default())?;
+        let (exceptions, _) = context.exceptions(BankIndex(0), Default::default())?;
+        context.stream(&payee, Default::default())?;
+        context.outgoing(&self.sample.account(0), Default::default(), 500)?;
+        store.accusations()?;
+        for (validator, _) in store.network.validators() {
+            records += store.records(validator, Sequence(0), usize::MAX)?.len();
         }
         if is_truthful {
             assert_eq!(&history.payments.iter().map(|it| it.id).collect::<BTreeSet<_>>(), confirmed);
-            let feed = page.verify(&holdings.network).unwrap();
+            let feed = page.verify(&store.network).unwrap();
             assert_eq!((feed.confirmed.len(), records), (confirmed.len(), steps.len()));
             assert_eq!(
-                &void_votes(&exceptions.verify(&holdings.network).unwrap().void).collect::<BTreeSet<_>>(),
+                &void_votes(&exceptions.verify(&store.network).unwrap().void).collect::<BTreeSet<_>>(),
                 void
             );
         }

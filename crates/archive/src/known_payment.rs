@@ -1,4 +1,4 @@
-//! A payment's dossier: every bundle in which it has a vote, and what the votes in all of them come to.
+//! A payment that the archive knows: every bundle in which it has a vote, and what the votes in all of them come to.
 
 use std::sync::Arc;
 
@@ -7,31 +7,31 @@ use tallyline_protocol::{
     ValidatorSet,
 };
 
-use crate::address::Spot;
+use crate::address::Location;
 use crate::tally::{Ballot, Tally};
 
 /// One copy of a payment.
 #[derive(Clone)]
-pub(crate) struct Sighting {
-    pub spot: Spot,
+pub(crate) struct PaymentCopy {
+    pub location: Location,
     pub tally: Arc<Tally>,
 }
 
 /// A validator's vote for a payment, and the copy that it voted on.
 #[derive(Clone, Copy)]
-pub(crate) struct Cast<'a> {
-    pub spot: Spot,
+pub(crate) struct StoredVote<'a> {
+    pub location: Location,
     pub ballot: &'a Ballot,
 }
 
-impl Cast<'_> {
+impl StoredVote<'_> {
     /// Whether it came in a receipt, which is both the bundle and the proof.
     pub fn is_imported(&self) -> bool {
-        self.ballot.source == self.spot.address()
+        self.ballot.source == self.location.address()
     }
 }
 
-impl CastVote for Cast<'_> {
+impl CastVote for StoredVote<'_> {
     fn validator(&self) -> ValidatorIndex {
         self.ballot.validator
     }
@@ -56,33 +56,33 @@ impl CastVote for Cast<'_> {
 }
 
 /// A valid payment and the copies of it that have votes.
-pub(crate) struct Dossier {
+pub(crate) struct KnownPayment {
     pub id: PaymentId,
     pub payment: Payment,
-    pub sightings: Vec<Sighting>,
+    pub copies: Vec<PaymentCopy>,
 }
 
-impl Dossier {
+impl KnownPayment {
     /// Every vote. A liar may have several, and an imported receipt repeats the logs'.
-    pub fn casts(&self) -> impl Iterator<Item = Cast<'_>> {
-        self.sightings.iter().flat_map(|&Sighting { spot, ref tally }| {
-            tally.votes(spot.index()).map(move |ballot| Cast { spot, ballot })
+    pub fn votes(&self) -> impl Iterator<Item = StoredVote<'_>> {
+        self.copies.iter().flat_map(|&PaymentCopy { location, ref tally }| {
+            tally.votes(location.index()).map(move |ballot| StoredVote { location, ballot })
         })
     }
 
-    pub fn first_votes(&self, quorum: Quorum) -> FirstVotes<Cast<'_>> {
+    pub fn first_votes(&self, quorum: Quorum) -> FirstVotes<StoredVote<'_>> {
         let mut first = FirstVotes::new(quorum);
-        self.casts().for_each(|cast| _ = first.add(cast));
+        self.votes().for_each(|stored| _ = first.add(stored));
         first
     }
 
     /// The first votes, by validator.
-    pub fn counted(&self, quorum: Quorum) -> Vec<Cast<'_>> {
+    pub fn counted(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
         self.first_votes(quorum).by_validator().iter().flatten().copied().collect()
     }
 
     pub fn voters(&self) -> ValidatorSet {
-        self.casts().map(|cast| cast.ballot.validator).collect()
+        self.votes().map(|stored| stored.ballot.validator).collect()
     }
 
     pub fn is_confirmed(&self, quorum: Quorum) -> bool {
@@ -91,12 +91,12 @@ impl Dossier {
 
     /// Whether an outcome has said that it is confirmed.
     pub fn is_announced(&self) -> bool {
-        self.sightings.iter().any(Sighting::is_announced)
+        self.copies.iter().any(PaymentCopy::is_announced)
     }
 }
 
-impl Sighting {
+impl PaymentCopy {
     pub fn is_announced(&self) -> bool {
-        self.tally.verdicts.confirmed.contains(self.spot.index())
+        self.tally.verdicts.confirmed.contains(self.location.index())
     }
 }

@@ -1,4 +1,4 @@
-//! The ways in which a drill damages an archive's files.
+//! The ways in which a fuzz target damages an archive's files.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -37,7 +37,7 @@ impl Files {
     }
 
     /// Overwrites, cuts short or removes a file of the journal or of the index.
-    pub fn rot(&mut self, damage: &Damage) {
+    pub fn corrupt(&mut self, damage: &Damage) {
         if damage.0.is_multiple_of(4) {
             rot_one(&mut self.journal, damage)
         } else {

@@ -1,6 +1,6 @@
-//! The desk at which clients' questions queue for the disk.
+//! What every request handler shares, and where clients' queries wait for the disk.
 //!
-//! Reads block, so each takes a thread. There are few, in separate lanes, so that no flood of one kind of
+//! Reads block, so each takes a thread. There are few, in separate pools, so that no flood of one kind of
 //! question starves another kind, or the writer.
 //!
 //! A read stays on the thread that took the request, and the runtime moves its other work away. Sending it to
@@ -15,18 +15,18 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
-use crate::query::Inquiry;
-use crate::vitals::Vitals;
+use crate::metrics::Metrics;
+use crate::query::QueryContext;
+use crate::store::Store;
 use crate::writer::Input;
 
-const THREADS_PER_LANE: usize = 2;
+const THREADS_PER_POOL: usize = 2;
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
-const QUEUE_PATIENCE: Duration = Duration::from_secs(5);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
-pub(crate) enum Lane {
+pub(crate) enum Pool {
     /// Where one payment stands.
     Status,
     /// Receipts, streams and histories.
@@ -44,61 +44,61 @@ pub(crate) enum Lane {
 }
 
 #[derive(Clone)]
-pub(crate) struct Desk {
-    pub holdings: Arc<Holdings>,
-    pub vitals: Arc<Vitals>,
+pub(crate) struct Frontend {
+    pub store: Arc<Store>,
+    pub metrics: Arc<Metrics>,
     pub writer: SyncSender<Input>,
     /// Triggered when a read finds a block of the index that fails its checksum.
-    pub rot: Shutdown,
-    lanes: Arc<[Semaphore; 7]>,
+    pub index_damaged: Shutdown,
+    pools: Arc<[Semaphore; 7]>,
 }
 
-impl Desk {
-    pub fn new(holdings: Arc<Holdings>, vitals: Arc<Vitals>, writer: SyncSender<Input>) -> Self {
-        let lanes = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_LANE)));
-        Self { holdings, vitals, writer, rot: Shutdown::new(), lanes }
+impl Frontend {
+    pub fn new(store: Arc<Store>, metrics: Arc<Metrics>, writer: SyncSender<Input>) -> Self {
+        let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_POOL)));
+        Self { store, metrics, writer, index_damaged: Shutdown::new(), pools }
     }
 
     pub async fn read<T>(
         &self,
-        lane: Lane,
-        read: impl FnOnce(&Holdings) -> Result<T>,
+        pool: Pool,
+        read: impl FnOnce(&Store) -> Result<T>,
     ) -> std::result::Result<T, Problem> {
-        let turn = timeout(QUEUE_PATIENCE, self.lanes[lane as usize].acquire()).await;
+        let turn = timeout(QUEUE_TIMEOUT, self.pools[pool as usize].acquire()).await;
         let _turn = turn.map_err(|_| Self::busy())?;
-        tokio::task::block_in_place(|| read(&self.holdings)).map_err(|error| {
+        tokio::task::block_in_place(|| read(&self.store)).map_err(|error| {
             tracing::error!(%error, "cannot read the archive's own disk");
             // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
             if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
-                self.rot.trigger();
+                self.index_damaged.trigger();
             }
             Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
         })
     }
 
-    /// For a question that judges payments. If that takes a long search, it is asked again in the lane for those.
-    pub async fn inquire<T>(
+    /// For a question that judges payments. If that takes a long search, it is asked again in the pool for those.
+    pub async fn query<T>(
         &self,
-        lane: Lane,
-        ask: impl Fn(&mut Inquiry) -> Result<T>,
+        pool: Pool,
+        ask: impl Fn(&mut QueryContext) -> Result<T>,
     ) -> std::result::Result<T, Problem> {
-        let briefly = |holdings: &Holdings| {
-            let mut inquiry = Inquiry::new(holdings);
-            inquiry.max_rows = SHORT_SEARCH_ROWS;
-            match ask(&mut inquiry) {
+        let briefly = |store: &Store| {
+            let mut context = QueryContext::new(store);
+            context.max_rows = SHORT_SEARCH_ROWS;
+            match ask(&mut context) {
                 Err(Error::LongSearch) => Ok(None),
                 answer => answer.map(Some),
             }
         };
-        match self.read(lane, briefly).await? {
+        match self.read(pool, briefly).await? {
             Some(answer) => Ok(answer),
-            None => self.read(Lane::Searches, |holdings| ask(&mut Inquiry::new(holdings))).await,
+            None => self.read(Pool::Searches, |store| ask(&mut QueryContext::new(store))).await,
         }
     }
 
     /// Guards every answer that says what the archive has *not* seen.
     pub fn require_ready(&self) -> std::result::Result<(), Problem> {
-        self.vitals.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
+        self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
     pub fn busy() -> Problem {

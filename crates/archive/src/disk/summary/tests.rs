@@ -27,9 +27,9 @@ fn shown(seals: &[(u64, Kind)]) -> Vec<(u64, u64)> {
         last.seal.header.gap = (!matches!(kind, Kind::Stamping)).then_some(gap);
         summary.add_seal(&last.seal);
     }
-    let standing = &summary.validators[0];
-    assert_eq!(standing.gap_count, standing.gaps.len() as u64);
-    standing.gaps.iter().map(|gap| (gap.from.0, gap.to.0)).collect()
+    let log = &summary.validators[0];
+    assert_eq!(log.gap_count, log.gaps.len() as u64);
+    log.gaps.iter().map(|gap| (gap.from.0, gap.to.0)).collect()
 }
 
 #[test]

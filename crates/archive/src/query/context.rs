@@ -7,11 +7,11 @@ use tallyline_protocol::{Bundle, Fate, Network, Payment, PaymentId, Quorum, Rece
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
-use crate::address::{Address, Spot};
+use crate::address::{Address, Location};
 use crate::disk::{Entry, Outcome};
-use crate::dossier::{Dossier, Sighting};
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
+use crate::known_payment::{KnownPayment, PaymentCopy};
+use crate::store::Store;
 use crate::tally::Tally;
 
 /// A payment can have its votes in as many bundles as there are validators. These are 75 MB if all are full.
@@ -19,9 +19,9 @@ const MAX_CACHED: usize = 256;
 /// What reading a bundle from the journal counts as, against a row of the index.
 const ROWS_PER_BUNDLE: usize = 32;
 
-/// One question, and what has been read for it.
-pub(crate) struct Inquiry<'a> {
-    pub holdings: &'a Holdings,
+/// One query, and what has been read for it.
+pub(crate) struct QueryContext<'a> {
+    pub store: &'a Store,
     pub quorum: Quorum,
     /// Read before any tally, so that a vote found missing cannot lie below its validator's head.
     pub(super) heads: Vec<Timestamp>,
@@ -33,19 +33,19 @@ pub(crate) struct Inquiry<'a> {
     pub max_rows: usize,
     /// How much has been read so far, in rows. Whoever has many payments to go through stops early by this.
     pub work: usize,
-    parcels: Cache<Parcel>,
+    contents: Cache<Contents>,
     tallies: Cache<Tally>,
     pub(super) bundles: Cache<Bundle>,
 }
 
 /// A bundle's payments, or an imported receipt's one.
-pub(crate) enum Parcel {
+pub(crate) enum Contents {
     Recent(Arc<Bundle>),
     Read(Vec<Payment>),
     Imported(Box<Receipt>),
 }
 
-impl Parcel {
+impl Contents {
     pub fn payments(&self) -> &[Payment] {
         match self {
             Self::Recent(bundle) => bundle.payments(),
@@ -77,16 +77,16 @@ impl<T> Cache<T> {
     }
 }
 
-impl Holdings {
-    pub fn parcel(&self, address: Address) -> Result<Parcel> {
+impl Store {
+    pub fn contents(&self, address: Address) -> Result<Contents> {
         if let Some(bundle) = self.recent.read().get(address) {
-            return Ok(Parcel::Recent(bundle));
+            return Ok(Contents::Recent(bundle));
         }
         match self.journal.read(address)? {
             Entry::Bundle(body) => {
-                body.payments().map(Parcel::Read).or(Err(Error::DamagedJournal(address.0)))
+                body.payments().map(Contents::Read).or(Err(Error::DamagedJournal(address.0)))
             }
-            Entry::Receipt(receipt) => Ok(Parcel::Imported(Box::new(receipt.into_owned()))),
+            Entry::Receipt(receipt) => Ok(Contents::Imported(Box::new(receipt.into_owned()))),
             _ => Err(Error::DamagedIndex),
         }
     }
@@ -97,98 +97,102 @@ impl Holdings {
     }
 }
 
-impl<'a> Inquiry<'a> {
-    pub fn new(holdings: &'a Holdings) -> Self {
-        let (quorum, summary) = (holdings.network.quorum(), holdings.summary.read());
+impl<'a> QueryContext<'a> {
+    pub fn new(store: &'a Store) -> Self {
+        let (quorum, summary) = (store.network.quorum(), store.summary.read());
         Self {
-            holdings,
+            store,
             quorum,
             heads: summary.head_times(),
-            whole_since: summary.validators.iter().map(|standing| standing.whole_since).collect(),
+            whole_since: summary.validators.iter().map(|log| log.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
             horizon: summary.horizon(quorum),
             max_rows: usize::MAX,
             work: 0,
-            parcels: Cache(BTreeMap::new()),
+            contents: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
             bundles: Cache(BTreeMap::new()),
         }
     }
 
-    pub fn parcel(&mut self, address: Address) -> Result<Arc<Parcel>> {
-        self.parcels.get(address, || {
-            let parcel = self.holdings.parcel(address)?;
-            self.work += if matches!(parcel, Parcel::Recent(_)) { 1 } else { ROWS_PER_BUNDLE };
-            Ok(parcel)
+    pub fn contents(&mut self, address: Address) -> Result<Arc<Contents>> {
+        self.contents.get(address, || {
+            let contents = self.store.contents(address)?;
+            self.work += if matches!(contents, Contents::Recent(_)) { 1 } else { ROWS_PER_BUNDLE };
+            Ok(contents)
         })
     }
 
     pub fn tally(&mut self, address: Address) -> Result<Arc<Tally>> {
-        let size = self.parcel(address)?.payments().len();
+        let size = self.contents(address)?.payments().len();
         self.tallies.get(address, || {
-            let tally = self.holdings.index.tally(address, Tally::clone)?;
+            let tally = self.store.index.tally(address, Tally::clone)?;
             tally.fits(size, self.quorum).then_some(tally).ok_or(Error::DamagedIndex)
         })
     }
 
-    pub fn payment(&mut self, spot: Spot) -> Result<Payment> {
-        self.parcel(spot.address())?.payments().get(spot.index()).copied().ok_or(Error::DamagedIndex)
+    pub fn payment(&mut self, location: Location) -> Result<Payment> {
+        self.contents(location.address())?
+            .payments()
+            .get(location.index())
+            .copied()
+            .ok_or(Error::DamagedIndex)
     }
 
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.
-    pub fn dossier(&mut self, id: PaymentId) -> Result<Option<Dossier>> {
-        let sightings = self.sightings(id)?;
-        let voted: Vec<_> = sightings.iter().map(|sighting| Ok(sighting.spot)).collect();
-        for spot in voted.into_iter().chain(self.holdings.index.unvoted(&id)) {
-            let (spot, network) = (spot?, &self.holdings.network);
-            let (payment, tally) = (self.payment(spot)?, self.tally(spot.address())?);
+    pub fn find(&mut self, id: PaymentId) -> Result<Option<KnownPayment>> {
+        let copies = self.copies(id)?;
+        let voted: Vec<_> = copies.iter().map(|copy| Ok(copy.location)).collect();
+        for location in voted.into_iter().chain(self.store.index.unvoted(&id)) {
+            let (location, network) = (location?, &self.store.network);
+            let (payment, tally) = (self.payment(location)?, self.tally(location.address())?);
             if payment.id(network) == id
-                && !tally.verdicts.invalid.contains(spot.index())
+                && !tally.verdicts.invalid.contains(location.index())
                 && (tally.is_vouched_for(self.quorum) || payment.verify(network).is_ok())
             {
-                return Ok(Some(Dossier { id, payment, sightings }));
+                return Ok(Some(KnownPayment { id, payment, copies }));
             }
         }
         Ok(None)
     }
 
-    /// The earliest spot of a payment, with or without a vote.
-    pub fn first_copy(&mut self, dossier: &Dossier) -> Result<Option<Spot>> {
-        let voted = dossier.sightings.first().map(|sighting| sighting.spot);
-        for spot in self.holdings.index.unvoted(&dossier.id) {
-            let spot = spot?;
-            if self.payment(spot)?.id(&self.holdings.network) == dossier.id {
-                return Ok(voted.into_iter().chain([spot]).min());
+    /// The earliest location of a payment, with or without a vote.
+    pub fn first_copy(&mut self, known: &KnownPayment) -> Result<Option<Location>> {
+        let voted = known.copies.first().map(|copy| copy.location);
+        for location in self.store.index.unvoted(&known.id) {
+            let location = location?;
+            if self.payment(location)?.id(&self.store.network) == known.id {
+                return Ok(voted.into_iter().chain([location]).min());
             }
         }
         Ok(voted)
     }
 
-    /// The dossier of a payment that is known to be valid, whether or not it has been seen.
-    pub fn dossier_of(&mut self, payment: Payment) -> Result<Dossier> {
-        let id = payment.id(&self.holdings.network);
-        Ok(Dossier { id, payment, sightings: self.sightings(id)? })
+    /// Gathers the votes of a valid payment, whether or not it has been seen.
+    pub fn with_votes(&mut self, payment: Payment) -> Result<KnownPayment> {
+        let id = payment.id(&self.store.network);
+        Ok(KnownPayment { id, payment, copies: self.copies(id)? })
     }
 
-    pub fn status(&self, dossier: &Dossier, fate: Fate) -> PaymentStatus {
-        let (terms, votes) = (&dossier.payment.terms, dossier.first_votes(self.quorum).timestamps());
-        let (whole, logs) = (self.whole_logs(terms), self.holdings.network.validators().zip(&self.heads));
+    pub fn status(&self, known: &KnownPayment, fate: Fate) -> PaymentStatus {
+        let (terms, votes) = (&known.payment.terms, known.first_votes(self.quorum).timestamps());
+        let (whole, logs) = (self.whole_logs(terms), self.store.network.validators().zip(&self.heads));
         let mut heads: Vec<_> = logs
             .map(|((validator, _), &head)| if whole.contains(validator) { head } else { Timestamp::ZERO })
             .collect();
-        if self.holdings.index.losses.lower_heads(&dossier.id, &mut heads).is_err() {
+        if self.store.index.losses.lower_heads(&known.id, &mut heads).is_err() {
             heads.fill(Timestamp::ZERO);
         }
         let sway = self.quorum.sway(&votes, &heads);
         PaymentStatus {
-            id: dossier.id,
+            id: known.id,
             state: match fate {
                 Fate::Confirmed => State::Confirmed,
                 Fate::Pending => State::Pending,
                 Fate::Contested => State::Contested,
                 Fate::Dead => State::Dead,
             },
-            payment: Base64(wire::encode(&dossier.payment)),
+            payment: Base64(wire::encode(&known.payment)),
             payer: terms.payer,
             payee: terms.payee,
             offset: terms.offset.0,
@@ -203,15 +207,15 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    fn sightings(&mut self, id: PaymentId) -> Result<Vec<Sighting>> {
-        let mut sightings = Vec::new();
-        for spot in self.holdings.index.voted(&id) {
-            let spot = spot?;
+    fn copies(&mut self, id: PaymentId) -> Result<Vec<PaymentCopy>> {
+        let mut copies = Vec::new();
+        for location in self.store.index.voted(&id) {
+            let location = location?;
             self.work += 1;
-            if self.payment(spot)?.id(&self.holdings.network) == id {
-                sightings.push(Sighting { spot, tally: self.tally(spot.address())? });
+            if self.payment(location)?.id(&self.store.network) == id {
+                copies.push(PaymentCopy { location, tally: self.tally(location.address())? });
             }
         }
-        Ok(sightings)
+        Ok(copies)
     }
 }

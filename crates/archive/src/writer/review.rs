@@ -1,4 +1,4 @@
-//! Examining a bundle that did not simply get its quorum. Nothing is written here.
+//! Reviewing a bundle that did not simply get its quorum. Nothing is written here.
 //!
 //! Each of its open payments is looked up by id, so its votes are counted over every bundle ever journalled, and
 //! by payer, so its rivals are. All that a validator can do wrong with a vote ends here too, since an invalid
@@ -14,26 +14,26 @@ use tallyline_protocol::{
 };
 
 use super::searches::Searches;
-use crate::address::{Address, Bitmap, Spot};
+use crate::address::{Address, Bitmap, Location};
 use crate::disk::{Outcome, VoidReport, account_tag};
-use crate::dossier::{Cast, Dossier, Sighting};
 use crate::error::{Error, Result};
-use crate::holdings::Holdings;
-use crate::query::{Inquiry, Judgement, Parcel};
+use crate::known_payment::{KnownPayment, PaymentCopy, StoredVote};
+use crate::query::{Contents, Judgement, QueryContext};
 use crate::splits::Splits;
+use crate::store::Store;
 
 /// A search for one payment's rivals that needs more rows than this is left to [`Searches`].
 const SHORT_SEARCH_ROWS: usize = 64;
-/// An examination stops once it has read this much, which is more than a full bundle of ordinary payments takes.
+/// A review stops once it has read this much, which is more than a full bundle of ordinary payments takes.
 const MAX_WORK: usize = 4096;
 /// A payment with votes in more bundles than retries would put them in reaches its bank as an exception.
 const MAX_PLAIN_COPIES: usize = 8;
 
-pub(super) struct Examination<'a> {
-    inquiry: Inquiry<'a>,
+pub(super) struct Review<'a> {
+    context: QueryContext<'a>,
     splits: &'a Splits,
     searches: &'a Searches,
-    /// The rivals of the one payment that is examined, if a long search has found them.
+    /// The rivals of the one payment that is reviewed, if a long search has found them.
     found: Option<&'a [PaymentId]>,
     findings: Findings,
 }
@@ -46,17 +46,17 @@ pub(super) struct Findings {
     pub unfinished: Bitmap,
     pub evidence: Vec<Evidence>,
     /// The payments that more validators could vote for, and those validators.
-    pub pending: Vec<(Spot, ValidatorSet)>,
+    pub pending: Vec<(Location, ValidatorSet)>,
     /// One that votes in skipped parts of the logs may have confirmed.
     pub in_doubt: Option<PaymentId>,
 }
 
-impl<'a> Examination<'a> {
-    pub fn new(holdings: &'a Holdings, splits: &'a Splits, searches: &'a Searches, bundle: Address) -> Self {
-        let mut inquiry = Inquiry::new(holdings);
-        inquiry.max_rows = SHORT_SEARCH_ROWS;
+impl<'a> Review<'a> {
+    pub fn new(store: &'a Store, splits: &'a Splits, searches: &'a Searches, bundle: Address) -> Self {
+        let mut context = QueryContext::new(store);
+        context.max_rows = SHORT_SEARCH_ROWS;
         let findings = Findings { outcome: Outcome::of(bundle), ..Findings::default() };
-        Self { inquiry, splits, searches, found: None, findings }
+        Self { context, splits, searches, found: None, findings }
     }
 
     pub fn with_rivals(self, rivals: &'a [PaymentId]) -> Self {
@@ -70,49 +70,49 @@ impl<'a> Examination<'a> {
 
     fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
         let bundle = self.findings.outcome.bundle;
-        let (parcel, tally) = (self.inquiry.parcel(bundle)?, self.inquiry.tally(bundle)?);
+        let (contents, tally) = (self.context.contents(bundle)?, self.context.tally(bundle)?);
         let open: Bitmap =
             tally.open().filter(|&index| only.is_none_or(|only| only.contains(index))).collect();
-        if !tally.is_vouched_for(self.inquiry.quorum) {
-            self.findings.outcome.invalid = self.find_invalid(&open, parcel.payments());
+        if !tally.is_vouched_for(self.context.quorum) {
+            self.findings.outcome.invalid = self.find_invalid(&open, contents.payments());
         }
         let mut seen = BTreeSet::new();
         for index in open.iter() {
             if self.findings.outcome.invalid.contains(index) {
                 for ballot in tally.votes(index) {
-                    self.accuse_invalid(Cast { spot: bundle.spot(index), ballot })?;
+                    self.accuse_invalid(StoredVote { location: bundle.location(index), ballot })?;
                 }
                 continue;
             }
-            if self.inquiry.work >= MAX_WORK {
+            if self.context.work >= MAX_WORK {
                 self.findings.unfinished.insert(index);
                 continue;
             }
-            if self.decide_split(bundle.spot(index))? {
+            if self.decide_split(bundle.location(index))? {
                 continue;
             }
-            let dossier = self.inquiry.dossier_of(parcel.payments()[index])?;
+            let known = self.context.with_votes(contents.payments()[index])?;
             // Liars can stamp a bundle that has one payment twice.
-            if seen.insert(dossier.id) {
-                self.decide(index, &dossier)?;
+            if seen.insert(known.id) {
+                self.decide(index, &known)?;
             }
         }
         Ok(())
     }
 
     /// Says whether the payment's recent copies were enough to decide it.
-    fn decide_split(&mut self, spot: Spot) -> Result<bool> {
-        let Some(split) = self.splits.blameless(spot) else { return Ok(false) };
-        let index = &self.inquiry.holdings.index;
+    fn decide_split(&mut self, location: Location) -> Result<bool> {
+        let Some(split) = self.splits.without_double_vote(location) else { return Ok(false) };
+        let index = &self.context.store.index;
         for copy in &split.copies {
             if index.tally(copy.address(), |tally| tally.verdicts.confirmed.contains(copy.index()))? {
-                self.findings.outcome.copies.push(spot);
+                self.findings.outcome.copies.push(location);
                 return Ok(true);
             }
         }
-        let is_confirmed = split.is_quorum_of_two(self.inquiry.quorum);
+        let is_confirmed = split.is_quorum_of_two(self.context.quorum);
         if is_confirmed {
-            self.findings.outcome.confirmed.insert(spot.index());
+            self.findings.outcome.confirmed.insert(location.index());
             self.findings.outcome.copies.extend(&split.copies);
         }
         Ok(is_confirmed)
@@ -120,107 +120,113 @@ impl<'a> Examination<'a> {
 
     fn find_invalid(&self, open: &Bitmap, payments: &[Payment]) -> Bitmap {
         let unchecked: Vec<_> = open.iter().map(|index| payments[index]).collect();
-        let verdicts = Payment::verify_each(&self.inquiry.holdings.network, &unchecked);
+        let verdicts = Payment::verify_each(&self.context.store.network, &unchecked);
         open.iter().zip(verdicts).filter_map(|(index, verdict)| verdict.is_err().then_some(index)).collect()
     }
 
-    fn decide(&mut self, index: usize, dossier: &Dossier) -> Result<()> {
-        self.accuse_pairs(dossier, dossier, "double_vote", Evidence::DoubleVote)?;
-        if !dossier.is_announced() {
-            let judged = self.judge(index, dossier)?;
+    fn decide(&mut self, index: usize, known: &KnownPayment) -> Result<()> {
+        self.accuse_pairs(known, known, "double_vote", Evidence::DoubleVote)?;
+        if !known.is_announced() {
+            let judged = self.judge(index, known)?;
             for rival in &judged.rivals {
-                self.accuse_pairs(dossier, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
+                self.accuse_pairs(known, rival, "overlapping_votes", Evidence::OverlappingVotes)?;
             }
             if judged.fate != Fate::Confirmed {
-                self.report_if_void(dossier, &judged);
+                self.report_if_void(known, &judged);
                 if judged.fate != Fate::Dead {
-                    self.note_undecided(index, dossier, &judged.opposition);
+                    self.note_undecided(index, known, &judged.opposition);
                 }
                 return Ok(());
             }
             self.findings.outcome.confirmed.insert(index);
-            if dossier.sightings.len() > MAX_PLAIN_COPIES {
+            if known.copies.len() > MAX_PLAIN_COPIES {
                 self.findings.outcome.scattered.insert(index);
             }
         }
-        self.mark_copies(dossier)
+        self.mark_copies(known)
     }
 
     /// Marks every copy that could otherwise reach a quorum alone, and announce the payment again.
-    fn mark_copies(&mut self, dossier: &Dossier) -> Result<()> {
-        let (index, mut marked) = (&self.inquiry.holdings.index, ValidatorSet::default());
-        for copy @ Sighting { spot, tally } in &dossier.sightings {
-            let voters = tally.voters(spot.index());
-            // A liar can vote in any number of copies. One that is left out here is marked when it is examined itself.
+    fn mark_copies(&mut self, known: &KnownPayment) -> Result<()> {
+        let (index, mut marked) = (&self.context.store.index, ValidatorSet::default());
+        for copy @ PaymentCopy { location, tally } in &known.copies {
+            let voters = tally.voters(location.index());
+            // A liar can vote in any number of copies. One that is left out here is marked when it is reviewed itself.
             if !copy.is_announced()
-                && (!(voters - marked).is_empty() || spot.address() == self.findings.outcome.bundle)
+                && (!(voters - marked).is_empty() || location.address() == self.findings.outcome.bundle)
             {
-                self.findings.outcome.copies.push(*spot);
+                self.findings.outcome.copies.push(*location);
             }
-            let Parcel::Imported(receipt) = &*self.inquiry.parcel(spot.address())? else {
+            let Contents::Imported(receipt) = &*self.context.contents(location.address())? else {
                 marked |= voters;
                 continue;
             };
             // The logs may have shown no vote yet in the bundles that a receipt names.
-            for Part { place, .. } in receipt.0.parts.iter().filter(|_| !dossier.is_announced()) {
-                let root = place.bundle(&dossier.id).or(Err(Error::DamagedIndex))?;
+            for Part { place, .. } in receipt.0.parts.iter().filter(|_| !known.is_announced()) {
+                let root = place.bundle(&known.id).or(Err(Error::DamagedIndex))?;
                 self.findings
                     .outcome
                     .copies
-                    .extend(index.bundle(&root)?.map(|bundle| bundle.spot(place.index())));
+                    .extend(index.bundle(&root)?.map(|bundle| bundle.location(place.index())));
             }
         }
         Ok(())
     }
 
     /// While its long search waits, a payment is treated as if nothing were in its way.
-    fn judge(&mut self, index: usize, dossier: &Dossier) -> Result<Judgement> {
-        match self.inquiry.judge(dossier) {
+    fn judge(&mut self, index: usize, known: &KnownPayment) -> Result<Judgement> {
+        match self.context.judge(known) {
             Err(Error::LongSearch) => {
                 if self.found.is_none() {
                     self.searches.push(
-                        account_tag(&dossier.payment.terms.payer),
-                        self.findings.outcome.bundle.spot(index),
+                        account_tag(&known.payment.terms.payer),
+                        self.findings.outcome.bundle.location(index),
                     );
                 }
-                Judgement::against(&mut self.inquiry, dossier, self.found.unwrap_or_default())
+                Judgement::against(&mut self.context, known, self.found.unwrap_or_default())
             }
             judged => judged,
         }
     }
 
     /// Tells the bank of votes in this bundle that it can count towards giving the money back.
-    fn report_if_void(&mut self, dossier: &Dossier, judged: &Judgement) {
+    fn report_if_void(&mut self, known: &KnownPayment, judged: &Judgement) {
         let is_dead = judged.fate == Fate::Dead;
         let rivals = if is_dead { judged.rival_ids() } else { Vec::new() };
         let mut is_first = is_dead && !judged.is_recorded;
-        for Sighting { spot, tally } in
-            dossier.sightings.iter().filter(|it| it.spot.address() == self.findings.outcome.bundle)
+        for PaymentCopy { location, tally } in
+            known.copies.iter().filter(|it| it.location.address() == self.findings.outcome.bundle)
         {
-            let is_news = is_dead && !tally.verdicts.dead.contains(spot.index());
-            let is_void = is_dead || dossier.payment.terms.is_self_payment();
-            if is_news || (is_void && tally.has_unreported_votes(spot.index())) {
-                let (votes, is_first) = (tally.votes(spot.index()).count(), std::mem::take(&mut is_first));
-                self.findings.void.push(VoidReport { copy: *spot, votes, rivals: rivals.clone(), is_first });
+            let is_news = is_dead && !tally.verdicts.dead.contains(location.index());
+            let is_void = is_dead || known.payment.terms.is_self_payment();
+            if is_news || (is_void && tally.has_unreported_votes(location.index())) {
+                let (votes, is_first) =
+                    (tally.votes(location.index()).count(), std::mem::take(&mut is_first));
+                self.findings.void.push(VoidReport {
+                    copy: *location,
+                    votes,
+                    rivals: rivals.clone(),
+                    is_first,
+                });
             }
         }
     }
 
-    fn note_undecided(&mut self, index: usize, dossier: &Dossier, opposition: &Opposition) {
-        let (quorum, voters) = (self.inquiry.quorum, dossier.voters());
+    fn note_undecided(&mut self, index: usize, known: &KnownPayment, opposition: &Opposition) {
+        let (quorum, voters) = (self.context.quorum, known.voters());
         let undecided = opposition.undecided(quorum, voters);
-        let skipped = undecided - self.inquiry.whole_logs(&dossier.payment.terms);
+        let skipped = undecided - self.context.whole_logs(&known.payment.terms);
         if Fate::of(quorum, voters | skipped, opposition) == Fate::Confirmed {
-            self.findings.in_doubt = Some(dossier.id);
+            self.findings.in_doubt = Some(known.id);
         }
         if !undecided.is_empty() {
-            self.findings.pending.push((self.findings.outcome.bundle.spot(index), undecided));
+            self.findings.pending.push((self.findings.outcome.bundle.location(index), undecided));
         }
     }
 
-    fn accuse_invalid(&mut self, cast: Cast) -> Result<()> {
-        if self.wants(cast.ballot.validator, "invalid_vote") {
-            self.findings.evidence.push(Evidence::InvalidVote(self.inquiry.payment_vote(cast)?));
+    fn accuse_invalid(&mut self, stored: StoredVote) -> Result<()> {
+        if self.wants(stored.ballot.validator, "invalid_vote") {
+            self.findings.evidence.push(Evidence::InvalidVote(self.context.payment_vote(stored)?));
         }
         Ok(())
     }
@@ -228,19 +234,19 @@ impl<'a> Examination<'a> {
     /// Accuses each validator whose first vote for `first` is joined by another for `second`.
     fn accuse_pairs(
         &mut self,
-        first: &Dossier,
-        second: &Dossier,
+        first: &KnownPayment,
+        second: &KnownPayment,
         kind: &str,
         evidence: fn(PaymentVote, PaymentVote) -> Evidence,
     ) -> Result<()> {
-        let first_votes = first.first_votes(self.inquiry.quorum);
-        for later in second.casts() {
+        let first_votes = first.first_votes(self.context.quorum);
+        for later in second.votes() {
             let validator = later.ballot.validator;
             let Some(earlier) = first_votes.by_validator()[validator.as_usize()] else { continue };
             // An imported receipt shows the same votes that the logs do.
             let repeated = first.id == second.id && (earlier.is_imported() || later.is_imported());
-            if earlier.spot != later.spot && !repeated && self.wants(validator, kind) {
-                let pair = evidence(self.inquiry.payment_vote(earlier)?, self.inquiry.payment_vote(later)?);
+            if earlier.location != later.location && !repeated && self.wants(validator, kind) {
+                let pair = evidence(self.context.payment_vote(earlier)?, self.context.payment_vote(later)?);
                 self.findings.evidence.push(pair);
             }
         }
@@ -248,7 +254,7 @@ impl<'a> Examination<'a> {
     }
 
     fn wants(&self, validator: ValidatorIndex, kind: &str) -> bool {
-        !self.inquiry.holdings.summary.read().has_evidence(validator, kind)
+        !self.context.store.summary.read().has_evidence(validator, kind)
             && !self
                 .findings
                 .evidence
