@@ -34,7 +34,7 @@ class Payment:
         prefix = d.raw(4)
         accounts = [Account(d.integer(16), d.raw(32)) for _ in range(2)]
         numbers = [d.integer() for _ in range(4)]
-        return Payment(network.id, prefix, *accounts, *numbers, d.sized(35), d.integer(), d.raw(64), d.raw(64))
+        return Payment(network.id, prefix, *accounts, *numbers, d.sized(36), d.integer(), d.raw(64), d.raw(64))
 
     @staticmethod
     def from_json(network: Network, payment: dict) -> "Payment":

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use tallyline_protocol::{
-    BankInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo, ValidatorInfo,
+    BankInfo, Currency, Network, NetworkError, NetworkFile, Quorum, SecretKey, ServiceInfo, ValidatorInfo,
 };
 use tallyline_service::NodeKeys;
 
@@ -81,6 +81,7 @@ pub(crate) fn assemble(
         name: "devnet".to_owned(),
         byzantine: quorum.byzantine(),
         omission: quorum.omission(),
+        currency: Currency { code: "EUR".to_owned(), decimals: 2 },
         validators: of(Role::Validator).map(validator).collect(),
         banks: keys.iter().filter(|(id, _)| id.role == Role::Bank).map(bank).collect(),
         gateways: of(Role::Gateway).map(service).collect(),

@@ -1,7 +1,7 @@
 //! The network file: who validates, who issues allowances, and where to find them.
 //!
 //! The network id covers what signatures depend on: the name, β, γ, and the validators' and banks' signing
-//! keys in order. Addresses, link keys, gateways and archives stay outside it, so that they can change
+//! keys in order. The currency, addresses, link keys, gateways and archives stay outside it, so that they can change
 //! without making every past receipt foreign.
 
 use std::collections::BTreeSet;
@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Quorum, QuorumError};
+use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
 use crate::signature::PublicKey;
 use crate::units::{BankIndex, ValidatorIndex};
@@ -26,6 +27,9 @@ pub struct NetworkFile {
     pub byzantine: usize,
     /// γ: how many more may be silent.
     pub omission: usize,
+    /// What amounts count.
+    #[serde(default)]
+    pub currency: Currency,
     /// The validators, in index order.
     pub validators: Vec<ValidatorInfo>,
     /// The banks, in index order.
@@ -100,6 +104,9 @@ pub enum NetworkError {
     /// It has no bank, or too many members.
     #[error("a network has at most {MAX_VALIDATORS} validators, and 1 to {MAX_BANKS} banks")]
     Size,
+    /// People could not be shown an amount.
+    #[error("a currency has a code of three capital letters, and at most 18 decimals")]
+    Currency,
 }
 
 /// A checked network file.
@@ -115,6 +122,9 @@ impl Network {
     pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
         if file.validators.len() > MAX_VALIDATORS || !(1..=MAX_BANKS).contains(&file.banks.len()) {
             return Err(NetworkError::Size);
+        }
+        if !file.currency.is_well_formed() {
+            return Err(NetworkError::Currency);
         }
         let quorum = Quorum::new(file.validators.len(), file.byzantine, file.omission)?;
         let validator_keys: Vec<_> = file.validators.iter().map(|validator| validator.key).collect();
@@ -159,6 +169,11 @@ impl Network {
     /// The fault limits.
     pub fn quorum(&self) -> Quorum {
         self.quorum
+    }
+
+    /// What amounts count.
+    pub fn currency(&self) -> &Currency {
+        &self.file.currency
     }
 
     /// The members and their addresses.

@@ -13,7 +13,7 @@ use crate::signature::{Claim, SecretKey, Signature};
 use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
-pub const MAX_PAYMENT_BYTES: usize = 288;
+pub const MAX_PAYMENT_BYTES: usize = 289;
 
 /// An honest validator stamps no payment issued further ahead of the seal's timestamp than this.
 pub const MAX_ISSUED_AHEAD: Duration = Duration::from_secs(30);
@@ -192,8 +192,8 @@ impl Payment {
 }
 
 impl Reference {
-    /// As long as an ISO 20022 end-to-end id.
-    pub const MAX_BYTES: usize = 35;
+    /// Room for a UUID in text, or an ISO 20022 end-to-end id.
+    pub const MAX_BYTES: usize = 36;
     /// No reference.
     pub const EMPTY: Self = Self { length: 0, bytes: [0; Self::MAX_BYTES] };
 
@@ -233,6 +233,6 @@ impl<'de> Deserialize<'de> for Reference {
         } else {
             Self::new(<&[u8]>::deserialize(input)?)
         };
-        reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 35 bytes"))
+        reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 36 bytes"))
     }
 }

@@ -2,9 +2,9 @@
 //! Anyone who knows the seed can sign for everyone, so it must never hold real money.
 
 use crate::{
-    Account, Allowance, Amount, BankIndex, BankInfo, Bundle, Domain, Endorsement, Network, NetworkFile,
-    Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader, SecretKey, Sequence,
-    ServiceInfo, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
+    Account, Allowance, Amount, BankIndex, BankInfo, Bundle, Currency, Domain, Endorsement, Network,
+    NetworkFile, Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader, SecretKey,
+    Sequence, ServiceInfo, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
 };
 
 /// A network and all its signing keys.
@@ -61,6 +61,7 @@ impl Sample {
             name: format!("sample-{seed}"),
             byzantine: quorum.byzantine(),
             omission: quorum.omission(),
+            currency: Currency { code: "EUR".to_owned(), decimals: 2 },
             validators: (0..).zip(&validators).map(validator).collect(),
             banks: (0..).zip(&banks).map(bank).collect(),
             gateways: Vec::new(),

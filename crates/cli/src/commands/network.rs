@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tallyline_protocol::{BankInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
+use tallyline_protocol::{BankInfo, Currency, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
 use tallyline_service::{config, load_network, write_atomic};
 
 pub const EXAMPLES: &str = "Examples:
-  tallyline network assemble --name nordic --out network.toml parts/*.toml
+  tallyline network assemble --name nordic --currency EUR --out network.toml parts/*.toml
   tallyline network show --network network.toml";
 
 #[derive(clap::Subcommand)]
@@ -29,7 +29,7 @@ pub enum Args {
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tallyline network assemble --name nordic --out network.toml parts/*.toml
+  tallyline network assemble --name nordic --currency EUR --out network.toml parts/*.toml
 
 Members are sorted by name, so everyone who assembles the same parts gets the same file and the same id.")]
 pub struct Assemble {
@@ -42,6 +42,12 @@ pub struct Assemble {
     /// γ: how many more may be silent [default: the most that is safe]
     #[arg(long, requires = "byzantine")]
     omission: Option<usize>,
+    /// The currency's ISO 4217 code, such as EUR. The default is the code for tests
+    #[arg(long, default_value_t = Currency::default().code)]
+    currency: String,
+    /// How many digits of an amount come after the decimal point
+    #[arg(long, default_value_t = Currency::default().decimals)]
+    decimals: u8,
     /// The network file to write
     #[arg(long)]
     out: PathBuf,
@@ -83,8 +89,18 @@ fn assemble(args: &Assemble) -> Result<Network> {
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
-    let name = args.name.clone();
-    Ok(Network::new(NetworkFile { name, byzantine, omission, validators, banks, gateways, archives })?)
+    let (name, currency) =
+        (args.name.clone(), Currency { code: args.currency.clone(), decimals: args.decimals });
+    Ok(Network::new(NetworkFile {
+        name,
+        byzantine,
+        omission,
+        currency,
+        validators,
+        banks,
+        gateways,
+        archives,
+    })?)
 }
 
 fn join(paths: &[PathBuf]) -> Result<Part> {

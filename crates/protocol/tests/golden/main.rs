@@ -10,6 +10,7 @@ mod packed;
 mod payments;
 mod primitives;
 mod receipts;
+mod requests;
 
 use std::fmt::Debug;
 use std::path::{Path, PathBuf};

@@ -51,7 +51,7 @@ fn payments() {
     let cases = [
         signed("plain", "valid", |_| ()),
         signed("the longest reference", "valid", |terms| {
-            terms.reference = Reference::new(&[0xff; 35]).unwrap()
+            terms.reference = Reference::new(&[0xff; 36]).unwrap()
         }),
         signed("a cancel", "valid", |terms| terms.payee = terms.payer),
         signed("the floor at the offset", "valid", |terms| terms.floor = terms.offset),
@@ -69,8 +69,8 @@ fn payments() {
             terms.allowance = SAMPLE.terms(3, 1, 0, 1).allowance;
         }),
         case("signed by another key", "forged_payment", &wire::encode(&by_another_key)),
-        case("a reference added later", "forged_payment", &with_reference(35)),
-        case("a reference too long", "malformed", &with_reference(36)),
+        case("a reference added later", "forged_payment", &with_reference(36)),
+        case("a reference too long", "malformed", &with_reference(37)),
         case(
             "a bank's index too large",
             "malformed",

@@ -1,0 +1,90 @@
+//! Payment requests: what a till shows a payer, as a URI or its QR code. The network never sees one.
+
+use crate::account::{Account, AddressError};
+use crate::network::Network;
+use crate::payment::Reference;
+use crate::units::{Amount, Timestamp};
+
+const SCHEME: &str = "tallyline:";
+
+/// A till's offer to take one payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaymentRequest {
+    /// Who is to be paid.
+    pub payee: Account,
+    /// How much.
+    pub amount: Amount,
+    /// The reference by which a payment names this request. It is text, and not empty.
+    pub reference: Reference,
+    /// From this time on, a wallet refuses it, and the till pays back what still comes.
+    pub expires_at: Timestamp,
+}
+
+/// Why a payment request cannot be paid. Only its maker can correct it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum RequestError {
+    #[error("this is not a payment request: its {0} is missing, repeated or malformed")]
+    Malformed(&'static str),
+    #[error(transparent)]
+    Address(#[from] AddressError),
+    #[error("the request is for another network")]
+    WrongNetwork,
+    #[error("the request is in another currency")]
+    WrongCurrency,
+}
+
+impl PaymentRequest {
+    /// The URI that stands for the request.
+    pub fn to_uri(&self, network: &Network) -> String {
+        let query = form_urlencoded::Serializer::new(String::new())
+            .append_pair("amount", &self.amount.to_string())
+            .append_pair("currency", &network.currency().code)
+            .append_pair("reference", &String::from_utf8_lossy(self.reference.as_bytes()))
+            .append_pair("expires_at", &self.expires_at.0.to_string())
+            .append_pair("network", &hex::encode(network.tag()))
+            .finish();
+        format!("{SCHEME}{}?{query}", self.payee)
+    }
+
+    /// Reads a request's URI, whether or not it has expired. Parameters that it does not know are ignored.
+    pub fn from_uri(network: &Network, uri: &str) -> Result<Self, RequestError> {
+        let parts = uri.strip_prefix(SCHEME).and_then(|rest| rest.split_once('?'));
+        let (address, query) = parts.ok_or(RequestError::Malformed("scheme"))?;
+        let text = |name| {
+            let mut values = form_urlencoded::parse(query.as_bytes()).filter(|(key, _)| key == name);
+            let only = values.next().filter(|_| values.next().is_none());
+            only.map(|(_, value)| value).ok_or(RequestError::Malformed(name))
+        };
+        let number = |name| {
+            let digits = Some(text(name)?).filter(|text| text.bytes().all(|it| it.is_ascii_digit()));
+            digits.and_then(|digits| digits.parse().ok()).ok_or(RequestError::Malformed(name))
+        };
+        let payee = address.parse()?;
+        if text("network")? != hex::encode(network.tag()) {
+            return Err(RequestError::WrongNetwork);
+        }
+        if text("currency")? != network.currency().code {
+            return Err(RequestError::WrongCurrency);
+        }
+        let reference =
+            Reference::new(text("reference")?.as_bytes()).ok_or(RequestError::Malformed("reference"))?;
+        Self {
+            payee,
+            amount: Amount(number("amount")?),
+            reference,
+            expires_at: Timestamp(number("expires_at")?),
+        }
+        .checked()
+    }
+
+    /// Itself, if it asks for something and its reference is text.
+    pub fn checked(self) -> Result<Self, RequestError> {
+        // A decoder puts this character in place of bytes that are not text.
+        let is_text = |text: &str| !text.is_empty() && !text.contains(char::REPLACEMENT_CHARACTER);
+        if !str::from_utf8(self.reference.as_bytes()).is_ok_and(is_text) {
+            return Err(RequestError::Malformed("reference"));
+        }
+        if self.amount.0 == 0 { Err(RequestError::Malformed("amount")) } else { Ok(self) }
+    }
+}

@@ -1,0 +1,76 @@
+//! Payment requests, pay-backs' references, and amounts as people see them.
+
+use serde_json::json;
+use tallyline_protocol::{Amount, Currency, PayBack, PaymentId, PaymentRequest, Reference, RequestError};
+
+use crate::{SAMPLE, at, code, network, pin};
+
+fn uri(reference: &str) -> String {
+    let reference = Reference::new(reference.as_bytes()).unwrap();
+    PaymentRequest { payee: SAMPLE.account(1), amount: Amount(1250), reference, expires_at: at(0) }
+        .to_uri(network())
+}
+
+#[test]
+fn requests() {
+    let case = |name: &str, uri: String, intended: &str| {
+        let expect = match PaymentRequest::from_uri(network(), &uri) {
+            Ok(read) => json!({
+                "payee": read.payee, "amount": read.amount.to_string(), "expires_at": read.expires_at,
+                "reference": str::from_utf8(read.reference.as_bytes()).unwrap(), "uri": read.to_uri(network()),
+            }),
+            Err(RequestError::Address(error)) => json!({"error": code(error)}),
+            Err(error) => json!({"error": code(error)}),
+        };
+        assert_eq!(expect.get("error").unwrap_or(&expect["reference"]), intended, "{name}");
+        json!({"name": name, "uri": uri, "expect": expect})
+    };
+    let (plain, uuid, odd) = (uri("tea"), "123e4567-e89b-12d3-a456-426614174000", "a b&c=d+é%?#");
+    let changed = |from, to| plain.replace(from, to);
+    pin(
+        "requests.jsonl",
+        &[
+            case("plain", plain.clone(), "tea"),
+            case("a UUID", uri(uuid), uuid),
+            case("characters that need escaping", uri(odd), odd),
+            case("an unknown parameter", format!("{plain}&shop=x"), "tea"),
+            case("the largest amount", changed("=1250", "=18446744073709551615"), "tea"),
+            case("too large an amount", changed("=1250", "=18446744073709551616"), "malformed"),
+            case("no amount", changed("amount=1250&", ""), "malformed"),
+            case("two amounts", format!("{plain}&amount=1"), "malformed"),
+            case("an amount of nothing", changed("=1250", "=0"), "malformed"),
+            case("an amount with a point", changed("=1250", "=12.50"), "malformed"),
+            case("an amount with a sign", changed("=1250", "=%2B1250"), "malformed"),
+            case("no expiry", changed("expires_at", "expires"), "malformed"),
+            case("an empty reference", changed("=tea", "="), "malformed"),
+            case("a reference that is not text", changed("=tea", "=%FF"), "malformed"),
+            case("too long a reference", uri(uuid).replace(uuid, &format!("{uuid}0")), "malformed"),
+            case("another scheme", changed("tallyline:", "bitcoin:"), "malformed"),
+            case("a mistyped address", changed(":tl1q", ":tl1p"), "mistyped"),
+            case("another network", format!("{plain}0"), "wrong_network"),
+            case("another currency", changed("EUR", "SEK"), "wrong_currency"),
+        ],
+    );
+}
+
+#[test]
+fn a_pay_back_names_its_original() {
+    let pay_back = PayBack { original: PaymentId([7; 32]), number: 258 };
+    let reference = pay_back.reference();
+    assert_eq!(hex::encode(reference.as_bytes()), format!("ff{}0102", "07".repeat(32)));
+    assert_eq!(PayBack::from_reference(&reference), Some(pay_back));
+    for other in [&[0xff; 34][..], &[0xff; 36], &[b'x'; 35]] {
+        assert_eq!(PayBack::from_reference(&Reference::new(other).unwrap()), None);
+    }
+}
+
+#[test]
+fn people_see_decimals() {
+    for (decimals, amount, shown) in [(2, 1250, "12.50"), (2, 5, "0.05"), (0, 1250, "1250"), (3, 0, "0.000")]
+    {
+        assert_eq!(
+            Currency { code: "EUR".to_owned(), decimals }.format(Amount(amount)),
+            format!("{shown} EUR")
+        );
+    }
+}
