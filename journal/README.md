@@ -18,6 +18,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Wallets
 
 - [Bills and receipts that outlive a backup](bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
+- [A checkout that ends definitely](checkout.md): why the till decides, and how it pays back once across backups.
 - [The purse](purse.md): never paying a bill twice, across crashes and lost disks.
 - [The courier](courier.md): hedging past a bad gateway without feeding an overload.
 - [Needless hedges](needless-hedges.md): how hedging turned stuttering validators into an overload.

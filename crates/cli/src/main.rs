@@ -11,6 +11,7 @@ mod overdue;
 mod runtime;
 mod statements;
 mod table;
+mod tills;
 mod wallets;
 
 use std::process::ExitCode;

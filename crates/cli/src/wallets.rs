@@ -52,6 +52,10 @@ impl Place {
         named.or(self.wallet.clone()).expect("clap requires one or the other")
     }
 
+    pub fn till(&self) -> PathBuf {
+        self.folder().join("till")
+    }
+
     /// The account that `text` spells out, or that of the devnet wallet so named.
     pub fn account(&self, text: &str) -> Result<Account> {
         let named = || Wallet::account_in(self.devnet_wallet(text)?).ok();

@@ -24,7 +24,7 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
 
     // The reference names the bill. Kill this program anywhere and run it again: the bill is paid once.
-    let bill = Reference::new(bill.as_bytes()).ok_or("a reference has at most 35 bytes")?;
+    let bill = Reference::new(bill.as_bytes()).ok_or("a reference has at most 36 bytes")?;
     let paid = wallet.pay(bob, Amount(350), bill).await?;
     println!("payment {} is final; {} left to spend", paid.confirmation.id(), wallet.balance().spendable);
     Ok(())

@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
-use tallyline_protocol::{DeathProof, Retry};
+use tallyline_protocol::{Amount, DeathProof, PaymentId, RequestError, Retry};
 use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
 use tallyline_store::TablesError;
 
-use crate::{Declined, Mark};
+use crate::{Declined, Mark, State};
 
 /// Why a wallet or a till could not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +17,19 @@ pub enum Error {
     Declined(#[from] Declined),
     #[error("another payment took the same money, so this one paid nobody; the bill can be paid again")]
     Dead(Box<DeathProof>),
+    /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
+    #[error("payment {id} is {state}")]
+    TimedOut { id: PaymentId, state: State },
+    #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
+    NotCredited(PaymentId),
+    #[error("no archive has a receipt for payment {0}")]
+    NoReceipt(PaymentId),
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("the till already has a request with this reference, for {0}")]
+    RequestTaken(Amount),
+    #[error("the till has no request with this reference")]
+    UnknownRequest,
     #[error("the bank gave no allowance: {0}")]
     Bank(#[source] CallError),
     #[error("the network file gives no address for the account's bank")]
@@ -83,6 +96,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
+            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }
     }

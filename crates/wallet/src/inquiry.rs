@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
+use tallyline_protocol::{
+    Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, Receipt, ServiceInfo, Terms,
+    Timestamp, wire,
+};
 use tallyline_service::api::archive::{self, Direction, HistoryQuery, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
@@ -16,9 +19,9 @@ use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::{Error, Fate, History};
+use crate::{Error, Fate, History, Paid};
 
-/// A server that takes longer than this has not answered.
+/// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// Usually the newest payment shows that nothing is new, so the first page is short.
 const FIRST_PAGE: u32 = 8;
@@ -26,6 +29,24 @@ const PAGE: u32 = 500;
 /// Each so many payments that an archive lists earn it the same patience again. So a history of any length is read to
 /// its end, while a liar cannot go on for ever with pages that are empty or repeat themselves.
 const PAYMENTS_PER_PATIENCE: usize = 100;
+
+/// A question about an account's history.
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    pub account: Account,
+    pub direction: Direction,
+    pub depth: Depth,
+    /// An archive has not answered until it has caught up to this time.
+    pub up_to: Timestamp,
+}
+
+/// How far back to read. Some earlier payments may come too.
+#[derive(Clone, Copy)]
+pub(crate) enum Depth {
+    /// The outgoing payments whose ranges end above this point.
+    Above(Offset),
+    Since(Timestamp),
+}
 
 /// The most that any archive could say of a payment.
 #[derive(Debug)]
@@ -54,23 +75,20 @@ impl Inquirer {
 
     /// The account's current allowance.
     pub async fn allowance(&self, account: &Account) -> Result<Allowance, Error> {
-        let bank =
-            self.network.bank(account.bank).and_then(|bank| bank.http.as_ref()).ok_or(Error::NoBank)?;
-        let request = self.http().await.map_err(Error::Bank)?.get(format!("{bank}/v1/accounts/{account}"));
-        let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
-        let forged =
-            |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
-        state.allowance(&self.network, account).map_err(forged)
+        self.ask_bank(account, "").await
     }
 
     /// Asks every archive at once, and stops at the first proof that holds.
     pub async fn look_up(&self, payment: &Payment) -> Finding {
         let (id, lookup) = (payment.id(&self.network), Lookup { payment: Base64(wire::encode(payment)) });
         let Ok(http) = self.http().await else { return Finding::Nothing };
-        let ask = |archive| {
-            call::<PaymentStatus>(http.post(format!("{archive}/v1/payments/lookup")).json(&lookup), PATIENCE)
+        let ask = |archive: &ServiceInfo| {
+            call::<PaymentStatus>(
+                http.post(format!("{}/v1/payments/lookup", archive.http)).json(&lookup),
+                PATIENCE,
+            )
         };
-        let mut answers: FuturesUnordered<_> = self.archives().into_iter().map(ask).collect();
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
         let (mut contested, mut pending) = (false, false);
         while let Some(answer) = answers.next().await {
             let Ok(status) = answer else { continue };
@@ -85,37 +103,85 @@ impl Inquirer {
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
     }
 
-    /// The account's payments whose ranges end above `from`. It waits for every archive, since one that is quick may
-    /// be behind, or lie. The error is that of an archive that failed.
-    pub async fn history(
-        &self,
-        account: &Account,
-        from: Offset,
-        patience: Duration,
-    ) -> (History, Option<Error>) {
-        let read = async |archive| {
-            let mut found = HashMap::new();
-            (self.history_at(archive, account, from, patience, &mut found).await, found)
+    /// The allowance of a payment's payee, once that includes the payment.
+    pub async fn credit(&self, paid: &Paid) -> Result<Allowance, Error> {
+        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
+        match self.ask_bank(&terms.payee, &format!("/credits/{id}?issued_at={}", terms.issued_at.0)).await {
+            Err(Error::Bank(CallError::Refused(problem))) if problem.code == "not_credited" => {
+                Err(Error::NotCredited(id))
+            }
+            answer => answer,
+        }
+    }
+
+    /// A payment's receipt, unless the archives that answer have none.
+    pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
+        let http = self.http().await.map_err(Error::Archive)?;
+        let ask = |archive: &ServiceInfo| {
+            call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE)
         };
-        let (mut history, mut failure) = (History::default(), None);
-        for (ending, found) in join_all(self.archives().into_iter().map(read)).await {
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
+        let mut lacking = Err(Error::NoArchive);
+        while let Some(answer) = answers.next().await {
+            match answer.map(|answer| ProofFile::decode(&self.network, &answer.proof.0).ok()) {
+                Ok(proof) => {
+                    if let Some(Fate::Paid(paid)) =
+                        proof.and_then(|proof| Fate::verify(&self.network, id, proof))
+                    {
+                        return Ok(Some(paid));
+                    }
+                }
+                Err(CallError::Refused(problem)) if problem.status == 404 => lacking = Ok(None),
+                Err(error) => lacking = lacking.or(Err(Error::Archive(error))),
+            }
+        }
+        lacking
+    }
+
+    /// Fails unless some archive is ready.
+    pub async fn reach_an_archive(&self) -> Result<(), Error> {
+        let http = self.http().await.map_err(Error::Archive)?;
+        let ask = |archive: &ServiceInfo| {
+            Box::pin(client::open(http.get(format!("{}/ready", archive.http)).timeout(PATIENCE)))
+        };
+        if self.archives().is_empty() {
+            return Err(Error::NoArchive);
+        }
+        select_ok(self.archives().iter().map(ask)).await.map(drop).map_err(Error::Archive)
+    }
+
+    /// An account's payments. It waits for every archive, since one that is quick may be behind, or lie. The error is
+    /// there if none answered.
+    pub(crate) async fn history(&self, search: Search) -> (History, Result<(), Error>) {
+        let read = async |archive: &ServiceInfo| {
+            let mut found = HashMap::new();
+            (self.history_at(&archive.http, search, &mut found).await, found)
+        };
+        let (mut history, mut failure) = (History::default(), Error::NoArchive);
+        for (ending, found) in join_all(self.archives().iter().map(read).collect::<Vec<_>>()).await {
             history.payments.extend(found.into_values());
             match ending {
                 Ok(()) => history.answered += 1,
-                Err(error) => (history.failed, failure) = (history.failed + 1, Some(Error::Archive(error))),
+                Err(error) => (history.failed, failure) = (history.failed + 1, Error::Archive(error)),
             }
         }
-        (history, failure)
+        let answered = if history.answered > 0 { Ok(()) } else { Err(failure) };
+        (history, answered)
     }
 
-    /// Makes sure that an archive has a payment as confirmed, and gives it the receipt if it has not.
-    pub async fn forward(&self, archive: &str, receipt: &Receipt) -> Result<(), CallError> {
-        let (http, id) = (self.http().await?, receipt.payment().id(&self.network));
-        match call::<PaymentStatus>(http.get(format!("{archive}/v1/payments/{id}")), PATIENCE).await {
-            Ok(status) if status.state == State::Confirmed => return Ok(()),
-            Err(error @ CallError::Unreachable(_)) => return Err(error),
-            _ => {}
+    /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
+    pub(crate) async fn has_confirmed(&self, archive: &str, id: PaymentId) -> Result<bool, CallError> {
+        match call::<PaymentStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
+            .await
+        {
+            Err(error @ CallError::Unreachable(_)) => Err(error),
+            answer => Ok(answer.is_ok_and(|status| status.state == State::Confirmed)),
         }
+    }
+
+    /// Gives an archive a receipt.
+    pub(crate) async fn hand_over(&self, archive: &str, receipt: &Receipt) -> Result<(), CallError> {
+        let http = self.http().await?;
         let proof = Proof { proof: Base64(ProofFile::Receipt(receipt.clone()).encode(&self.network)) };
         let status: PaymentStatus =
             call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE).await?;
@@ -123,37 +189,62 @@ impl Inquirer {
         (status.state == State::Confirmed).then_some(()).ok_or_else(unmoved)
     }
 
-    /// The base URLs of the network's archives.
-    pub(crate) fn archives(&self) -> Vec<&str> {
-        self.network.file().archives.iter().map(|archive| archive.http.as_str()).collect()
+    pub(crate) fn network(&self) -> &Network {
+        &self.network
+    }
+
+    pub(crate) fn archives(&self) -> &[ServiceInfo] {
+        &self.network.file().archives
+    }
+
+    async fn ask_bank(&self, account: &Account, path: &str) -> Result<Allowance, Error> {
+        let bank =
+            self.network.bank(account.bank).and_then(|bank| bank.http.as_ref()).ok_or(Error::NoBank)?;
+        let request =
+            self.http().await.map_err(Error::Bank)?.get(format!("{bank}/v1/accounts/{account}{path}"));
+        let state: AccountState = call(request, PATIENCE).await.map_err(Error::Bank)?;
+        let forged =
+            |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
+        state.allowance(&self.network, account).map_err(forged)
     }
 
     async fn history_at(
         &self,
         archive: &str,
-        account: &Account,
-        from: Offset,
-        patience: Duration,
+        search: Search,
         found: &mut HashMap<PaymentId, Payment>,
     ) -> Result<(), CallError> {
+        let Search { account, direction, depth, up_to } = search;
         let (http, url) = (self.http().await?, format!("{archive}/v1/accounts/{account}/payments"));
-        let mut query =
-            HistoryQuery { direction: Some(Direction::Outgoing), cursor: None, limit: Some(FIRST_PAGE) };
+        let mut query = HistoryQuery { direction: Some(direction), cursor: None, limit: Some(FIRST_PAGE) };
         let (started, mut backoff) = (Instant::now(), Backoff::new());
         loop {
-            let earned = patience * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
+            let earned = PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
             if started.elapsed() > earned {
-                return Err(CallError::Malformed("its history does not end".to_owned()));
+                return Err(CallError::Malformed("it is behind, or its history does not end".to_owned()));
             }
-            let page: archive::History = match call(http.get(&url).query(&query), patience).await {
+            let page: archive::History = match call(http.get(&url).query(&query), PATIENCE).await {
                 Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
+                    backoff.wait().await;
+                    continue;
+                }
+                Ok(archive::History { caught_up_to, .. }) if caught_up_to < up_to => {
                     backoff.wait().await;
                     continue;
                 }
                 page => page?,
             };
-            let payments = self.verify_page(account, &page.payments)?;
-            let is_far_enough = payments.last().is_some_and(|(_, last)| last.terms.range().end <= from);
+            let payments = self.verify_page(&account, direction, &page.payments)?;
+            let is_far_enough = !payments.is_empty()
+                && match (depth, direction) {
+                    (Depth::Above(point), _) => payments.iter().any(|(_, it)| it.terms.range().end <= point),
+                    (Depth::Since(time), Direction::Outgoing) => {
+                        payments.iter().all(|(_, it)| it.terms.issued_at < time)
+                    }
+                    (Depth::Since(time), Direction::Incoming) => {
+                        page.payments.iter().all(|it| it.max.is_some_and(|max| max < time))
+                    }
+                };
             found.extend(payments);
             (query.cursor, query.limit) = (page.next, Some(PAGE));
             if is_far_enough || query.cursor.is_none() {
@@ -165,11 +256,15 @@ impl Inquirer {
     fn verify_page(
         &self,
         account: &Account,
+        direction: Direction,
         page: &[PaymentStatus],
     ) -> Result<Vec<(PaymentId, Payment)>, CallError> {
-        let lie = || CallError::Malformed("it lists a payment that this account did not make".to_owned());
+        let lie = || CallError::Malformed("it lists another account's payment".to_owned());
+        let owner = |terms: &Terms| if direction == Direction::Outgoing { terms.payer } else { terms.payee };
         let decode = |status: &PaymentStatus| {
-            wire::decode::<Payment>(&status.payment.0).ok().filter(|payment| payment.terms.payer == *account)
+            wire::decode::<Payment>(&status.payment.0)
+                .ok()
+                .filter(|payment| owner(&payment.terms) == *account)
         };
         let payments: Vec<_> = page.iter().map(decode).collect::<Option<_>>().ok_or_else(lie)?;
         let verdicts = Payment::verify_each(&self.network, &payments).into_iter().zip(payments);

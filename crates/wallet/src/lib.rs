@@ -8,11 +8,12 @@
 
 mod courier;
 mod error;
-mod forwarder;
+mod fingerprint;
 mod identity;
 mod inquiry;
 mod purse;
 mod pursuit;
+mod queue;
 mod refill;
 pub mod retry;
 mod till;
@@ -25,9 +26,9 @@ pub use courier::{
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
-pub use purse::{Balance, Declined, Entry, Fate, Held, History, Misfit, Paid, Purse, State};
+pub use purse::{Balance, Declined, Entry, Fate, Held, History, Misfit, Paid, Purse, Refund, State};
 pub use refill::{REFILL_PAUSE, to_refill};
-pub use till::{BadMark, Events, Inbox, Mark, Taking, Till};
+pub use till::{BadMark, Disposition, Events, Inbox, Mark, RequestState, Requests, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};
 
 /// How often to look at what cannot be waited on: another process's files, or a bank's balance.

@@ -8,6 +8,8 @@ mod member;
 mod network;
 mod node;
 mod pay;
+mod refund;
+mod request;
 mod settle;
 mod status;
 mod verify;
@@ -26,6 +28,10 @@ pub enum Command {
     Devnet(devnet::Args),
     /// Pay from a wallet, and verify the receipt
     Pay(pay::Args),
+    /// Open a payment request at a till, as a URI and a QR code, and learn how it ends
+    Request(request::Args),
+    /// Pay back all or part of a payment that was received
+    Refund(refund::Args),
     /// Make a wallet, show its balance and payments, cancel, restore, or watch for payments
     #[command(subcommand, after_help = wallet::EXAMPLES)]
     Wallet(wallet::Args),
@@ -63,6 +69,8 @@ impl Command {
             Self::Demo(args) => block_on(1, demo::run(args)),
             Self::Devnet(args) => block_on(1, devnet::run(args)),
             Self::Pay(args) => block_on(1, pay::run(args)),
+            Self::Request(args) => block_on(1, request::run(args)),
+            Self::Refund(args) => block_on(1, refund::run(args)),
             Self::Wallet(args) => block_on(1, wallet::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Audit(args) => audit::run(args),

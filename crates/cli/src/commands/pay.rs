@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tallyline_protocol::{Amount, PaymentId, Reference};
+use tallyline_protocol::{Amount, Network, PayBack, PaymentId, PaymentRequest, Reference, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Error, Fate, Wallet};
+use tallyline_wallet::{Declined, Error, Fate, Wallet};
 
+use crate::exit::Usage;
 use crate::wallets::{Place, Sending};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
@@ -18,93 +19,140 @@ const LONG_WAIT: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
+  tallyline pay --dir net --from alice --request 'tallyline:tl1qqqj2q7x…?amount=1250&…'
   tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
 
-With --reference, running the same command again shows the same payment and never makes a second.")]
+With --reference or --request, running the same command again shows the same payment and never makes a second.
+A time-out is not a failure to pay: the payment is saved, and may still go through. With --json it prints `\"error\": \"timed_out\"`.")]
 pub struct Args {
-    #[command(flatten)]
-    place: Place,
     /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet
-    #[arg(long)]
-    to: String,
+    #[arg(long, required_unless_present = "request", requires = "amount")]
+    to: Option<String>,
     /// How much, in minor units
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    amount: u64,
-    /// What it is for, in at most 35 bytes. Everyone can read it
+    amount: Option<u64>,
+    /// What it is for, in at most 36 bytes. Everyone can read it
     #[arg(long, value_parser = reference)]
     reference: Option<Reference>,
+    /// A till's payment request, which gives all three. It is refused once it has expired
+    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "reference"])]
+    request: Option<String>,
+    #[command(flatten)]
+    paying: Paying,
+}
+
+/// The options of a command that makes one payment.
+#[derive(clap::Args)]
+pub struct Paying {
+    #[command(flatten)]
+    pub place: Place,
     /// Write the receipt to this file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
-    sending: Sending,
+    pub sending: Sending,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let (network, payee) = (args.place.network()?, args.place.account(&args.to)?);
-    let wallet = args.place.open(&network, args.sending.options(&network)).await?;
-    let (now, started) = (SystemClock.now(), Instant::now());
-    let id = wallet.begin(payee, Amount(args.amount), args.reference.unwrap_or(Reference::EMPTY)).await?;
-    let paid = tokio::select! {
-        biased;
-        never = warn_of_a_long_wait(id) => match never {},
-        paid = wait(&wallet, id, args.sending.patience(), wallet.receipt(id)) => paid,
-    };
-    let paid = paid.map_err(|error| match error.downcast_ref() {
-        Some(Error::Dead(_)) => anyhow!("payment {id} is dead: {error}"),
-        _ => error,
-    })?;
-    let id = paid.confirmation.id();
-    let (elapsed_ms, sway) = (started.elapsed().as_secs_f64() * 1e3, paid.confirmation.sway());
-    let (votes, validators) = (paid.receipt.0.votes().count(), network.quorum().validators());
-    if args.json {
-        let (payer, payee, timestamp) =
-            (wallet.account().to_string(), payee.to_string(), paid.confirmation.timestamp());
-        let result = json!({
-            "id": id, "state": "confirmed", "payer": payer, "payee": payee, "amount": args.amount, "votes": votes,
-            "timestamp": timestamp, "min": sway.min, "max": sway.max, "elapsed_ms": elapsed_ms,
-        });
-        println!("{result}");
-    } else {
-        if paid.receipt.payment().terms.issued_at < now {
-            println!("This bill already has its payment of {} to {}. It is final.", args.amount, args.to);
-        } else {
-            println!("Paid {} to {} in {elapsed_ms:.0} ms. It is final.", args.amount, args.to);
+pub async fn run(Args { to, amount, reference, request, paying }: Args) -> Result<()> {
+    let network = paying.place.network()?;
+    let read =
+        |uri: String| PaymentRequest::from_uri(&network, &uri).map_err(|error| Usage(error.to_string()));
+    let (request, payee) =
+        (request.map(read).transpose()?, to.as_ref().map(|to| paying.place.account(to)).transpose()?);
+    let wallet = paying.place.open(&network, paying.sending.options(&network)).await?;
+    let began = (SystemClock.now(), Instant::now());
+    let id = match (request, payee.zip(amount)) {
+        (Some(request), _) => wallet.begin_request(&request).await,
+        (None, bill) => {
+            let (payee, amount) = bill.expect("clap requires one or the other");
+            wallet.begin(payee, Amount(amount), reference.unwrap_or(Reference::EMPTY)).await
         }
-        println!("  id     {id}\n  votes  {votes} of {validators}, verified");
-    }
-    if let Some(path) = &args.receipt {
-        write_atomic(path, Fate::Paid(paid).proof().encode(&network)).with_context(|| {
-            format!(
-                "the payment is final, but {} was not written; use `tallyline wallet proof`",
-                path.display()
-            )
-        })?;
-    }
-    Ok(())
+    };
+    let id = id.map_err(|error| explain(&network, error))?;
+    paying.finish(&network, &wallet, id, began, to).await
 }
 
-/// Waits for a payment's end, and otherwise says how to go on without paying twice.
-pub async fn wait<T>(
-    wallet: &Wallet,
-    id: PaymentId,
-    patience: Duration,
-    end: impl Future<Output = Result<T, Error>>,
-) -> Result<T> {
-    match tokio::time::timeout(patience, end).await {
-        Ok(end) => Ok(end?),
-        Err(_) => {
-            let state = wallet.payment(id).context("the wallet has forgotten the payment")?.state;
-            if state.is_settled() {
-                bail!(
-                    "the wallet was behind, and another payment may be for this bill; run the same command again"
-                );
-            }
-            bail!("payment {id} is {state}. It is saved, and `tallyline wallet resume` sends it again")
+impl Paying {
+    /// Waits for the receipt of a payment that has been begun, and shows it. `to` is what the user called the payee.
+    pub async fn finish(
+        &self,
+        network: &Network,
+        wallet: &Wallet,
+        id: PaymentId,
+        (began_at, began): (Timestamp, Instant),
+        to: Option<String>,
+    ) -> Result<()> {
+        let paid = tokio::select! {
+            biased;
+            never = warn_of_a_long_wait(id) => match never {},
+            paid = wallet.receipt_within(id, self.sending.patience()) => paid,
+        };
+        if let (true, Err(Error::TimedOut { id, state })) = (self.json, &paid) {
+            println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
         }
+        let paid = paid.map_err(|error| match error {
+            Error::Dead(_) => anyhow!("payment {id} is dead: {error}"),
+            error => explain(network, error),
+        })?;
+        let (id, terms, sway) =
+            (paid.confirmation.id(), paid.receipt.payment().terms, paid.confirmation.sway());
+        let (votes, validators) = (paid.receipt.0.votes().count(), network.quorum().validators());
+        let (elapsed_ms, pay_back) =
+            (began.elapsed().as_secs_f64() * 1e3, PayBack::from_reference(&terms.reference));
+        if self.json {
+            let mut result = json!({
+                "id": id, "state": "confirmed", "payer": terms.payer, "payee": terms.payee, "amount": terms.amount, "votes": votes,
+                "timestamp": paid.confirmation.timestamp(), "min": sway.min, "max": sway.max, "elapsed_ms": elapsed_ms,
+            });
+            if let Some(PayBack { original, number }) = pay_back {
+                (result["pays_back"], result["number"]) = (json!(original), json!(number));
+            }
+            println!("{result}");
+        } else {
+            let (amount, to) =
+                (network.currency().format(terms.amount), to.unwrap_or_else(|| terms.payee.to_string()));
+            let verb = if pay_back.is_some() { "Paid back" } else { "Paid" };
+            if terms.issued_at < began_at {
+                println!("This bill already has its payment of {amount} to {to}. It is final.");
+            } else {
+                println!("{verb} {amount} to {to} in {elapsed_ms:.0} ms. It is final.");
+            }
+            println!("  id     {id}\n  votes  {votes} of {validators}, verified");
+        }
+        if let Some(path) = &self.receipt {
+            write_atomic(path, Fate::Paid(paid).proof().encode(network)).with_context(|| {
+                format!(
+                    "the payment is final, but {} was not written; use `tallyline wallet proof`",
+                    path.display()
+                )
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// Shows amounts in the network's currency, and after a time-out says how to find out without paying twice.
+pub fn explain(network: &Network, error: Error) -> anyhow::Error {
+    let money = |amount| network.currency().format(amount);
+    match error {
+        Error::TimedOut { .. } => {
+            anyhow!(
+                "timed out: {error}. It is saved, and `tallyline wallet resume` sends it again and tells how it ends"
+            )
+        }
+        Error::Declined(Declined::Insufficient { spendable }) => {
+            anyhow!("only {} can be spent; retry once the account has more", money(spendable))
+        }
+        Error::Declined(Declined::TooMuch { left }) => {
+            anyhow!("only {} of the payment is left to pay back", money(left))
+        }
+        Error::RequestTaken(amount) => {
+            anyhow!("the till already has a request with this reference, for {}", money(amount))
+        }
+        error => error.into(),
     }
 }
 

@@ -154,12 +154,13 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
     let (votes, validators) = (receipt.0.votes().count(), network.quorum().validators());
     let text = format!(
         "Confirmed: payment {id} is final.
-  amount     {amount}
+  amount     {}
   from       {payer}
   to         {payee}
   reference  {:?}
   votes      {votes} of {validators}
   timestamp  {timestamp} (sway {min} to {max})",
+        network.currency().format(amount),
         terms.reference
     );
     let json = json!({

@@ -5,12 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
-use tallyline_protocol::{BankIndex, Network, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
+use tallyline_protocol::{
+    BankIndex, Currency, Network, PayBack, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms,
+};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Error, Fate, Held, Inbox, Mark, POLL, Till, Wallet, WalletOptions};
+use tallyline_wallet::{Declined, Disposition, Error, Fate, Held, Inbox, Mark, Till, Wallet, WalletOptions};
 
-use super::pay::wait;
+use super::pay::explain;
 use crate::exit::Usage;
+use crate::tills;
 use crate::wallets::{DEFAULT_TIMEOUT_S, Place, Sending};
 
 pub const EXAMPLES: &str = "Examples:
@@ -20,7 +23,8 @@ pub const EXAMPLES: &str = "Examples:
   tallyline wallet create --network network.toml --wallet mine --bank 0
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
-A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.";
+A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.
+Only the till's requests need a backup of the whole folder. After putting back a snapshot of the disk, run `restore` first.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -59,7 +63,7 @@ pub enum Args {
     },
     /// Get back the money that dead or lost payments left behind
     Reclaim(Errand),
-    /// Take on every payment of this key that the archives know
+    /// After putting back a backup: learn from the archives what this key has paid, and how the till's requests ended
     Restore(Errand),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
@@ -71,7 +75,7 @@ pub enum Args {
         #[arg(long, default_value_t = 10)]
         timeout_s: u64,
     },
-    /// Print each payment received, verified, until Ctrl-C
+    /// Run the till until Ctrl-C: print each payment received, decide requests, and pay back what they do not want
     Watch {
         #[command(flatten)]
         common: Common,
@@ -108,7 +112,8 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Create { common, bank } => create(&common, BankIndex(bank)),
         Args::Balance(common) => balance(&common, &common.look().await?).await,
         Args::List(common) => {
-            common.look().await?.payments().iter().for_each(|held| common.show(held));
+            let wallet = common.look().await?;
+            wallet.payments().iter().for_each(|held| common.show(&wallet, held));
             Ok(())
         }
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
@@ -122,6 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
             errand.see_out(&wallet, wallet.reclaim().await?).await
         }
         Args::Restore(errand) => {
+            tills::requests(&errand.common.place, &errand.common.place.network()?)?.mark_restored()?;
             let wallet = errand.open(true).await?;
             wallet.restore().await?;
             errand.see_out(&wallet, unsettled(&wallet)).await?;
@@ -145,12 +151,13 @@ fn create(common: &Common, bank: BankIndex) -> Result<()> {
 async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
     let (account, balance) = (wallet.account().to_string(), wallet.refresh().await?);
     let (spendable, in_flight, unclaimed) = (balance.spendable, balance.in_flight, balance.unclaimed);
-    let mut text = format!("account    {account}\nspendable  {spendable}");
+    let money = |amount| wallet.network().currency().format(amount);
+    let mut text = format!("account    {account}\nspendable  {}", money(spendable));
     if in_flight.0 > 0 {
-        text += &format!("\nin flight  {in_flight} (see `tallyline wallet list` and `resume`)");
+        text += &format!("\nin flight  {} (see `tallyline wallet list` and `resume`)", money(in_flight));
     }
     if unclaimed.0 > 0 {
-        text += &format!("\nunclaimed  {unclaimed} (get it back with `tallyline wallet reclaim`)");
+        text += &format!("\nunclaimed  {} (get it back with `tallyline wallet reclaim`)", money(unclaimed));
     }
     let json =
         json!({"account": account, "spendable": spendable, "in_flight": in_flight, "unclaimed": unclaimed});
@@ -164,7 +171,10 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: 
     if held.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", held.state);
     }
-    wait(&wallet, id, Duration::from_secs(DEFAULT_TIMEOUT_S), wallet.fate(id)).await?;
+    wallet
+        .fate_within(id, Duration::from_secs(DEFAULT_TIMEOUT_S))
+        .await
+        .map_err(|error| explain(wallet.network(), error))?;
     let held = wallet.payment(id).unwrap_or(held);
     let network = common.place.network()?;
     let proof = match release {
@@ -172,7 +182,7 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: 
         false => wallet.fate(id).await?.proof(),
     };
     write_atomic(file, proof.encode(&network)).with_context(|| format!("cannot write {}", file.display()))?;
-    common.show(&held);
+    common.show(&wallet, &held);
     Ok(())
 }
 
@@ -205,12 +215,12 @@ async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {
 
 async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.place.folder(), common.place.network()?);
-    let (account, folder) = (Wallet::account_in(&folder)?, folder.join("till"));
+    let (account, folder) = (Wallet::account_in(&folder)?, common.place.till());
     let receipt =
         std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
     let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
         // The till that is running takes it from here.
-        Err(Error::InUse(_)) => Inbox::new(&folder, network, account).put(&receipt)?,
+        Err(Error::InUse(_)) => Inbox::new(&folder, network.clone(), account).put(&receipt)?,
         till => {
             let mut till = till?;
             let paid = till.accept(&receipt).await?;
@@ -223,39 +233,51 @@ async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> 
         }
     };
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
-    let (amount, payer, purpose) = (terms.amount, terms.payer, purpose(terms));
-    common.print(
-        describe(id, terms),
-        format!("{id}\n  received {amount} from {payer}{purpose}, and it is final"),
-    );
+    let text = format!("{id}\n  {}", received(network.currency(), terms));
+    common.print(describe(id, terms), text);
     Ok(())
 }
 
 async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
-    let folder = common.place.folder();
-    let (network, account) = (common.place.network()?, Wallet::account_in(&folder)?);
-    // `accept` has the till open for a moment.
+    let network = common.place.network()?;
+    // Another command may have the till open for a moment.
     let deadline = Instant::now() + WalletOptions::default().lock_patience;
-    let mut till = loop {
-        match Till::open(folder.join("till"), network.clone(), account, start) {
-            Err(Error::InUse(_)) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
-            opened => break opened?,
-        }
-    };
+    let mut till = tills::open(&common.place, &network, start, Some(deadline)).await?;
+    let mut report = std::pin::pin!(tills::report_archives(&till));
     for _ in 0..count.unwrap_or(u64::MAX) {
-        let taking = till.next().await?;
+        let taking = tokio::select! {
+            taking = till.next() => taking?,
+            never = &mut report => match never {},
+        };
         let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
         let mut json = describe(id, terms);
         json["number"] = taking.number.into();
         json["mark"] = taking.mark.to_string().into();
         json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
-        let (number, amount, payer, purpose) = (taking.number, terms.amount, terms.payer, purpose(terms));
+        json["disposition"] = json!(taking.disposition);
+        let remark = match taking.disposition {
+            Disposition::Unrequested => "",
+            Disposition::Paid => "\n  It pays that request.",
+            Disposition::Late => "\n  That request had expired, so the till pays it back.",
+            Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
+            Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",
+        };
         common.print(
             json,
-            format!("{id}\n  #{number}: received {amount} from {payer}{purpose}, and it is final"),
+            format!("{id}\n  #{}: {}{remark}", taking.number, received(network.currency(), terms)),
         );
     }
+    tills::close(till).await;
     Ok(())
+}
+
+fn received(currency: &Currency, terms: &Terms) -> String {
+    format!(
+        "received {} from {}{}, and it is final",
+        currency.format(terms.amount),
+        terms.payer,
+        purpose(terms)
+    )
 }
 
 fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
@@ -266,11 +288,16 @@ fn describe(id: PaymentId, terms: &Terms) -> Value {
     json!({
         "id": id, "payer": terms.payer.to_string(), "payee": terms.payee.to_string(), "offset": terms.offset,
         "amount": terms.amount, "reference": terms.reference, "issued_at": terms.issued_at,
+        "pays_back": PayBack::from_reference(&terms.reference).map(|pay_back| pay_back.original),
     })
 }
 
 fn purpose(terms: &Terms) -> String {
-    if terms.reference.as_bytes().is_empty() { String::new() } else { format!(" for {:?}", terms.reference) }
+    match PayBack::from_reference(&terms.reference) {
+        Some(pay_back) => format!(", paying back {}", pay_back.original),
+        None if terms.reference.as_bytes().is_empty() => String::new(),
+        None => format!(" for {:?}", terms.reference),
+    }
 }
 
 impl Common {
@@ -281,13 +308,14 @@ impl Common {
             .await
     }
 
-    fn show(&self, held: &Held) {
+    fn show(&self, wallet: &Wallet, held: &Held) {
         let (id, terms, state) = (held.id, &held.payment.terms, held.state);
         let mut json = describe(id, terms);
         json["state"] = json!(state);
+        let amount = wallet.network().currency().format(terms.amount);
         let what = match terms.is_self_payment() {
-            true => format!("a cancel of {}: {}", terms.amount, json["state"].as_str().unwrap_or_default()),
-            false => format!("{} to {}{}: {state}", terms.amount, terms.payee, purpose(terms)),
+            true => format!("a cancel of {amount}: {}", json["state"].as_str().unwrap_or_default()),
+            false => format!("{amount} to {}{}: {state}", terms.payee, purpose(terms)),
         };
         self.print(json, format!("{id}\n  {what}"));
     }
@@ -309,9 +337,15 @@ impl Errand {
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
             if wallet.payment(id).is_some_and(|held| !held.state.is_settled()) {
-                outcome = outcome.and(wait(wallet, id, patience, wallet.fate(id)).await.map(drop));
+                outcome = outcome.and(
+                    wallet
+                        .fate_within(id, patience)
+                        .await
+                        .map(drop)
+                        .map_err(|error| explain(wallet.network(), error)),
+                );
             }
-            wallet.payment(id).inspect(|held| self.common.show(held));
+            wallet.payment(id).inspect(|held| self.common.show(wallet, held));
         }
         outcome
     }

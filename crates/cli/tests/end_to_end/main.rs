@@ -5,6 +5,7 @@
 mod amnesia;
 mod auditing;
 mod bad_input;
+mod checkout;
 mod client;
 mod configuration;
 mod crashes;

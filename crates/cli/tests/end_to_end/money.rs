@@ -386,7 +386,7 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
     }
 
     // As if no archive had answered in time. Its rival is the tea, so the proof of death says nothing of the rent.
-    let options = WalletOptions { archive_patience: Duration::ZERO, ..WalletOptions::default() };
+    let options = WalletOptions { check_archives: false, ..WalletOptions::default() };
     let (bob, rent) = (rig.devnet.customers().unwrap()[1].account, Reference::new(b"rent").unwrap());
     let again = rig.runtime.block_on(async {
         let wallet = Wallet::open(&other, rig.devnet.network().clone(), options).await?;

@@ -128,7 +128,7 @@ impl State {
 impl fmt::Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
-            Self::Pending => "on its way; it may still be paid, so do not pay the bill again",
+            Self::Pending => "on its way; it may still go through, so do not pay the bill again",
             Self::Contested => "stuck behind another payment for the same money; do not pay the bill again",
             Self::Past => "from before the wallet was restored; the archives know how it ended",
             Self::Confirmed => "paid, and final",

@@ -19,7 +19,7 @@ use std::sync::Arc;
 pub use entry::{Balance, Entry, Fate, Held, History, Paid, State};
 use floor::Floor;
 pub use replay::Misfit;
-pub use spending::Declined;
+pub use spending::{Declined, Refund};
 use tallyline_protocol::{
     Account, Allowance, DeathProof, Network, Offset, Payment, PaymentId, Range, RangeSet, Receipt, Reference,
     Stamped, Timestamp,

@@ -1,7 +1,8 @@
 //! Signing: the only places where a purse claims a range.
 
 use tallyline_protocol::{
-    Account, Amount, Invalid, Offset, PaymentId, Range, RangeSet, Reference, Retry, Terms, Timestamp,
+    Account, Amount, Invalid, Offset, PayBack, PaymentId, PaymentRequest, Range, RangeSet, Reference, Retry,
+    Terms, Timestamp,
 };
 
 use super::{Balance, Entry, Held, Purse, State};
@@ -29,6 +30,25 @@ pub enum Declined {
     Unknown(PaymentId),
     #[error("payment {0} is final, so it cannot be cancelled")]
     AlreadyPaid(PaymentId),
+    #[error("the request has expired, and nothing was paid; ask for a new one")]
+    Expired,
+    #[error("that is a pay-back's reference, and only a refund may use one")]
+    ReservedReference,
+    #[error(
+        "the payment was to another account, or is itself a pay-back or a cancel, so it cannot be paid back"
+    )]
+    NotRefundable,
+    #[error("only {left} of the payment is left to pay back")]
+    TooMuch { left: Amount },
+}
+
+/// Which part of a payment to pay back.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Refund {
+    /// By default, all that has not been paid back.
+    pub amount: Option<Amount>,
+    /// See [`PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
+    pub number: Option<u16>,
 }
 
 impl Declined {
@@ -47,6 +67,82 @@ impl Purse {
     /// A payee and a reference that is not empty name a bill. If a payment for that bill is not
     /// dead, nothing is signed and that payment is the answer.
     pub fn pay(
+        &mut self,
+        now: Timestamp,
+        payee: Account,
+        amount: Amount,
+        reference: Reference,
+    ) -> Result<PaymentId, Declined> {
+        if PayBack::from_reference(&reference).is_some() {
+            return Err(Declined::ReservedReference);
+        }
+        self.pay_bill(now, payee, amount, reference)
+    }
+
+    /// As [`Self::pay`], but it signs nothing once the request has expired.
+    pub fn pay_request(&mut self, now: Timestamp, request: &PaymentRequest) -> Result<PaymentId, Declined> {
+        if now >= request.expires_at
+            && self.whole
+            && self.payment_for(request.payee, request.reference).is_none()
+        {
+            return Err(Declined::Expired);
+        }
+        self.pay(now, request.payee, request.amount, request.reference)
+    }
+
+    /// As [`Self::pay`], for a pay-back of a payment to this account. Together, those of one payment never exceed it.
+    pub fn pay_back(
+        &mut self,
+        now: Timestamp,
+        original: &Terms,
+        refund: Refund,
+    ) -> Result<PaymentId, Declined> {
+        if original.payee != self.account() || !original.can_be_paid_back() {
+            return Err(Declined::NotRefundable);
+        }
+        let earlier = self.pay_backs(original);
+        let amount_of = |held: &Held| held.payment.terms.amount;
+        let left = Amount(
+            earlier.iter().fold(original.amount.0, |left, (_, held)| left.saturating_sub(amount_of(held).0)),
+        );
+        let is_same = |(number, held): &&(u16, Held)| match refund.number {
+            Some(wanted) => *number == wanted,
+            None => {
+                let is_unfinished = held.state.is_open() && *number != PayBack::AUTOMATIC;
+                is_unfinished && refund.amount.map_or(left.0 == 0, |amount| amount == amount_of(held))
+            }
+        };
+        if let Some((_, held)) = earlier.iter().find(is_same) {
+            let fits = refund.amount.is_none_or(|amount| amount == amount_of(held));
+            return if fits { Ok(held.id) } else { Err(Declined::ReferenceTaken(held.id)) };
+        }
+        let amount = refund.amount.unwrap_or(left);
+        if left.0 == 0 || amount > left {
+            return Err(Declined::TooMuch { left });
+        }
+        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
+        let pay_back =
+            PayBack { original: original.id(&self.network), number: refund.number.unwrap_or(next) };
+        // Only after the last number of all.
+        if let Some(held) = self.payment_for(original.payer, pay_back.reference()) {
+            return Err(Declined::ReferenceTaken(held.id));
+        }
+        self.pay_bill(now, original.payer, amount, pay_back.reference())
+    }
+
+    /// The pay-backs of a payment that are not dead, in the order of their numbers.
+    pub fn pay_backs(&self, original: &Terms) -> Vec<(u16, Held)> {
+        let id = original.id(&self.network);
+        let bill =
+            |number| (original.payer, PayBack { original: id, number }.reference().as_bytes().to_vec());
+        let alive =
+            self.bills.range(bill(0)..=bill(u16::MAX)).flat_map(|(_, ids)| ids).map(|id| self.held[id]);
+        alive
+            .filter_map(|held| Some((PayBack::from_reference(&held.payment.terms.reference)?.number, held)))
+            .collect()
+    }
+
+    fn pay_bill(
         &mut self,
         now: Timestamp,
         payee: Account,

@@ -10,6 +10,7 @@ use tallyline_store::{Batch, Layout, Tables, TablesError};
 use tokio::sync::watch;
 
 use super::Mark;
+use crate::queue::Source;
 use crate::{Fate, Paid};
 
 type Result<T> = std::result::Result<T, TablesError>;
@@ -20,6 +21,15 @@ const IDS: u8 = 1;
 /// Each archive's cursor under its URL, the number of takings, and the digest of each mark.
 const POSITIONS: u8 = 2;
 const COUNT_KEY: [u8; 1] = [0];
+
+/// A payment as a till keeps it.
+#[derive(Clone)]
+pub(super) struct Saved {
+    pub paid: Paid,
+    pub source: Source,
+    /// Whether the till had a request with its reference when it came. One that is opened later cannot claim it.
+    pub is_requested: bool,
+}
 
 pub(super) struct Drawer {
     network: Arc<Network>,
@@ -54,34 +64,40 @@ impl Drawer {
     }
 
     /// A saved taking, verified again.
-    pub fn taking(&self, number: u64) -> Result<Option<Paid>> {
+    pub fn taking(&self, number: u64) -> Result<Option<Saved>> {
         let Some(saved) = self.tables.get(TAKINGS, number.to_be_bytes())? else { return Ok(None) };
-        let saved = wire::decode::<(PaymentId, ProofFile)>(&saved).ok();
-        match saved.and_then(|(id, proof)| Fate::verify(&self.network, id, proof)) {
-            Some(Fate::Paid(paid)) => Ok(Some(paid)),
+        let saved = wire::decode::<(PaymentId, ProofFile, Source, bool)>(&saved).ok();
+        match saved.map(|(id, proof, source, flag)| (Fate::verify(&self.network, id, proof), source, flag)) {
+            Some((Some(Fate::Paid(paid)), source, is_requested)) => {
+                Ok(Some(Saved { paid, source, is_requested }))
+            }
             _ => Err(TablesError::Damaged(format!("taking {number} does not verify"))),
         }
     }
 
     /// Numbers the payments that are news, and returns them. The cursors are saved only together with news, so an
     /// archive that repeats itself costs no writes.
-    pub fn save(&self, payments: Vec<Paid>, cursors: &BTreeMap<String, String>) -> Result<Vec<Paid>> {
+    pub fn save(&self, payments: Vec<Saved>, cursors: &BTreeMap<String, String>) -> Result<Vec<Saved>> {
         let last = self.mark(self.count()?)?.ok_or_else(|| TablesError::Damaged("a mark is gone".to_owned()));
-        let (mut mark, mut news, mut batch) = (last?, Vec::<Paid>::new(), Batch::default());
-        for paid in payments {
+        let (mut mark, mut news, mut batch) = (last?, Vec::<Saved>::new(), Batch::default());
+        for Saved { paid, source, is_requested } in payments {
             let id = paid.confirmation.id();
             if paid.receipt.payment().terms.is_self_payment()
-                || news.iter().any(|other| other.confirmation.id() == id)
+                || news.iter().any(|other| other.paid.confirmation.id() == id)
                 || self.tables.get(IDS, id.0)?.is_some()
             {
                 continue;
             }
             let number = mark.next.to_be_bytes();
-            batch.insert(TAKINGS, number, wire::encode(&(id, ProofFile::Receipt(paid.receipt.clone()))));
+            batch.insert(
+                TAKINGS,
+                number,
+                wire::encode(&(id, ProofFile::Receipt(paid.receipt.clone()), source, is_requested)),
+            );
             batch.insert(IDS, id.0, number);
             mark = mark.after(id);
             batch.insert(POSITIONS, mark_key(mark.next), wire::encode(&mark.digest));
-            news.push(paid);
+            news.push(Saved { paid, source, is_requested });
         }
         if !news.is_empty() {
             cursors.iter().for_each(|(archive, cursor)| batch.insert(POSITIONS, cursor_key(archive), cursor));

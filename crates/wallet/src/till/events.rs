@@ -1,40 +1,45 @@
 //! Reading an archive's server-sent events, however the network cuts them up. It believes only receipts.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use sse_core::{SseDecoder, SseEvent};
 use tallyline_protocol::{Account, Network, ProofFile};
 use tallyline_service::api::archive::{Incoming, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::CallError;
 
 use crate::{Fate, Paid};
 
-const MAX_LINE_BYTES: usize = 4 << 20;
+const MAX_EVENT_BYTES: NonZeroUsize = NonZeroUsize::new(4 << 20).unwrap();
 
 /// One stream of an account's incoming payments.
 #[derive(Debug)]
 pub struct Events {
     network: Arc<Network>,
     account: Account,
-    line: Vec<u8>,
+    decoder: SseDecoder,
 }
 
 impl Events {
     /// The start of a stream of payments to `account`.
     pub fn new(network: Arc<Network>, account: Account) -> Self {
-        Self { network, account, line: Vec::new() }
+        Self { network, account, decoder: SseDecoder::with_limit(MAX_EVENT_BYTES) }
     }
 
     /// Takes the stream's next bytes, and yields each payment that they complete, with the cursor after it.
     /// An error means that the archive lies, and ends the stream.
-    pub fn handle_bytes(&mut self, bytes: &[u8]) -> impl Iterator<Item = Result<(String, Paid), CallError>> {
-        bytes.split_inclusive(|&byte| byte == b'\n').filter_map(|piece| {
-            self.line.extend_from_slice(piece);
-            if self.line.len() > MAX_LINE_BYTES {
-                return Some(Err(CallError::Malformed("an event is too long".to_owned())));
+    pub fn handle_bytes(
+        &mut self,
+        mut bytes: &[u8],
+    ) -> impl Iterator<Item = Result<(String, Paid), CallError>> {
+        std::iter::from_fn(move || {
+            loop {
+                match self.decoder.next(&mut bytes)? {
+                    Ok(SseEvent::Message(event)) => return Some(self.verify(event.data.as_bytes())),
+                    Ok(SseEvent::Retry(_)) => {}
+                    Err(error) => return Some(Err(CallError::Malformed(error.to_string()))),
+                }
             }
-            let line = piece.ends_with(b"\n").then(|| std::mem::take(&mut self.line))?;
-            // Each event's data is one line of JSON, which repeats the event's id.
-            line.strip_prefix(b"data:").map(|data| self.verify(data))
         })
     }
 

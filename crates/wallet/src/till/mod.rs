@@ -1,4 +1,4 @@
-//! A payee's verified record of the payments made to it. It needs no secret key.
+//! A payee's verified record of the payments made to it. Only paying back needs a secret key.
 //!
 //! A till follows every archive at once, so one that is down or leaves a payment out costs nothing. Anyone
 //! can show an old receipt again at any time, so the till counts each payment once, from permanent state: a
@@ -10,19 +10,26 @@ mod drawer;
 mod events;
 mod inbox;
 mod mark;
+mod outcome;
+mod pay_backs;
 mod recorder;
+mod request_files;
+mod requests;
 mod stream;
 #[cfg(test)]
 mod tests;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use drawer::Drawer;
+use drawer::{Drawer, Saved};
 pub use events::Events;
 pub use inbox::Inbox;
 pub use mark::{BadMark, Mark};
+pub use outcome::{Disposition, RequestState};
+use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
+pub use requests::Requests;
 use stream::Stream;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
@@ -30,8 +37,8 @@ use tallyline_store::TablesError;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::forwarder::Forwarder;
-use crate::{Error, Inquirer, Paid};
+use crate::queue::WorkQueue;
+use crate::{Error, Inquirer, Paid, Wallet};
 
 /// A payment received.
 #[derive(Clone, Debug)]
@@ -43,6 +50,8 @@ pub struct Taking {
     pub mark: Mark,
     /// The payment and its verified receipt.
     pub paid: Paid,
+    /// Whether it pays a request, or is to be paid back.
+    pub disposition: Disposition,
 }
 
 /// Watches for payments to one account.
@@ -55,7 +64,13 @@ pub struct Till {
     failure: oneshot::Receiver<Error>,
     /// Has the recorder look in the inbox, and say when it has saved what was there.
     look: mpsc::Sender<oneshot::Sender<()>>,
-    forwarder: Forwarder,
+    home: PathBuf,
+    requests: Requests,
+    inquirer: Arc<Inquirer>,
+    /// How many archives' streams have not failed since they were last opened.
+    reachable: watch::Receiver<usize>,
+    forwarding: Vec<WorkQueue>,
+    paying_back: Option<WorkQueue>,
     _tasks: JoinSet<()>,
 }
 
@@ -78,28 +93,91 @@ impl Till {
         })?;
         let (drawer, from) = (Arc::new(drawer), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
-        let mark = drawer.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
+        let requests = Requests::new(&folder, network.clone(), account);
+        let Some(mark) = drawer.mark(from.next)?.filter(fits) else {
+            return requests.mark_restored().and(Err(Error::OtherTill(from)));
+        };
+        let (reaching, reachable) = watch::channel(network.file().archives.len());
         let http = client::new().map_err(Error::Archive)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let mut tasks = JoinSet::new();
         for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
             let cursor = drawer.cursor(&archive)?;
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
-            tasks.spawn(Stream { network, account, http, archive, cursor, arrivals }.run());
+            tasks.spawn(
+                Stream {
+                    network,
+                    account,
+                    http,
+                    archive,
+                    cursor,
+                    arrivals,
+                    reachable: reaching.clone(),
+                    is_reachable: true,
+                }
+                .run(),
+            );
         }
         let inbox = Inbox::new(folder, network.clone(), account);
         let (counted, count) = watch::channel(drawer.count()?);
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
-        let recorder =
-            Recorder { drawer: Arc::downgrade(&drawer), inbox: inbox.clone(), arrivals, looks, counted };
-        tasks.spawn(recorder.run(failed));
-        let saved = Arc::downgrade(&drawer);
-        let receipt = move |number| {
-            let taking = saved.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
-            Ok(taking.map(|paid| paid.receipt))
+        let recorder = Recorder {
+            drawer: Arc::downgrade(&drawer),
+            inbox: inbox.clone(),
+            requests: requests.clone(),
+            arrivals,
+            looks,
+            counted,
         };
-        let forwarder = Forwarder::start(&home, Arc::new(Inquirer::new(network)), count.clone(), receipt);
-        Ok(Self { drawer, inbox, mark, count, failure, look, forwarder, _tasks: tasks })
+        tasks.spawn(recorder.run(failed));
+        let (saved, inquirer) = (Arc::downgrade(&drawer), Arc::new(Inquirer::new(network)));
+        let receipt = move |number| read(&saved, number).map(|it| Some((it.paid.receipt, it.source)));
+        let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, receipt);
+        Ok(Self {
+            drawer,
+            inbox,
+            mark,
+            count,
+            failure,
+            look,
+            home,
+            requests,
+            inquirer,
+            reachable,
+            forwarding,
+            paying_back: None,
+            _tasks: tasks,
+        })
+    }
+
+    /// Has the till pay back what comes late, twice or in the wrong amount, including what came before. Each is paid back
+    /// once, after the bank has credited it. `open` gives the account's wallet, which is kept only while it is needed.
+    pub fn pay_back_with<F>(&mut self, open: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Wallet, Error>> + Send + 'static,
+    {
+        let pay_backs = Arc::new(PayBacks {
+            requests: self.requests.clone(),
+            inquirer: self.inquirer.clone(),
+            open_wallet: Box::new(move || Box::pin(open())),
+            wallet: Default::default(),
+        });
+        let saved = Arc::downgrade(&self.drawer);
+        self.paying_back =
+            Some(WorkQueue::start(self.home.join("paid-back"), self.count.clone(), move |number| {
+                let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
+                async move { pay_backs.settle(taking?).await }
+            }));
+    }
+
+    /// The till's payment requests.
+    pub fn requests(&self) -> Requests {
+        self.requests.clone()
+    }
+
+    /// How many archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.
+    pub fn reachable_archives(&self) -> watch::Receiver<usize> {
+        self.reachable.clone()
     }
 
     /// The next payment from someone else. Cancel-safe.
@@ -108,10 +186,10 @@ impl Till {
         if self.count.wait_for(|&count| count > number).await.is_err() {
             return Err(self.why_stopped());
         }
-        let gone = || Error::DamagedTill(format!("taking {number} is gone"));
-        let paid = self.drawer.taking(number)?.ok_or_else(gone)?;
-        self.mark = self.mark.after(paid.confirmation.id());
-        Ok(Taking { number, mark: self.mark, paid })
+        let saved = read(&Arc::downgrade(&self.drawer), number)?;
+        let disposition = requests::insist(|| self.requests.disposition(&saved)).await?;
+        self.mark = self.mark.after(saved.paid.confirmation.id());
+        Ok(Taking { number, mark: self.mark, paid: saved.paid, disposition })
     }
 
     /// Takes a receipt that a payer hands over, as a proof file. It needs no archive to be up.
@@ -127,7 +205,18 @@ impl Till {
 
     /// Waits until the archives have the receipt of every taking so far. The till hands them over by itself while it is open.
     pub async fn forwarded(&self) {
-        self.forwarder.finish().await;
+        WorkQueue::finish_one(&self.forwarding).await;
+    }
+
+    /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).
+    pub async fn paid_back(&self) {
+        WorkQueue::finish_one(self.paying_back.as_slice()).await;
+    }
+
+    /// Waits until the till can save no more, for a caller that does not read its takings.
+    pub async fn failure(&mut self) -> Error {
+        while self.count.changed().await.is_ok() {}
+        self.why_stopped()
     }
 
     /// Waits until the folder can be opened again. Dropping the till is as safe, but frees it a moment later.
@@ -140,6 +229,12 @@ impl Till {
     fn why_stopped(&mut self) -> Error {
         self.failure.try_recv().unwrap_or(Error::TillStopped)
     }
+}
+
+/// A taking that has been counted. Tasks hold the store weakly, so that dropping the till frees its folder.
+fn read(drawer: &Weak<Drawer>, number: u64) -> Result<Saved, Error> {
+    let taking = drawer.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
+    taking.ok_or_else(|| Error::DamagedTill(format!("taking {number} is gone")))
 }
 
 /// One folder may hold the tills of several accounts and networks.

@@ -7,9 +7,10 @@ use std::sync::Weak;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::Inbox;
-use super::drawer::Drawer;
+use super::drawer::{Drawer, Saved};
 use super::stream::Arrival;
+use super::{Inbox, Requests};
+use crate::queue::Source;
 use crate::{Error, POLL, Paid};
 
 pub(super) const MAX_UNSAVED: usize = 256;
@@ -18,6 +19,7 @@ pub(super) struct Recorder {
     /// Weak, so that dropping the till frees its folder.
     pub drawer: Weak<Drawer>,
     pub inbox: Inbox,
+    pub requests: Requests,
     pub arrivals: mpsc::Receiver<Arrival>,
     /// Callers who have put a receipt in the inbox, and wait for it to be saved.
     pub looks: mpsc::Receiver<oneshot::Sender<()>>,
@@ -38,16 +40,23 @@ impl Recorder {
             let mut payments = Vec::new();
             for Arrival { archive, cursor, paid } in arrivals.drain(..) {
                 cursors.insert(archive, cursor);
-                payments.push(paid);
+                payments.push((paid, Source::Network));
             }
             let (drawer, inbox, cursors) = (self.drawer.clone(), self.inbox.clone(), cursors.clone());
-            let counted = self.counted.clone();
+            let (counted, requests) = (self.counted.clone(), self.requests.clone());
             // A crash before the inbox is emptied only offers the same receipts again.
-            let save = move |mut handed: Vec<Paid>| {
-                handed.extend(payments);
-                if !handed.is_empty() {
+            let save = move |handed: Vec<Paid>| {
+                let payments = handed.into_iter().map(|paid| (paid, Source::Payer)).chain(payments);
+                let payments = payments
+                    .map(|(paid, source)| {
+                        Ok(Saved { is_requested: requests.is_named_by(&paid)?, paid, source })
+                    })
+                    .collect::<Result<Vec<_>, Error>>()?;
+                if !payments.is_empty() {
                     let drawer = drawer.upgrade().ok_or(Error::TillStopped)?;
-                    let news = drawer.save(handed, &cursors)?;
+                    let news = drawer.save(payments, &cursors)?;
+                    // Whether each is in time is decided now, however late the caller asks. A failure shows when it does.
+                    news.iter().for_each(|saved| _ = requests.decide(saved));
                     counted.send_modify(|count| *count += news.len() as u64);
                 }
                 Ok(())

@@ -7,14 +7,15 @@ use tallyline_link::Backoff;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::archive::CursorQuery;
 use tallyline_service::api::client::{self, CallError};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::Events;
 use crate::Paid;
+use crate::inquiry::PATIENCE;
 
 /// An archive sends a comment more often than this, so a longer silence is a dead connection.
-const PATIENCE: Duration = Duration::from_secs(40);
+const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 
 /// A verified payment to the account, and where its archive's stream resumes after it.
 #[derive(Debug)]
@@ -32,13 +33,18 @@ pub(super) struct Stream {
     pub archive: String,
     pub cursor: Option<String>,
     pub arrivals: mpsc::Sender<Arrival>,
+    /// The till's count of its streams that are reachable.
+    pub reachable: watch::Sender<usize>,
+    pub is_reachable: bool,
 }
 
 impl Stream {
     pub async fn run(mut self) {
         let mut backoff = Backoff::new();
         loop {
-            match self.follow(&mut backoff).await {
+            let ending = self.follow(&mut backoff).await;
+            self.set_reachable(false);
+            match ending {
                 Err(error @ CallError::Malformed(_)) => {
                     tracing::warn!(self.archive, %error, "an archive lies")
                 }
@@ -52,12 +58,19 @@ impl Stream {
         }
     }
 
+    fn set_reachable(&mut self, is_reachable: bool) {
+        if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
+            self.reachable.send_modify(|count| *count = if is_reachable { *count + 1 } else { *count - 1 });
+        }
+    }
+
     async fn follow(&mut self, backoff: &mut Backoff) -> Result<(), CallError> {
         let request = self.http.get(format!("{}/v1/accounts/{}/incoming", self.archive, self.account));
         let request = request.query(&CursorQuery { cursor: self.cursor.clone() });
         let Ok(opened) = timeout(PATIENCE, client::open(request)).await else { return Ok(()) };
         let (mut response, mut events) = (opened?, Events::new(self.network.clone(), self.account));
-        while let Some(chunk) = timeout(PATIENCE, response.chunk()).await.unwrap_or(Ok(None))? {
+        self.set_reachable(true);
+        while let Some(chunk) = timeout(LONGEST_SILENCE, response.chunk()).await.unwrap_or(Ok(None))? {
             for event in events.handle_bytes(&chunk) {
                 let (cursor, paid) = event?;
                 self.cursor = Some(cursor.clone());

@@ -8,10 +8,11 @@ use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::drawer::Drawer;
+use super::drawer::{Drawer, Saved};
 use super::recorder::Recorder;
 use super::stream::Arrival;
-use crate::{Fate, Inbox, Paid};
+use crate::queue::Source::Network;
+use crate::{Fate, Inbox, Paid, Requests};
 
 const TAKINGS: u64 = 3;
 
@@ -20,6 +21,10 @@ fn paid(sample: &Sample, offset: u64) -> Paid {
     let proof = ProofFile::Receipt(Receipt(sample.endorsement(&bundle, 0, 0..1)));
     let Some(Fate::Paid(paid)) = Fate::verify(&sample.network, bundle.ids()[0], proof) else { panic!() };
     paid
+}
+
+fn saved(paid: Paid) -> Saved {
+    Saved { paid, source: Network, is_requested: false }
 }
 
 fn cursors(cursor: &str) -> BTreeMap<String, String> {
@@ -32,8 +37,10 @@ fn arrival(paid: &Paid) -> Arrival {
 
 /// The takings, after another archive has shown the same payments in another order.
 fn takings(drawer: &Drawer, payments: &[Paid]) -> Option<Vec<Option<PaymentId>>> {
-    drawer.save(payments.iter().rev().cloned().collect(), &cursors("cursor")).ok()?;
-    (0..=TAKINGS).map(|number| Some(drawer.taking(number).ok()?.map(|paid| paid.confirmation.id()))).collect()
+    drawer.save(payments.iter().rev().cloned().map(saved).collect(), &cursors("cursor")).ok()?;
+    (0..=TAKINGS)
+        .map(|number| Some(drawer.taking(number).ok()?.map(|it| it.paid.confirmation.id())))
+        .collect()
 }
 
 #[test]
@@ -42,7 +49,7 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     let (folder, network) = (scratch.path().join("till"), Arc::new(sample.network.clone()));
     let payments: Vec<_> = (0..TAKINGS).map(|offset| paid(&sample, offset)).collect();
     let drawer = Drawer::open(&folder, network.clone()).unwrap();
-    payments.iter().for_each(|paid| _ = drawer.save(vec![paid.clone()], &cursors("cursor")).unwrap());
+    payments.iter().for_each(|paid| _ = drawer.save(vec![saved(paid.clone())], &cursors("cursor")).unwrap());
     drop(drawer);
     let truth: Vec<_> = payments.iter().map(|paid| Some(paid.confirmation.id())).chain([None]).collect();
 
@@ -66,11 +73,18 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let network = Arc::new(sample.network.clone());
     let drawer = Arc::new(Drawer::open(&disk.path().join("till"), network.clone()).unwrap());
     let cursor = "c".repeat(17 << 20);
-    drawer.save(vec![paid(&sample, 0)], &cursors(&cursor)).unwrap();
+    drawer.save(vec![saved(paid(&sample, 0))], &cursors(&cursor)).unwrap();
+    let requests = Requests::new(disk.path(), network.clone(), sample.account(1));
     let (inbox, counted) = (Inbox::new(disk.path(), network, sample.account(1)), watch::Sender::new(1));
     let (failed, failure) = oneshot::channel();
-    let recorder =
-        Recorder { drawer: Arc::downgrade(&drawer), inbox, arrivals, looks: mpsc::channel(1).1, counted };
+    let recorder = Recorder {
+        drawer: Arc::downgrade(&drawer),
+        inbox,
+        requests,
+        arrivals,
+        looks: mpsc::channel(1).1,
+        counted,
+    };
     let recording = tokio::spawn(recorder.run(failed));
     disk.fill(0);
     arrived.send(arrival(&paid(&sample, 1))).await.unwrap();
@@ -86,7 +100,7 @@ fn an_archive_that_repeats_itself_costs_a_till_no_writes() {
     let (sample, scratch) = (Sample::new(1, 1), scratch());
     let drawer = Drawer::open(&scratch.path().join("till"), Arc::new(sample.network.clone())).unwrap();
     for cursor in ["first", "second"] {
-        drawer.save(vec![paid(&sample, 0)], &cursors(cursor)).unwrap();
+        drawer.save(vec![saved(paid(&sample, 0))], &cursors(cursor)).unwrap();
     }
     assert_eq!(drawer.cursor("archive").unwrap().unwrap(), "first");
 }

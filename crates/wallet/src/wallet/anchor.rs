@@ -6,9 +6,9 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+
+use crate::fingerprint::fingerprint;
 
 const EXTENSION: &str = "anchor";
 
@@ -28,11 +28,9 @@ pub(super) fn set(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Where the file system keeps no time of birth, the inode's number has to do.
 fn note(folder: &Path) -> io::Result<PathBuf> {
     let newest = files(folder, "log")?.into_iter().max().ok_or(io::ErrorKind::NotFound)?.metadata()?;
-    let born = newest.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-    Ok(folder.join(format!("{}.{EXTENSION}", born.map_or(newest.ino().into(), |born| born.as_nanos()))))
+    Ok(folder.join(format!("{}.{EXTENSION}", fingerprint(&newest))))
 }
 
 fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {

@@ -11,18 +11,21 @@ use std::time::{Duration, Instant};
 use keeper::{Keeper, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Network, Offset, PaymentId, Reference, Retry, SecretKey, Terms, wire,
+    Account, Amount, BankIndex, Network, Offset, PaymentId, PaymentRequest, Reference, Retry, SecretKey,
+    Terms, Timestamp, wire,
 };
+use tallyline_service::api::archive::Direction;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::forwarder::Forwarder;
-use crate::inquiry::{Inquirer, PATIENCE};
+use crate::inquiry::{Depth, Inquirer, PATIENCE, Search};
+use crate::queue::{Source, WorkQueue};
 use crate::{
-    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, POLL, Paid, Purse, Route,
+    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, POLL, Paid, Purse,
+    Refund, Route, State,
 };
 
 /// An account's wallet. Its clones share one purse, and may have many payments in flight.
@@ -34,11 +37,10 @@ pub struct Wallet {
     shared: Arc<Shared>,
     log: LogReader,
     saved: watch::Receiver<u64>,
-    funds_patience: Duration,
-    archive_patience: Duration,
+    check_archives: bool,
     /// Held while the archives are asked whether the purse is behind, so that many bills wait for one answer.
     checking: Arc<tokio::sync::Mutex<Check>>,
-    forwarder: Option<Arc<Forwarder>>,
+    forwarding: Arc<Vec<WorkQueue>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
     _keeper: Arc<AbortOnDropHandle<()>>,
@@ -59,29 +61,22 @@ enum Check {
 pub struct WalletOptions {
     /// The ways to the validators. Without any, the network file's gateways.
     pub routes: Vec<Route>,
-    /// How payments are delivered.
-    pub courier: CourierOptions,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
     /// How long to wait for another process to close the wallet.
     pub lock_patience: Duration,
-    /// How long a payment waits for money that the bank may be about to credit.
-    pub funds_patience: Duration,
-    /// How long the first bill after opening waits for each archive to show a payment that the purse does not know. That is
-    /// the only sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks
-    /// again. Zero does not ask.
-    pub archive_patience: Duration,
+    /// Whether the first bill after opening asks the archives for payments that the purse does not know. That is the only
+    /// sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks again.
+    pub check_archives: bool,
 }
 
 impl Default for WalletOptions {
     fn default() -> Self {
         Self {
             routes: Vec::new(),
-            courier: CourierOptions { seed: rand::random(), ..CourierOptions::default() },
             resume: true,
             lock_patience: Duration::from_secs(10),
-            funds_patience: Duration::from_secs(2),
-            archive_patience: PATIENCE,
+            check_archives: true,
         }
     }
 }
@@ -119,7 +114,8 @@ impl Wallet {
         };
         storage::replay(&log.reader(), &network, &mut purse)?;
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
-        let courier = Courier::start(network.clone(), routes, options.courier);
+        let spread = CourierOptions { seed: rand::random(), ..CourierOptions::default() };
+        let courier = Courier::start(network.clone(), routes, spread);
         let shared = Arc::new(Shared {
             inquirer: Arc::new(Inquirer::new(network.clone())),
             network,
@@ -130,17 +126,17 @@ impl Wallet {
             changed: Notify::new(),
         });
         let (progress, saved) = watch::channel(log.next());
-        let forwarder = options.resume.then(|| {
+        let forwarding = options.resume.then(|| {
             let (log, network) = (log.reader(), shared.network.clone());
-            let receipt = move |number| Ok(storage::receipt(&log, &network, number)?);
-            Arc::new(Forwarder::start(&shared.folder, shared.inquirer.clone(), saved.clone(), receipt))
+            let receipt =
+                move |number| Ok(storage::receipt(&log, &network, number)?.map(|it| (it, Source::Network)));
+            WorkQueue::forwarding(&shared.folder, &shared.inquirer, &saved, receipt)
         });
         Ok(Self {
-            forwarder,
+            forwarding: Arc::new(forwarding.unwrap_or_default()),
             log: log.reader(),
             saved,
-            funds_patience: options.funds_patience,
-            archive_patience: options.archive_patience,
+            check_archives: options.check_archives,
             checking: Arc::default(),
             asking: Arc::default(),
             _keeper: AbortOnDropHandle::new(tokio::spawn(
@@ -170,13 +166,60 @@ impl Wallet {
         if !reference.as_bytes().is_empty() {
             self.check().await;
         }
-        let attempt = || self.shared.purse.lock().pay(SystemClock.now(), payee, amount, reference);
-        let id = match attempt() {
-            Err(Declined::Insufficient { .. } | Declined::NotWhole) => self.ask_and_retry(attempt).await?,
-            signed => signed?,
+        self.sign(|purse, now| purse.pay(now, payee, amount, reference)).await
+    }
+
+    /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
+    pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
+        self.check().await;
+        self.sign(|purse, now| purse.pay_request(now, request)).await
+    }
+
+    /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it. It needs
+    /// an archive to answer, since only that shows the pay-backs which an old copy of the wallet lacks.
+    pub async fn begin_refund(&self, original: &Paid, refund: Refund) -> Result<PaymentId, Error> {
+        let terms = original.receipt.payment().terms;
+        if terms.payee != self.account() || !terms.can_be_paid_back() {
+            return Err(Declined::NotRefundable.into());
+        }
+        let deadline = Instant::now() + PATIENCE;
+        let allowance = loop {
+            match self.shared.inquirer.credit(original).await {
+                Err(Error::NotCredited(_)) if Instant::now() < deadline => sleep(POLL).await,
+                answer => break answer?,
+            }
         };
-        self.save().await?;
-        Ok(id)
+        self.shared.purse.lock().handle_allowance(allowance);
+        if !self.check().await {
+            let from = self.shared.purse.lock().known_up_to();
+            self.catch_up(from).await?;
+        }
+        let earlier = self.shared.purse.lock().pay_backs(&terms);
+        for (_, held) in earlier.into_iter().filter(|(_, held)| held.state == State::Past) {
+            self.fate_within(held.id, PATIENCE).await?;
+        }
+        self.sign(|purse, now| purse.pay_back(now, &terms, refund)).await
+    }
+
+    /// The receipt of anyone's payment, from the archives.
+    pub async fn fetch_receipt(&self, id: PaymentId) -> Result<Paid, Error> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.shared.inquirer.receipt(id).await? {
+                None if Instant::now() < deadline => sleep(POLL).await,
+                found => return found.ok_or(Error::NoReceipt(id)),
+            }
+        }
+    }
+
+    /// [`Self::receipt`], or [`Error::TimedOut`].
+    pub async fn receipt_within(&self, id: PaymentId, patience: Duration) -> Result<Paid, Error> {
+        timeout(patience, self.receipt(id)).await.map_err(|_| self.timed_out(id))?
+    }
+
+    /// [`Self::fate`], or [`Error::TimedOut`].
+    pub async fn fate_within(&self, id: PaymentId, patience: Duration) -> Result<Fate, Error> {
+        timeout(patience, self.fate(id)).await.map_err(|_| self.timed_out(id))?
     }
 
     /// Waits until the bill of the payment `id` is paid, or fails with [`Error::Dead`]. It may stay contested for ever.
@@ -240,15 +283,13 @@ impl Wallet {
 
     /// Takes on every payment of this key that the archives know, and sees each to its end.
     pub async fn restore(&self) -> Result<(), Error> {
-        self.catch_up(Offset(0), PATIENCE).await?;
+        self.catch_up(Offset(0)).await?;
         self.save().await
     }
 
     /// Waits until the archives have every receipt that the wallet has. It hands them over by itself while it is open.
     pub async fn forwarded(&self) {
-        if let Some(forwarder) = &self.forwarder {
-            forwarder.finish().await;
-        }
+        WorkQueue::finish_one(&self.forwarding).await;
     }
 
     /// Asks the bank for the allowance, restores the purse if it has to, and returns the balance.
@@ -276,33 +317,69 @@ impl Wallet {
         self.shared.purse.lock().held(id).copied()
     }
 
+    /// The wallet's network.
+    pub fn network(&self) -> &Network {
+        &self.shared.network
+    }
+
     /// The wallet's account.
     pub fn account(&self) -> Account {
         self.shared.purse.lock().account()
     }
 
-    /// Takes on any bills that this key has paid and the purse does not know.
-    async fn check(&self) {
+    fn timed_out(&self, id: PaymentId) -> Error {
+        let purse = self.shared.purse.lock();
+        let Some(held) = purse.held(id) else { return Declined::Unknown(id).into() };
+        // If it is dead, the wait was for another payment of the same bill, or to learn whether there is one.
+        let Terms { payee, reference, .. } = held.payment.terms;
+        let held = if held.state == State::Dead {
+            purse.payment_for(payee, reference).unwrap_or(held)
+        } else {
+            held
+        };
+        Error::TimedOut {
+            id: held.id,
+            state: if held.state == State::Contested { held.state } else { State::Pending },
+        }
+    }
+
+    /// Saves what `decide` signs, after asking for whatever it lacks.
+    async fn sign(
+        &self,
+        decide: impl Fn(&mut Purse, Timestamp) -> Result<PaymentId, Declined>,
+    ) -> Result<PaymentId, Error> {
+        let attempt = || decide(&mut self.shared.purse.lock(), SystemClock.now());
+        let id = match attempt() {
+            Err(Declined::Insufficient { .. } | Declined::NotWhole) => self.ask_and_retry(attempt).await?,
+            signed => signed?,
+        };
+        self.save().await.map(|()| id)
+    }
+
+    /// Takes on any bills that this key has paid and the purse does not know. Returns whether an archive has answered.
+    async fn check(&self) -> bool {
         let wanted = Instant::now();
         let mut check = self.checking.lock().await;
         match *check {
             Check::Answered => {}
             Check::Unanswered(at) if at > wanted => {}
-            _ if self.archive_patience.is_zero() => {}
+            _ if !self.check_archives => {}
             _ => {
                 let from = self.shared.purse.lock().known_up_to();
-                let answer = self.catch_up(from, self.archive_patience).await;
+                let answer = self.catch_up(from).await;
                 *check = answer.map_or(Check::Unanswered(Instant::now()), |()| Check::Answered);
             }
         }
+        matches!(*check, Check::Answered)
     }
 
     /// Fails unless at least one archive lists every payment that ends above `from`.
-    async fn catch_up(&self, from: Offset, patience: Duration) -> Result<(), Error> {
-        let (history, failure) = self.shared.inquirer.history(&self.account(), from, patience).await;
-        let answered = history.answered;
+    async fn catch_up(&self, from: Offset) -> Result<(), Error> {
+        let (account, depth) = (self.account(), Depth::Above(from));
+        let search = Search { account, direction: Direction::Outgoing, depth, up_to: Timestamp::ZERO };
+        let (history, answered) = self.shared.inquirer.history(search).await;
         self.shared.purse.lock().handle_history(from, history);
-        if answered > 0 { Ok(()) } else { Err(failure.unwrap_or(Error::NoArchive)) }
+        answered
     }
 
     /// Refreshes until `attempt` has what it lacked, or patience runs out.
@@ -310,7 +387,7 @@ impl Wallet {
         &self,
         attempt: impl Fn() -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
-        let deadline = Instant::now() + self.funds_patience;
+        let deadline = Instant::now() + PATIENCE;
         let _asking = self.asking.lock().await;
         let mut refreshed = None;
         loop {

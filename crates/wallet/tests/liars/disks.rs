@@ -94,8 +94,7 @@ impl World {
             }
             receipts(&sample, payment, QUORUM)
         });
-        let (routes, funds_patience) = (vec![route.await], Duration::from_millis(100));
-        let options = WalletOptions { routes, funds_patience, ..WalletOptions::default() };
+        let options = WalletOptions { routes: vec![route.await], ..WalletOptions::default() };
         Wallet::open(folder, self.network.clone(), options).await
     }
 

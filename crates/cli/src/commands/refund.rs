@@ -1,0 +1,45 @@
+//! `tallyline refund`: pays back all or part of a payment that was received.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use tallyline_protocol::{Amount, PaymentId};
+use tallyline_service::{Clock, SystemClock};
+use tallyline_wallet::{Refund, WalletOptions};
+
+use super::pay::{Paying, explain};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tallyline refund --dir net --name bob --payment 5f1c…
+  tallyline refund --dir net --name bob --payment 5f1c… --amount 250 --number 1
+
+A refund is a payment to the original's payer, whose reference names the original. Together, a payment's refunds never exceed it.
+With --number, running the same command again shows the same refund and never makes a second.")]
+pub struct Args {
+    #[command(flatten)]
+    paying: Paying,
+    /// The id of the payment that was received
+    #[arg(long, value_name = "ID")]
+    payment: PaymentId,
+    /// How much, in minor units [default: all that has not been paid back]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    amount: Option<u64>,
+    /// Which of the payment's refunds this is [default: an unfinished one of the same amount, or else the next]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    number: Option<u16>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let network = args.paying.place.network()?;
+    // An unfinished refund must still be so when it is looked for.
+    let options = WalletOptions { resume: false, ..args.paying.sending.options(&network) };
+    let wallet = args.paying.place.open(&network, options).await?;
+    let began = (SystemClock.now(), Instant::now());
+    let original = wallet.fetch_receipt(args.payment).await?;
+    let id = wallet
+        .begin_refund(&original, Refund { amount: args.amount.map(Amount), number: args.number })
+        .await
+        .map_err(|error| explain(&network, error))?;
+    args.paying.finish(&network, &wallet, id, began, None).await
+}

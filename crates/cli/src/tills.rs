@@ -1,0 +1,63 @@
+//! Running a wallet's till, for the commands that need one.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tallyline_protocol::Network;
+use tallyline_wallet::{Error, Mark, POLL, Requests, Till, Wallet, WalletOptions};
+
+use crate::wallets::Place;
+
+/// Long enough for a bank to credit a payment, and for its pay-back to be confirmed.
+const CLOSING_TIME: Duration = Duration::from_secs(5);
+
+pub const CUT_OFF: &str = "The till can reach no archive. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
+
+/// The till's requests, which need no till to be running.
+pub fn requests(place: &Place, network: &Arc<Network>) -> Result<Requests> {
+    Ok(Requests::new(place.till(), network.clone(), Wallet::account_in(place.folder())?))
+}
+
+/// Opens the till, which pays back from the wallet beside it. It waits until `deadline` for another process to close it.
+pub async fn open(
+    place: &Place,
+    network: &Arc<Network>,
+    start: Mark,
+    deadline: Option<Instant>,
+) -> Result<Till> {
+    let (folder, network) = (place.folder(), network.clone());
+    let account = Wallet::account_in(&folder)?;
+    let mut till = loop {
+        match Till::open(place.till(), network.clone(), account, start) {
+            Err(Error::InUse(_)) if deadline.is_none_or(|deadline| Instant::now() < deadline) => {
+                tokio::time::sleep(POLL).await;
+            }
+            opened => break opened?,
+        }
+    };
+    till.pay_back_with(move || Wallet::open(folder.clone(), network.clone(), WalletOptions::default()));
+    Ok(till)
+}
+
+/// Gives the till's pay-backs a moment to finish before the command exits.
+pub async fn close(till: Till) {
+    if tokio::time::timeout(CLOSING_TIME, till.paid_back()).await.is_err() {
+        eprintln!("Some pay-backs are not finished. The till goes on with them when it next runs.");
+    }
+}
+
+/// Says on stderr whenever the till loses its last archive, or finds one again.
+pub fn report_archives(till: &Till) -> impl Future<Output = Infallible> + use<> {
+    let mut reachable = till.reachable_archives();
+    async move {
+        while reachable.wait_for(|&count| count == 0).await.is_ok() {
+            eprintln!("{CUT_OFF}");
+            if reachable.wait_for(|&count| count > 0).await.is_ok() {
+                eprintln!("The till has reached an archive.");
+            }
+        }
+        std::future::pending().await
+    }
+}

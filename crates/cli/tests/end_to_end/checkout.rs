@@ -1,0 +1,281 @@
+//! Payment requests end once and for good, and what they do not want goes back once.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_protocol::{Account, Reference, Terms, Timestamp};
+use tallyline_service::api::client;
+use tallyline_service::{Clock, SystemClock};
+
+use crate::client::payer;
+use crate::program::{Background, Ran, eventually};
+use crate::rig::Rig;
+
+const START: u64 = OPENING_DEPOSIT.0;
+const UUID: &str = "123e4567-e89b-12d3-a456-426614174000";
+
+impl Rig {
+    fn request(&self, more: &str) -> Ran {
+        self.run(&format!("request --dir . --name bob --amount 100 --json {more}"))
+    }
+
+    fn pay_request(&self, request: &Value, more: &str) -> Ran {
+        self.run(&format!("pay --dir . --from alice --json --request {} {more}", text(&request["uri"])))
+    }
+
+    fn till(&self) -> Background {
+        Background::start(self.devnet.dir(), "wallet watch --dir . --name bob --json")
+    }
+
+    /// A payment to Bob by a customer with no wallet.
+    fn pay_bob(&self, offset: u64, amount: u64, reference: &str) -> String {
+        let payee: Account = self.devnet.customers().unwrap()[1].account;
+        let terms = Terms {
+            payee,
+            reference: Reference::new(reference.as_bytes()).unwrap(),
+            ..self.terms(offset, amount)
+        };
+        self.submit(0, &terms.sign(self.devnet.network(), &payer())).unwrap().id().to_string()
+    }
+
+    /// Waits for Bob's pay-backs to be just these, by original and amount, in his wallet and in every archive.
+    #[track_caller]
+    fn assert_paid_back(&self, wanted: &[(&str, u64)]) {
+        let is_done =
+            |all: &Vec<Value>| all.len() >= wanted.len() && all.iter().all(|it| it["state"] == "confirmed");
+        let made = eventually("the pay-backs are final", || Some(self.wallet("bob", "list")).filter(is_done));
+        let mut found: Vec<_> =
+            made.iter().map(|it| (text(&it["pays_back"]), it["amount"].as_u64().unwrap())).collect();
+        let mut wanted = wanted.to_vec();
+        found.sort_unstable();
+        wanted.sort_unstable();
+        assert_eq!(found, wanted);
+        made.iter().for_each(|it| self.wait_archived(text(&it["id"])));
+    }
+
+    fn wait_archived(&self, id: &str) {
+        for archive in 0..2 {
+            let url = format!("{}/v1/payments/{id}/receipt", self.node(Role::Archive.node(archive)).http);
+            let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+            eventually("the archive has it", || self.runtime.block_on(ask()));
+        }
+    }
+
+    fn back_up_bob(&self) {
+        let copied =
+            Command::new("cp").args(["-a", "wallets/bob", "backup"]).current_dir(self.devnet.dir()).status();
+        assert!(copied.unwrap().success());
+    }
+
+    fn restore_bob(&self) {
+        let folder = self.devnet.wallet("bob");
+        fs::remove_dir_all(&folder)
+            .and_then(|()| fs::rename(self.devnet.dir().join("backup"), &folder))
+            .unwrap();
+    }
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+fn wait_for_expiry(request: &Value) {
+    std::thread::sleep(Timestamp(request["expires_at"].as_u64().unwrap()).since(SystemClock.now()));
+}
+
+#[test]
+fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_till_is_killed() {
+    let rig = Rig::whole();
+    let order = format!("--reference {UUID}");
+    let request = rig.request(&format!("{order} --qr code.svg")).json();
+    assert_eq!((text(&request["state"]), text(&request["currency"])), ("open", "EUR"));
+    assert!(fs::read_to_string(rig.devnet.dir().join("code.svg")).unwrap().contains("<svg"));
+    let shown = rig.run(&format!("request --dir . --name bob --amount 100 {order}")).expect(0).stdout;
+    assert!(
+        shown.contains(text(&request["uri"])) && shown.contains("1.00 EUR") && shown.contains('█'),
+        "{shown}"
+    );
+    rig.run(&format!("request --dir . --name bob --amount 99 {order}")).expect(1);
+
+    let wrong = rig.pay_bob(0, 99, UUID);
+    let paid = rig.pay_request(&request, "").json();
+    let outcome = rig.request(&format!("{order} --wait")).json();
+    assert_eq!((text(&outcome["state"]), &outcome["id"]), ("paid", &paid["id"]));
+    assert_eq!(rig.pay_request(&request, "").json()["id"], paid["id"]);
+
+    let twice: Vec<_> = (1..6).map(|at| rig.pay_bob(100 * at, 100, UUID)).collect();
+    rig.pay_bob(900, 7, "a tip");
+    for life_ms in (0..1500).step_by(75) {
+        let _till = rig.till();
+        std::thread::sleep(Duration::from_millis(life_ms));
+    }
+    let mut till = rig.till();
+    let mut seen: Vec<_> = till.events().take(8).map(|it| text(&it["disposition"]).to_owned()).collect();
+    seen.sort();
+    assert_eq!(seen, [&["duplicate"; 5][..], &["paid", "unrequested", "wrong_amount"]].concat());
+    rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
+    rig.assert_spendable("bob", START + 107);
+    rig.assert_audit(14);
+}
+
+#[test]
+fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_even_from_a_backup() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.kill(Role::Validator, 0..2);
+    let request = rig.request("--reference tea --expires-in-s 8").json();
+    let ran = rig.pay_request(&request, "--timeout-s 1").expect(1);
+    let timed_out: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert_eq!(timed_out["error"], "timed_out");
+    assert!(
+        ran.stderr.contains("may still go through") && ran.stderr.contains("wallet resume"),
+        "{}",
+        ran.stderr
+    );
+    rig.back_up_bob();
+    assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
+    let fresh = format!("pay --dir . --from bob --request {}", text(&request["uri"]));
+    assert!(rig.run(&fresh).expect(1).stderr.contains("has expired"));
+
+    // It goes back only once the bank has credited it.
+    rig.kill(Role::Bank, 1..2);
+    rig.restart(Role::Validator, 0..2);
+    assert_eq!(rig.pay_request(&request, "--timeout-s 100").json()["id"], timed_out["id"]);
+    let mut till = rig.till();
+    assert_eq!(till.events().next().unwrap()["disposition"], "late");
+    std::thread::sleep(Duration::from_secs(2));
+    rig.assert_paid_back(&[]);
+    rig.restart(Role::Bank, 1..2);
+    rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
+
+    drop(till);
+    rig.restore_bob();
+    let mut till = rig.till();
+    assert_eq!(till.events().next().unwrap()["disposition"], "late");
+    rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
+    assert_eq!(rig.request("--reference tea").json()["state"], "expired");
+    rig.assert_spendable("alice", START);
+    rig.assert_audit(2);
+}
+
+#[test]
+fn a_request_that_was_paid_stays_so_when_a_backup_is_put_back_after_its_expiry() {
+    let rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 10").json();
+    rig.back_up_bob();
+    let till = rig.till();
+    let paid = rig.pay_request(&request, "").json();
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
+    let second = rig.pay_bob(0, 100, "tea");
+    rig.assert_paid_back(&[(&second, 100)]);
+    drop(till);
+    wait_for_expiry(&request);
+
+    rig.restore_bob();
+    let mut till = rig.till();
+    let seen: Vec<_> = till.events().take(2).map(|it| it["disposition"].clone()).collect();
+    assert_eq!(seen, ["paid", "duplicate"]);
+    assert_eq!(rig.request("--reference tea").json()["id"], paid["id"]);
+    rig.assert_paid_back(&[(&second, 100)]);
+    rig.assert_audit(3);
+}
+
+/// As after a snapshot of the whole disk, the request's file is the very one that the till wrote.
+#[test]
+fn a_request_that_was_paid_stays_so_when_the_till_is_told_of_a_restore_that_it_cannot_see() {
+    let rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 10").json();
+    let linked =
+        Command::new("cp").args(["-al", "wallets/bob", "backup"]).current_dir(rig.devnet.dir()).status();
+    assert!(linked.unwrap().success());
+    let id = rig.pay_bob(0, 100, "tea");
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], id);
+    wait_for_expiry(&request);
+    rig.restore_bob();
+    rig.wallet("bob", "restore");
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], id);
+}
+
+#[test]
+fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened_again() {
+    let rig = Rig::whole();
+    rig.back_up_bob();
+    wait_for_expiry(&rig.request("--reference tea --expires-in-s 1").json());
+    let id = rig.pay_bob(0, 100, "tea");
+    let till = rig.till();
+    rig.assert_paid_back(&[(&id, 100)]);
+    drop(till);
+    rig.restore_bob();
+    assert!(rig.request("--reference tea --expires-in-s 20 --wait").expect(1).stdout.contains("\"expired\""));
+}
+
+#[test]
+fn a_request_cannot_claim_a_payment_that_the_till_had_before_it() {
+    let rig = Rig::whole();
+    rig.pay_bob(0, 100, "tea");
+    for _ in 0..2 {
+        assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
+        assert_eq!(rig.request("--reference tea").json()["state"], "open");
+    }
+}
+
+#[test]
+fn a_payment_that_the_till_had_not_saved_by_the_expiry_is_late() {
+    let rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 3").json();
+    let id = rig.pay_bob(0, 100, "tea");
+    wait_for_expiry(&request);
+    let mut till = rig.till();
+    assert_eq!(till.events().next().unwrap()["disposition"], "late");
+    rig.assert_paid_back(&[(&id, 100)]);
+}
+
+#[test]
+fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.kill(Role::Archive, 0..2);
+    let unpaid = rig.request("--reference cake --expires-in-s 4 --wait").expect(1);
+    assert!(unpaid.stderr.contains("can reach no archive"), "{}", unpaid.stderr);
+    let opened = rig.request("--reference tea");
+    assert!(opened.stderr.contains("can reach no archive"), "{}", opened.stderr);
+    rig.pay_request(&opened.json(), "--receipt paid").expect(0);
+    rig.wallet("bob", "accept paid --timeout-s 0");
+    assert_eq!(rig.request("--reference tea").json()["state"], "paid");
+}
+
+#[test]
+fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
+    let mut rig = Rig::whole();
+    let paid = rig.run("pay --dir . --from alice --to bob --amount 100 --json").json();
+    let id = text(&paid["id"]);
+    let refund =
+        |rig: &Rig, more: &str| rig.run(&format!("refund --dir . --name bob --payment {id} --json {more}"));
+    rig.assert_spendable("bob", START + 100);
+    rig.back_up_bob();
+    let first = refund(&rig, "--amount 30").json();
+    assert_eq!((text(&first["pays_back"]), &first["number"]), (id, &1.into()));
+    assert_eq!(refund(&rig, "--amount 30 --number 1").json()["id"], first["id"]);
+
+    // Asking again after a time-out finishes the same refund.
+    rig.kill(Role::Gateway, 0..2);
+    refund(&rig, "--amount 30 --timeout-s 0").expect(1);
+    rig.restart(Role::Gateway, 0..2);
+    assert_eq!(refund(&rig, "--amount 30").json()["number"], 2);
+    rig.assert_paid_back(&[(id, 30), (id, 30)]);
+
+    rig.restore_bob();
+    assert!(refund(&rig, "--amount 41").expect(1).stderr.contains("left to pay back"));
+    rig.wallet("bob", "resume");
+    assert_eq!(refund(&rig, "").json()["amount"], 40);
+    refund(&rig, "").expect(1);
+    rig.assert_spendable("alice", START);
+    for payment in [id, text(&first["id"])] {
+        let refusal = rig.run(&format!("refund --dir . --name alice --payment {payment}")).expect(1).stderr;
+        assert!(refusal.contains("cannot be paid back"), "{refusal}");
+    }
+    rig.assert_audit(4);
+}

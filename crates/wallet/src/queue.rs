@@ -1,0 +1,191 @@
+//! A durable work queue: something that must be done for each of a run of saved receipts, however long it takes.
+//!
+//! The items are numbered, and are durable before they get here. All that is noted is how many are done. If that note is
+//! lost the work is done again, so it must be safe to repeat.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tallyline_protocol::Receipt;
+use tallyline_service::api::client::CallError;
+use tallyline_service::write_atomic;
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Error, Inquirer};
+
+/// The pause before each round. By then archives and banks nearly always have a payment from the logs.
+const PAUSE: Duration = Duration::from_secs(1);
+/// How many items are worked on at once.
+const WINDOW: usize = 16;
+
+/// Where a receipt came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Source {
+    /// A gateway or an archive. An archive needs it only if it does not have the payment as confirmed.
+    Network,
+    /// Its payer. Every archive gets it, since a vote in it that is in no log is evidence.
+    Payer,
+}
+
+/// Works until it is dropped.
+pub(crate) struct WorkQueue {
+    count: watch::Receiver<u64>,
+    progress: watch::Receiver<Progress>,
+    /// Cuts the pause short.
+    hurry: Arc<Notify>,
+    _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    /// Every item below this number is done.
+    done: u64,
+    /// Every item below this one has had its chance.
+    tried: u64,
+}
+
+struct Worker<W> {
+    note: PathBuf,
+    work: W,
+    /// The first item that has not been tried.
+    next: u64,
+    failed: VecDeque<u64>,
+}
+
+impl WorkQueue {
+    /// `count` is how many items there are, and `note` is the file that says how many are done.
+    pub fn start<W, F>(note: PathBuf, count: watch::Receiver<u64>, work: W) -> Self
+    where
+        W: Fn(u64) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        let (mut done, backlog) = (read_note(&note).unwrap_or(0), *count.borrow());
+        // The items were put back from an older copy than the note, so their numbers will be used again.
+        if done > backlog {
+            done = 0;
+            let _the_next_start_tries_again = std::fs::remove_file(&note);
+        }
+        let ((reporter, progress), hurry) =
+            (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
+        let worker = Worker { note, work, next: done, failed: VecDeque::new() };
+        let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone()));
+        Self { count, progress, hurry, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// One queue for each archive, that hands it every receipt which it lacks. `read` gives an item's receipt, if it has one.
+    ///
+    /// A receipt is final, but a liar's vote in it may be in no log. Then no archive has the payment as confirmed, and
+    /// the payee's bank never credits it.
+    pub fn forwarding(
+        folder: &Path,
+        inquirer: &Arc<Inquirer>,
+        count: &watch::Receiver<u64>,
+        read: impl Fn(u64) -> Result<Option<(Receipt, Source)>, Error> + Clone + Send + Sync + 'static,
+    ) -> Vec<Self> {
+        let start = |archive: &tallyline_protocol::ServiceInfo| {
+            let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
+            Self::start(
+                folder.join(format!("forwarded-{:.16}", archive.link_key)),
+                count.clone(),
+                move |number| {
+                    let (inquirer, url, receipt) = (inquirer.clone(), url.clone(), read(number));
+                    async move {
+                        let Some((receipt, source)) = receipt? else { return Ok(()) };
+                        let id = receipt.payment().id(inquirer.network());
+                        if source == Source::Network
+                            && inquirer.has_confirmed(&url, id).await.map_err(Error::Archive)?
+                        {
+                            return Ok(());
+                        }
+                        inquirer.hand_over(&url, &receipt).await.map_err(Error::Archive)
+                    }
+                },
+            )
+        };
+        inquirer.archives().iter().map(start).collect()
+    }
+
+    /// Waits until one of these queues has done all its items so far, and each of the others has tried.
+    pub async fn finish_one(queues: &[Self]) {
+        let reach = |queue: &Self, part: fn(&Progress) -> u64| {
+            let (count, mut progress) = (*queue.count.borrow(), queue.progress.clone());
+            queue.hurry.notify_one();
+            Box::pin(async move {
+                if progress.wait_for(|progress| part(progress) >= count).await.is_err() {
+                    std::future::pending().await
+                }
+            })
+        };
+        if !queues.is_empty() {
+            let done =
+                futures_util::future::select_all(queues.iter().map(|queue| reach(queue, |it| it.done)));
+            tokio::join!(done, join_all(queues.iter().map(|queue| reach(queue, |it| it.tried))));
+        }
+    }
+}
+
+impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
+    /// Takes the items below `end` at once, and later ones in rounds.
+    async fn run(
+        mut self,
+        mut end: u64,
+        mut count: watch::Receiver<u64>,
+        reporter: watch::Sender<Progress>,
+        hurry: Arc<Notify>,
+    ) {
+        loop {
+            self.round(end).await;
+            let done = self.failed.iter().copied().fold(self.next, u64::min);
+            if done > reporter.borrow().done {
+                let (note, text) = (self.note.clone(), format!("{done} {done}"));
+                let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
+            }
+            reporter.send_replace(Progress { done, tried: end });
+            let Ok(items) = count.wait_for(|&count| count > done).await.map(|count| *count) else { return };
+            end = if tokio::time::timeout(PAUSE, hurry.notified()).await.is_ok() {
+                *count.borrow()
+            } else {
+                items
+            };
+        }
+    }
+
+    /// New items go first, and then one window of those that failed, so that none can stand in front of another.
+    async fn round(&mut self, end: u64) {
+        let mut retries = self.failed.len().min(WINDOW);
+        loop {
+            let mut numbers: Vec<_> = (self.next..end).take(WINDOW).collect();
+            self.next += numbers.len() as u64;
+            if numbers.is_empty() {
+                numbers.extend(self.failed.drain(..std::mem::take(&mut retries)));
+            }
+            let mut is_over = numbers.is_empty();
+            let outcomes = join_all(numbers.iter().copied().map(&self.work).collect::<Vec<_>>()).await;
+            for (number, error) in
+                numbers.into_iter().zip(outcomes).filter_map(|(at, it)| Some((at, it.err()?)))
+            {
+                tracing::debug!(queue = %self.note.display(), number, %error, "it will be tried again");
+                self.failed.push_back(number);
+                is_over |= matches!(
+                    error,
+                    Error::Archive(CallError::Unreachable(_)) | Error::Bank(CallError::Unreachable(_))
+                );
+            }
+            if is_over {
+                return;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// The number is there twice, so that damage shows.
+fn read_note(note: &Path) -> Option<u64> {
+    let text = std::fs::read_to_string(note).ok()?;
+    text.split_once(' ').filter(|(first, second)| first == second)?.0.parse().ok()
+}

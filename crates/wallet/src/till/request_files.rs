@@ -1,0 +1,114 @@
+//! A till's requests on disk: one small file for each, changed under one lock.
+//!
+//! So any process can open a request or ask for its outcome, and the outcome is whatever is written first. Each file
+//! holds its own fingerprint, which a copy of it does not have.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use tallyline_protocol::{Account, Amount, PaymentRequest, Reference, Timestamp, wire};
+use tallyline_store::create_folder_durably;
+use tempfile::NamedTempFile;
+
+use super::outcome::{Opened, RequestState};
+use crate::Error;
+use crate::fingerprint::fingerprint;
+
+const EXTENSION: &str = "request";
+
+/// The request, its expiry and opening, its state, and the file's fingerprint unless the request is in doubt.
+type Saved = (Reference, Amount, Timestamp, Timestamp, RequestState, Option<u128>);
+
+#[derive(Debug)]
+pub(super) struct RequestFiles {
+    pub folder: PathBuf,
+    pub account: Account,
+}
+
+impl RequestFiles {
+    /// Whether there is such a request. Most payments name none, and then need no lock.
+    pub fn has(&self, reference: Reference) -> Result<bool, Error> {
+        let path = self.path(reference);
+        path.try_exists().map_err(|error| Error::File(path, error))
+    }
+
+    /// Lets `change` see and change a request, which is durable when this returns.
+    pub fn update<T>(
+        &self,
+        reference: Reference,
+        change: impl FnOnce(&mut Option<Opened>) -> T,
+    ) -> Result<T, Error> {
+        let path = self.path(reference);
+        self.update_at(&path, change).map_err(|error| Error::File(path, error))
+    }
+
+    /// Puts every open request in doubt. A damaged one says so when it is used.
+    pub fn doubt_all(&self) -> Result<(), Error> {
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            let path = entry.path();
+            if path.extension().is_some_and(|it| it == EXTENSION) {
+                let doubt = |opened: &mut Opened| opened.is_in_doubt = opened.state == RequestState::Open;
+                match self.update_at(&path, |opened| opened.as_mut().map(doubt)) {
+                    Err(error) if error.kind() != ErrorKind::InvalidData => {
+                        return Err(Error::File(path, error));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn update_at<T>(&self, path: &Path, change: impl FnOnce(&mut Option<Opened>) -> T) -> io::Result<T> {
+        if !self.folder.try_exists()? {
+            create_folder_durably(&self.folder)?;
+        }
+        let folder = File::open(&self.folder)?;
+        folder.lock()?;
+        let before = self.read(path)?;
+        let mut after = before;
+        let answer = change(&mut after);
+        if let Some(after) = after.filter(|_| after != before) {
+            self.write(path, after)?;
+        }
+        // Also when nothing changed: the last writer may have been killed just before this.
+        folder.sync_all().map(|()| answer)
+    }
+
+    fn read(&self, path: &Path) -> io::Result<Option<Opened>> {
+        let (mut file, mut bytes) = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => (file?, Vec::new()),
+        };
+        file.read_to_end(&mut bytes)?;
+        let checked =
+            bytes.split_last_chunk().filter(|(saved, sum)| crc32fast::hash(saved).to_be_bytes() == **sum);
+        let advice = "the request is damaged; move this file aside, and settle its payments by hand";
+        let (reference, amount, expires_at, opened_at, state, original): Saved = checked
+            .and_then(|(saved, _)| wire::decode(saved).ok())
+            .ok_or(io::Error::new(ErrorKind::InvalidData, advice))?;
+        let is_in_doubt = state == RequestState::Open && original != Some(fingerprint(&file.metadata()?));
+        let request = PaymentRequest { payee: self.account, amount, reference, expires_at };
+        Ok(Some(Opened { request, opened_at, state, is_in_doubt }))
+    }
+
+    fn write(
+        &self,
+        path: &Path,
+        Opened { request, opened_at, state, is_in_doubt }: Opened,
+    ) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(&self.folder)?;
+        let original = (!is_in_doubt).then_some(fingerprint(&file.as_file().metadata()?));
+        let saved: Saved =
+            (request.reference, request.amount, request.expires_at, opened_at, state, original);
+        let saved = wire::encode(&saved);
+        file.write_all(&[&saved[..], &crc32fast::hash(&saved).to_be_bytes()].concat())?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(path).map(drop)?)
+    }
+
+    fn path(&self, reference: Reference) -> PathBuf {
+        self.folder.join(format!("{}.{EXTENSION}", hex::encode(reference.as_bytes())))
+    }
+}

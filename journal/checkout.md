@@ -1,0 +1,58 @@
+# A checkout that ends definitely
+
+**Problem.** With no quorum, `pay` timed out after 10 s and `cancel` after 15 s. At 30 s the quorum returned, and the merchant was paid as if
+nothing had happened. A second customer could pay the same order too. Neither side could say "this sale is over".
+
+Nothing here was chosen by measuring: the options differ in what they can promise.
+
+## Who ends a sale
+
+| Option | Why not, or why |
+|---|---|
+| Validators refuse a payment after its expiry | The vote splits at the deadline, which leaves the payer's money contested. Validity would also depend on time. |
+| The payment's confirmed timestamp decides | Readers differ within the sway range, and a pending payment may confirm below the expiry at any later time. The till could never say "expired". |
+| **The till decides, by what it had saved before the expiry on its own clock** | Chosen. It needs no server to say "expired", and the network is unchanged. What comes later goes back. |
+
+The price is that a till which is down or cut off until after the expiry pays back a payment that was on time. The customer loses nothing, and
+a till that can reach no archive says so.
+
+A request is one small file, changed under a lock, and its outcome is whatever is written first. Keeping requests in the till's tables would have
+meant that only the running till could open one, or answer for one.
+
+## Paying back once
+
+A pay-back is an ordinary payment whose reference is `0xff`, the original's id and a number. That byte is in no UTF-8 text. References grew from
+35 bytes to 36 for a UUID, which leaves one spare.
+
+The till keeps no record of what it has paid back, only a note of how far it has got, which may be lost. The wallet already pays each payee
+and reference once, and learns from the archives what a backup lacks. A second record would have been a second thing to restore. Unlike an ordinary
+bill, a pay-back is not signed until an archive has answered, since nobody is waiting at the counter. It also waits for the bank's credit: otherwise
+strangers could drain a merchant's own allowance with payments that the bank was holding.
+
+## Backups
+
+The first design had no answer to this: a request is open in the backup, was then paid, and the backup is put back after the expiry. The till
+would call it expired, and pay back a customer who had left with the goods. So a request that is open in a copy is *in doubt*, and the archives
+end the doubt: it was paid by the first right payment that the till did not pay back.
+
+Reading the code again found five more holes.
+
+| Hole | Now |
+|---|---|
+| An archive that was behind ended the doubt with "nothing happened". | It must have caught up to the time at which the till started. |
+| The request was not in the backup at all, and was opened again. A payment that had gone back then paid it. | A payment that is older than its request raises a doubt too. One that went back shows that the request had expired. |
+| A payment was reported as unrequested, and a request that was opened within 30 s then claimed it. | Whether a payment names a request is saved with it. |
+| The SDK did not notice a backup that was written over its journal. | An empty file's name notes the journal's length, as in the Rust wallet. |
+| The command line could not be told of a snapshot of the whole disk, which leaves no sign. | `wallet restore` puts open requests in doubt. |
+
+Putting every open request in doubt at every start would need no detection. It lost because a till with no archive could then end no sale after a restart.
+
+**What remains.** If the till had said "expired" to a payment that was confirmed in time, and is restored before paying it back, it then says "paid".
+Nothing outside the lost disk tells the two apart, and this way round the money stays with someone who can refund it. A request that the backup
+lacks is gone, and its payments show as unrequested.
+
+## Event streams
+
+Both hand-written parsers of server-sent events gave way to libraries: `sse-core` in Rust and `eventsource-parser` in TypeScript. They were chosen
+because they take bytes with no I/O of their own and bound an event's size, which a lying archive makes necessary. They were not timed: each event is a
+receipt, whose signatures cost far more than its parsing.
