@@ -19,3 +19,15 @@ export class TallylineError extends Error {
 export function ensure(holds: unknown, code: string, message: string): asserts holds {
   if (!holds) throw new TallylineError(code, message);
 }
+
+/** The waiting ended, and the payment did not: it is saved, and may still go through. */
+export class TimedOut extends TallylineError {
+  constructor(
+    /** The payment. `wallet.fate(id)` tells how it ends. */
+    readonly id: string,
+  ) {
+    const advice =
+      "so do not pay the bill another way: `wallet.fate(id)`, or the same call again, tells how it ends";
+    super("timed_out", `payment ${id} has no receipt yet and may still go through, ${advice}`, true);
+  }
+}

@@ -3,16 +3,18 @@
 export { BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64 } from "./client/http.js";
-export type { Bill, Held } from "./client/purse.js";
+export type { Bill, Held, Refund } from "./client/purse.js";
+export type { Disposition, Order, Outcome } from "./client/requests.js";
 export { type Taking, Till, type TillOptions, watchIncoming } from "./client/till.js";
 export type { Waiting } from "./client/time.js";
 export { Wallet, type WalletOptions } from "./client/wallet.js";
-export { TallylineError } from "./error.js";
+export { TallylineError, TimedOut } from "./error.js";
 export { BrowserJournal } from "./journal/browser.js";
 export type { Journal } from "./journal/journal.js";
 export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
-export { Network, type NetworkFile } from "./protocol/network.js";
+export { type Currency, Network, type NetworkFile } from "./protocol/network.js";
+export { type PayBack, payBackOf } from "./protocol/payback.js";
 export {
   type Account,
   type Allowance,
@@ -26,5 +28,6 @@ export {
   verifyPayment,
 } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
+export { type PaymentRequest, parseRequest, qrCode, requestUri } from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
 export { LogRecord } from "./protocol/vote.js";

@@ -52,7 +52,7 @@ test("a bad bill claims no range", () => {
   throws(() => pay(0, -1n), { code: "malformed" });
   throws(() => purse.pay(0, { payee: "bob", amount: 1n }), { code: "malformed" });
   throws(() => purse.pay(0, { payee: terms.payer, amount: 1n }), { code: "to_self" });
-  throws(() => purse.pay(0, { payee: terms.payee, amount: 1n, reference: "é".repeat(18) }), {
+  throws(() => purse.pay(0, { payee: terms.payee, amount: 1n, reference: "é".repeat(19) }), {
     code: "malformed",
   });
   equal(pay(0).terms.offset, 0n);

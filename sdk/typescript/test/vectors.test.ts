@@ -10,7 +10,9 @@ import {
   order,
   Payment,
   parseAccount,
+  parseRequest,
   Quorum,
+  requestUri,
   SecretKey,
   signPayment,
   type Verdict,
@@ -38,6 +40,27 @@ test("network files", () => {
       { error: "malformed" },
     );
   }
+});
+
+test("payment requests", () => {
+  for (const { name, uri, expect } of cases("requests.jsonl")) {
+    const read = outcome(() => {
+      const request = parseRequest(network, uri);
+      const { payee, amount, reference, expiresAt } = request;
+      return {
+        payee,
+        amount: String(amount),
+        reference,
+        expires_at: Number(expiresAt),
+        uri: requestUri(network, request),
+      };
+    });
+    deepEqual(read, expect, name);
+  }
+  deepEqual(
+    [1250n, 5n].map((amount) => network.format(amount)),
+    ["12.50 EUR", "0.05 EUR"],
+  );
 });
 
 test("addresses", () => {

@@ -108,7 +108,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     for (const reopens of [false, true]) {
       const { rent, id, old } = await rentPaidSince();
       let isUp = false;
-      const archive = await relayed(t, async () => ok(isUp));
+      const archive = await relayed(t, async () => ok(isUp, "the archive is down"));
       let wallet = await old(archive);
       await wallet.pay(bill(5n, "tea"));
       await wallet.prepare(bill(200n));
@@ -161,7 +161,11 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const wallet = await devnet.wallet(key);
     const id = await wallet.prepare(bill(5n));
     await devnet.pausing("validator", [0, 1], async () => {
-      await rejects(wallet.fate(id, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
+      await rejects(wallet.fate(id, { signal: AbortSignal.timeout(1000) }), {
+        code: "timed_out",
+        id,
+        retry: true,
+      });
       await wallet.close();
     });
     const fates = await (await devnet.wallet(key)).resume();

@@ -3,11 +3,21 @@
 import { ensure } from "../error.js";
 import type { Network } from "../protocol/network.js";
 import { type Account, type Allowance, parseAccount, verifyAllowance } from "../protocol/payment.js";
+import type { Paid } from "../protocol/proof.js";
 import { call, type Request } from "./http.js";
 
 /** The account's current allowance, with the bank's signature checked. */
 export function fetchAllowance(network: Network, account: Account, signal?: AbortSignal): Promise<Allowance> {
   return ask(network, account, "", { signal });
+}
+
+/** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
+export function fetchCredit(
+  network: Network,
+  { id, payment: { terms } }: Paid,
+  signal?: AbortSignal,
+): Promise<Allowance> {
+  return ask(network, terms.payee, `/credits/${id}?issued_at=${terms.issuedAt}`, { signal });
 }
 
 /** What a bank's own back office does. The token must never reach a customer's device. */

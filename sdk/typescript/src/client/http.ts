@@ -1,13 +1,14 @@
 // Talking to servers (protocol §10). Any of them may lie or stall, so time and size are bounded.
 
 import { base64 } from "@scure/base";
+import { createParser } from "eventsource-parser";
 import { ensure, TallylineError } from "../error.js";
 import { Scope } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
 const ANSWER_WITHIN_MS = 10_000;
 /** An idle stream sends a comment every 15 s. */
-const STREAM_SILENCE_MS = 40_000;
+const STREAM_SILENCE_MS = 20_000;
 const MAX_ANSWER_CHARACTERS = 4 << 20;
 
 export interface Request {
@@ -42,18 +43,29 @@ export async function call<T>(base: string, path: string, request: Request = {})
 }
 
 /** The JSON of each server-sent event, until the stream breaks or falls silent. */
-export async function* events<T>(base: string, path: string, signal: AbortSignal): AsyncGenerator<T> {
-  const scope = new Scope(signal).endAfter(STREAM_SILENCE_MS);
+export async function* events<T>(
+  base: string,
+  path: string,
+  signal: AbortSignal,
+  onOpen?: () => void,
+): AsyncGenerator<T> {
+  const scope = new Scope(signal).endAfter(ANSWER_WITHIN_MS);
+  const unread: string[] = [];
+  const parser = createParser({
+    maxBufferSize: MAX_ANSWER_CHARACTERS,
+    onEvent: ({ data }) => unread.push(data),
+    onError: ({ type }) => ensure(type !== "max-buffer-size-exceeded", "too_large", "an event is too large"),
+  });
   try {
     const response = await fetch(locate(base, path), { signal: scope.signal });
     ensure(response.status !== 400, "bad_request", `${base} cannot read the request`);
     if (!response.ok) throw new TallylineError("unreachable", `${base} answers ${response.status}`, true);
-    let unfinished = "";
+    scope.endAfter(STREAM_SILENCE_MS);
+    onOpen?.();
     for await (const piece of pieces(response)) {
       scope.endAfter(STREAM_SILENCE_MS);
-      const lines = (unfinished + piece).split("\n");
-      unfinished = bounded(lines.pop() ?? "");
-      for (const line of lines) if (line.startsWith("data:")) yield JSON.parse(line.slice("data:".length));
+      parser.feed(piece);
+      for (const data of unread.splice(0)) yield JSON.parse(data);
     }
   } finally {
     scope.end();

@@ -7,6 +7,7 @@ import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { type Hex, U64_MAX } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
 import {
   type Account,
   type Allowance,
@@ -16,6 +17,7 @@ import {
   paymentId,
   rangeOf,
   signPayment,
+  type Terms,
   verifyPayment,
 } from "../protocol/payment.js";
 import { greatest, least, type Range, uncovered } from "../protocol/range.js";
@@ -35,8 +37,20 @@ export interface Bill {
   payee: Account;
   /** In minor units. */
   amount: bigint;
-  /** Up to 35 bytes. With the payee it names the bill, so that asking to pay it again pays nothing more. */
+  /** Up to 36 bytes. With the payee it names the bill, so that asking to pay it again pays nothing more. */
   reference?: string | Uint8Array;
+  /** Microseconds since the Unix epoch. From then on, nothing is signed for it. */
+  expiresAt?: bigint;
+}
+
+export interface Refund {
+  /** In minor units. By default, all that has not been paid back. */
+  amount?: bigint;
+  /**
+   * From 1. Asking for the same number again pays nothing more. By default it is that of an unfinished refund of the same
+   * amount, or else the next.
+   */
+  number?: number;
 }
 
 export class Purse {
@@ -78,8 +92,8 @@ export class Purse {
     if (allowance.limit > this.#allowance.limit) this.#allowance = allowance;
   }
 
-  /** Takes a valid payment. */
-  hold(payment: Payment): void {
+  /** Takes a valid payment, and returns its id. */
+  hold(payment: Payment): Hex {
     const { terms } = payment;
     const ours = terms.payer === this.account && terms.network === this.network.tag;
     ensure(ours, "wrong_account", "the payment is from another account or network");
@@ -87,6 +101,7 @@ export class Purse {
     if (!this.has(id)) this.#held.set(id, { id, payment, state: "pending" });
     this.#next = greatest(this.#next, rangeOf(terms).end);
     this.allow(terms.allowance);
+    return id;
   }
 
   settle(id: Hex, state: "confirmed" | "dead", settledAtMs: number): void {
@@ -94,7 +109,51 @@ export class Purse {
   }
 
   /** The payment for a bill: the one that it already has unless that is dead, or else a new one to `hold`. */
-  pay(nowMs: number, { payee, amount, reference = "" }: Bill): Payment {
+  pay(nowMs: number, bill: Bill): Payment {
+    const isForged = typeof bill.reference === "object" && payBackOf({ reference: bill.reference });
+    ensure(!isForged, "malformed", "that is a pay-back's reference, and only `refund` may use one");
+    return this.#pay(nowMs, bill);
+  }
+
+  /** As `pay`, for a pay-back of the payment `id` to this account. Together, those of one payment never exceed it. */
+  payBack(nowMs: number, id: Hex, original: Terms, { amount, number }: Refund): Payment {
+    ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
+    ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
+    const earlier = this.payBacks(id);
+    const left = earlier.reduce((left, { payment }) => left - payment.terms.amount, original.amount);
+    const numberOf = ({ payment }: Held) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
+    const isAskedFor = (held: Held) => amount === undefined || held.payment.terms.amount === amount;
+    const isUnfinished = (held: Held) =>
+      held.state === "pending" &&
+      numberOf(held) !== AUTOMATIC &&
+      (amount === undefined ? left <= 0n : isAskedFor(held));
+    const same = earlier.find((held) =>
+      number === undefined ? isUnfinished(held) : numberOf(held) === number,
+    );
+    if (same) {
+      ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
+      return same.payment;
+    }
+    ensure(
+      left > 0n && (amount ?? left) <= left,
+      "too_much",
+      `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`,
+    );
+    const reference = payBackReference({
+      original: id,
+      number: number ?? 1 + Math.max(0, ...earlier.map(numberOf)),
+    });
+    return this.#pay(nowMs, { payee: original.payer, amount: amount ?? left, reference });
+  }
+
+  /** The pay-backs of a payment that are not dead. */
+  payBacks(original: Hex): Held[] {
+    return this.payments.filter(
+      ({ state, payment }) => state !== "dead" && payBackOf(payment.terms)?.original === original,
+    );
+  }
+
+  #pay(nowMs: number, { payee, amount, reference = "", expiresAt }: Bill): Payment {
     ensure(typeof amount === "bigint", "malformed", "an amount is a bigint, such as 350n");
     ensure(payee !== this.account, "to_self", "a payment to oneself is a cancel, and moves no money");
     const bytes = typeof reference === "string" ? new TextEncoder().encode(reference) : reference.slice();
@@ -104,8 +163,14 @@ export class Purse {
       ensure(same, "reference_taken", `payment ${earlier.id} is for the same bill, but another amount`);
       return earlier.payment;
     }
+    const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
+    ensure(isInTime, "expired", "the request has expired, and nothing was paid; ask for a new one");
     if (amount > this.spendable) {
-      throw new TallylineError("insufficient", `only ${this.spendable} can be spent`, true);
+      throw new TallylineError(
+        "insufficient",
+        `only ${this.network.format(this.spendable)} can be spent`,
+        true,
+      );
     }
     return this.#sign(nowMs, payee, { start: this.#next, end: this.#next + amount }, bytes);
   }

@@ -4,20 +4,21 @@
 // claimed, and a retry sends the same bytes.
 
 import { base64 } from "@scure/base";
-import { ensure, TallylineError } from "../error.js";
+import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, Scribe } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { type Account, accountOf, isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
 import { type Fate, type Paid, verifyFate } from "../protocol/proof.js";
 import { overlap, type Range } from "../protocol/range.js";
+import { parseRequest } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { fetchAllowance } from "./bank.js";
+import { fetchReceipt, forward, history, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
+import { fetchAllowance, fetchCredit } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
-import { type Forwarded, Forwarder } from "./forwarder.js";
-import { history, PATIENCE_MS } from "./history.js";
-import { type Bill, type Held, Purse } from "./purse.js";
-import { Scope, until, type Waiting } from "./time.js";
+import { type Bill, type Held, Purse, type Refund } from "./purse.js";
+import { type Progress, WorkQueue } from "./queue.js";
+import { backoffMs, Scope, until, type Waiting } from "./time.js";
 
 export interface WalletOptions extends CourierOptions {
   network: Network;
@@ -35,9 +36,9 @@ export interface WalletOptions extends CourierOptions {
 }
 
 type Entry =
-  | { signed: string }
+  | { signed: string; restored?: true }
   | { id: Hex; state: Fate["verdict"]; atMs: number; proof: string }
-  | Forwarded
+  | Progress
   /** From this point of the line on, the journal has not been compared with every archive. `null` once it has. */
   | { unchecked: string | null }
   /** Whether the key is known to have made payments that the journal lacks. */
@@ -52,7 +53,11 @@ export class Wallet {
   readonly #proofs = new Map<Hex, string>();
   readonly #pursuits = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
   readonly #archivePatienceMs: number;
-  readonly #forwarder: Forwarder;
+  /** The durable receipts of payments to others, and a queue for each archive that hands them over. */
+  readonly #receipts: SavedReceipt[] = [];
+  readonly #forwarding: WorkQueue<SavedReceipt>[];
+  /** The payments that were signed elsewhere, or before the journal was put back. */
+  readonly #restored = new Set<Hex>();
   #isBehind = false;
   #unchecked: bigint | undefined;
   /** How many of the archives have listed the key's payments since the wallet was opened. */
@@ -67,8 +72,14 @@ export class Wallet {
     this.#scribe = new Scribe(options.journal);
     this.#courier = new Courier(options.network, options);
     this.#archivePatienceMs = options.archivePatienceMs ?? PATIENCE_MS;
-    const save = (note: Forwarded) => this.#scribe.write(note);
-    this.#forwarder = new Forwarder(this.#courier.archives, save, options.onSetback);
+    const queue = {
+      items: this.#receipts,
+      save: (note: Progress) => this.#scribe.write(note),
+      onSetback: options.onSetback,
+    };
+    this.#forwarding = this.#courier.archives.map(
+      (name) => new WorkQueue({ ...queue, name, work: (receipt, signal) => forward(name, receipt, signal) }),
+    );
   }
 
   /** Reads the journal, and sends no payment. Call `resume` to finish what an earlier run began. */
@@ -79,7 +90,7 @@ export class Wallet {
         wallet.#apply(entry);
         wallet.#offer(entry);
       }
-      void wallet.#forwarder.forward(0);
+      for (const queue of wallet.#forwarding) void queue.run(0);
       return wallet;
     } catch (error) {
       await options.journal.close();
@@ -111,16 +122,46 @@ export class Wallet {
     return this.pay(bill, waiting);
   }
 
+  /** Pays a till's request. It throws `expired` if that has expired, unless the wallet had begun paying it. */
+  async payRequest(uri: string, waiting: Waiting = {}): Promise<Paid> {
+    return this.pay(parseRequest(this.#network, uri), waiting);
+  }
+
+  /**
+   * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
+   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it. It needs an archive to answer, since only
+   * that shows the pay-backs which an old journal lacks.
+   */
+  async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
+    const [network, { signal }] = [this.#network, waiting];
+    const original =
+      typeof payment === "string" ? await soon(() => this.#fetch(payment, signal), signal) : payment;
+    const isOurs = original.payment.terms.payee === this.account;
+    ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
+    this.#purse.allow(await soon(() => fetchCredit(network, original, signal), signal));
+    await this.#catchUp(waiting);
+    if (this.#heard === "none") throw noArchive();
+    // One that was restored is pending here, though it may have ended long ago.
+    const restored = this.#purse
+      .payBacks(original.id)
+      .filter(({ id, state }) => state === "pending" && this.#restored.has(id));
+    await Promise.all(restored.map(({ id }) => this.fate(id, waiting)));
+    const id = await this.#sign(() =>
+      this.#purse.payBack(Date.now(), original.id, original.payment.terms, refund),
+    );
+    const fate = await this.fate(id, waiting);
+    ensure(
+      fate.verdict === "confirmed",
+      "dead",
+      `pay-back ${id} can never be confirmed, and may be asked for again`,
+    );
+    return fate;
+  }
+
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
     if (bill.reference?.length) await this.#catchUp(waiting);
-    const sign = () => {
-      const [next, payment] = [this.#purse.next, this.#purse.pay(Date.now(), bill)];
-      if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
-        this.#note({ unchecked: String(next) });
-      }
-      return this.#hold(payment);
-    };
+    const sign = () => this.#sign(() => this.#purse.pay(Date.now(), bill));
     try {
       return await sign();
     } catch (error) {
@@ -130,7 +171,7 @@ export class Wallet {
     return sign();
   }
 
-  /** Sends a saved payment until there is a proof either way, unless the journal has one. */
+  /** Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws `TimedOut`. */
   async fate(id: Hex, { signal }: Waiting = {}): Promise<Fate> {
     await this.#scribe.saved();
     const proof = this.#proofs.get(id);
@@ -142,7 +183,9 @@ export class Wallet {
       pursuit = { scope, fate: this.#pursue(id, scope.signal).finally(() => this.#pursuits.delete(id)) };
       this.#pursuits.set(id, pursuit);
     }
-    return until(pursuit.fate, signal);
+    return until(pursuit.fate, signal).catch((error) => {
+      throw error === signal?.reason && error?.name === "TimeoutError" ? new TimedOut(id) : error;
+    });
   }
 
   /** Finishes every pending payment. */
@@ -156,7 +199,9 @@ export class Wallet {
    * releases it; `confirmed` if it came too late. If the payment was sent, the vote may split and throw `contested`.
    */
   async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
-    const cancels = await Promise.all(this.#purse.cancel(Date.now(), id).map((cancel) => this.#hold(cancel)));
+    const cancels = await Promise.all(
+      this.#purse.cancel(Date.now(), id).map((cancel) => this.#hold(cancel, false)),
+    );
     const [fate] = await Promise.all([
       this.fate(id, waiting),
       ...cancels.map((cancel) => this.fate(cancel, waiting)),
@@ -178,8 +223,14 @@ export class Wallet {
     const pursuits = [...this.#pursuits.values()];
     for (const { scope } of pursuits) scope.end();
     await Promise.allSettled(pursuits.map(({ fate }) => fate));
-    await this.#forwarder.close();
+    await Promise.all(this.#forwarding.map((queue) => queue.close()));
     await this.#scribe.close();
+  }
+
+  async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
+    const paid = await fetchReceipt(this.#network, this.#courier.archives, id, signal);
+    ensure(paid, "unknown_payment", `no archive has a receipt for payment ${id}`);
+    return paid;
   }
 
   async #pursue(id: Hex, signal: AbortSignal): Promise<Fate> {
@@ -191,11 +242,11 @@ export class Wallet {
     if (rivals.some(({ terms }) => !this.#purse.has(paymentId(this.#network, terms)))) {
       this.#note({ behind: true });
     }
-    await Promise.all(rivals.map((rival) => this.#hold(rival)));
+    await Promise.all(rivals.map((rival) => this.#hold(rival, true)));
     const entry = { id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) };
     await this.#record(entry);
     this.#offer(entry);
-    void this.#forwarder.forward();
+    for (const queue of this.#forwarding) void queue.run();
     return fate;
   }
 
@@ -245,7 +296,7 @@ export class Wallet {
     const news = [...found].filter(([id]) => !this.#purse.has(id));
     // In this order, a crash after any entry leaves a wallet that asks again.
     if (news.length > 0 && !this.#isBehind) this.#note({ behind: true });
-    const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment)));
+    const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment, true)));
     if (isEnough) {
       this.#heard = answered === archives.length ? "all" : "some";
       const unchecked = this.#heard === "all" ? undefined : from;
@@ -256,12 +307,20 @@ export class Wallet {
     if (answered === 0) await attempts[0];
   }
 
+  #sign(decide: () => Payment): Promise<Hex> {
+    const [next, payment] = [this.#purse.next, decide()];
+    if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
+      this.#note({ unchecked: String(next) });
+    }
+    return this.#hold(payment, false);
+  }
+
   /** The purse takes the payment before anything is awaited, so no other call can claim its range. */
-  async #hold(payment: Payment): Promise<Hex> {
+  async #hold(payment: Payment, restored: boolean): Promise<Hex> {
     const id = paymentId(this.#network, payment.terms);
     if (!this.#purse.has(id)) {
       this.#ensureOpen();
-      await this.#record({ signed: base64.encode(encode(Payment, payment)) });
+      await this.#record({ signed: base64.encode(encode(Payment, payment)), ...(restored && { restored }) });
     }
     await this.#scribe.saved();
     return id;
@@ -279,7 +338,8 @@ export class Wallet {
 
   #apply(entry: Entry): void {
     if ("signed" in entry) {
-      this.#purse.hold(decode(Payment, base64.decode(entry.signed)));
+      const id = this.#purse.hold(decode(Payment, base64.decode(entry.signed)));
+      if (entry.restored) this.#restored.add(id);
     } else if ("state" in entry) {
       this.#purse.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, entry.proof);
@@ -290,14 +350,28 @@ export class Wallet {
     }
   }
 
-  /** Tells the forwarder of an entry that is durable. */
+  /** Tells the queues of an entry that is durable. */
   #offer(entry: Entry): void {
     const isReceipt = "state" in entry && entry.state === "confirmed";
-    if ("forwarded" in entry) this.#forwarder.apply(entry);
-    else if (isReceipt && !isCancel(this.#purse.get(entry.id).payment.terms)) this.#forwarder.apply(entry);
+    if ("queue" in entry) for (const queue of this.#forwarding) queue.apply(entry);
+    else if (isReceipt && !isCancel(this.#purse.get(entry.id).payment.terms)) this.#receipts.push(entry);
   }
 
   #ensureOpen(): void {
     ensure(!this.#closed, "closed", "the wallet is closed");
+  }
+}
+
+/** Archives and banks hear of a payment a moment after its payee may have. */
+async function soon<T>(ask: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+  for (let [failures, deadline] = [0, performance.now() + PATIENCE_MS]; ; failures++) {
+    try {
+      return await ask();
+    } catch (error) {
+      const isEarly =
+        error instanceof TallylineError && ["unknown_payment", "not_credited"].includes(error.code);
+      if (!isEarly || performance.now() > deadline) throw error;
+    }
+    await until(new Promise((resolve) => setTimeout(resolve, backoffMs(failures))), signal);
   }
 }

@@ -1,24 +1,40 @@
 // A journal in a file, for Node. It is the only part of the SDK that browsers cannot load.
 
-import { type FileHandle, mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import {
+  copyFile,
+  type FileHandle,
+  mkdir,
+  open,
+  readdir,
+  readFile,
+  rename,
+  rm,
+  stat,
+  writeFile,
+} from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { TallylineError } from "../error.js";
 import type { Journal } from "./journal.js";
 
 export class FileJournal implements Journal {
+  #length = 0;
+
   private constructor(
     private readonly path: string,
     private readonly file: FileHandle,
     private readonly claim: string,
+    readonly identity: string,
   ) {}
 
   /** Opens or makes the file. It throws `in_use` while another process of this machine has it open. */
   static async open(path: string): Promise<FileJournal> {
     const claim = await lock(`${path}.lock`);
     try {
+      await renewIfOverwritten(path);
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
-      return new FileJournal(path, file, claim);
+      const { ino, birthtimeNs } = await file.stat({ bigint: true });
+      return new FileJournal(path, file, claim, `${ino}-${birthtimeNs}`);
     } catch (error) {
       await rm(claim);
       throw error;
@@ -32,18 +48,40 @@ export class FileJournal implements Journal {
     await this.file.truncate(whole);
     // What a killed predecessor wrote may not have reached the disk.
     await this.file.datasync();
+    await rm(notes(this.path), { recursive: true, force: true });
+    await mkdir(notes(this.path));
+    await writeFile(join(notes(this.path), String(whole)), "");
+    this.#length = whole;
     return content.toString("utf8", 0, whole).split("\n").slice(0, -1);
   }
 
   async append(line: string): Promise<void> {
     await this.file.appendFile(`${line}\n`);
     await this.file.datasync();
+    const note = () => join(notes(this.path), String(this.#length));
+    const before = note();
+    this.#length += Buffer.byteLength(line) + 1;
+    await rename(before, note()).catch(() => {});
   }
 
   async close(): Promise<void> {
     await this.file.close();
     await rm(this.claim, { force: true });
   }
+}
+
+/** A folder with one empty file, whose name is the journal's length. Copying a backup over both leaves that name behind. */
+const notes = (path: string) => `${path}.length`;
+
+/** A backup that was written over the journal is made a new file, so that it has another identity, as any other copy has. */
+async function renewIfOverwritten(path: string): Promise<void> {
+  const lengths = await readdir(notes(path)).catch(() => []);
+  const size = (await stat(path).catch(() => undefined))?.size;
+  if (size === undefined || lengths.every((length) => Number(length) <= size)) return;
+  await copyFile(path, `${path}.new`);
+  const copy = await open(`${path}.new`, "r+");
+  await copy.sync().finally(() => copy.close());
+  await rename(`${path}.new`, path);
 }
 
 /**

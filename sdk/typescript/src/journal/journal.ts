@@ -3,6 +3,8 @@
  * `FileJournal` is for Node and `BrowserJournal` for browsers. A table in any database will do as well.
  */
 export interface Journal {
+  /** If it can tell: some text that stays the same for this journal, and differs for any copy of it. */
+  readonly identity?: string;
   /** Every line so far, oldest first. */
   read(): Promise<string[]>;
   /** Resolves only once the line would survive a power cut. Calls never overlap. */

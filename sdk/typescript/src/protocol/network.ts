@@ -19,11 +19,19 @@ export interface Service {
   http: string;
 }
 
+export interface Currency {
+  /** Its ISO 4217 code, such as `EUR`. */
+  code: string;
+  /** How many digits of an amount come after the decimal point. */
+  decimals: number;
+}
+
 /** A network file, with the keys that it has in TOML. */
 export interface NetworkFile {
   name: string;
   byzantine: number;
   omission: number;
+  currency?: Currency;
   validators: (Member & { link_key: Hex })[];
   banks: Member[];
   gateways?: Service[];
@@ -42,6 +50,7 @@ export class Network {
   readonly id: Hex;
   readonly name: string;
   readonly quorum: Quorum;
+  readonly currency: Currency;
   readonly validators: readonly Member[];
   readonly banks: readonly Member[];
   readonly gateways: readonly Service[];
@@ -53,6 +62,10 @@ export class Network {
     ensure(shaped, "malformed", "a network file has a name, validators and banks");
     const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= 16_384;
     ensure(sized, "size", "a network has at most 1,024 validators, and 1 to 16,384 banks");
+    const { code, decimals } = file.currency ?? { code: "XTS", decimals: 2 };
+    const known = /^[A-Z]{3}$/.test(code) && Number.isInteger(decimals) && decimals >= 0 && decimals <= 18;
+    ensure(known, "currency", "a currency has a code of three capital letters, and at most 18 decimals");
+    this.currency = { code, decimals };
     this.quorum = new Quorum(validators.length, byzantine, omission);
     this.name = name;
     this.validators = validators.map((member) => ({ ...member, key: keyOf(member?.key) }));
@@ -86,6 +99,13 @@ export class Network {
   /** What a payment carries of the id. */
   get tag(): Hex {
     return this.id.slice(0, 8);
+  }
+
+  /** An amount as people write it, such as `12.50 EUR`. */
+  format(amount: bigint): string {
+    const { code, decimals } = this.currency;
+    const digits = String(amount).padStart(decimals + 1, "0");
+    return `${decimals > 0 ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits} ${code}`;
   }
 
   validatorKey(index: number): Hex {

@@ -70,7 +70,7 @@ const Terms = struct({
   amount: u64,
   floor: u64,
   issuedAt: u64,
-  reference: limited(bytes, ({ length }) => length <= 35, "a reference has at most 35 bytes"),
+  reference: limited(bytes, ({ length }) => length <= 36, "a reference has at most 36 bytes"),
   allowance: Allowance,
 });
 /** What a payer signs. */

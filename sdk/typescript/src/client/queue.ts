@@ -1,0 +1,85 @@
+// A durable work queue: something that must be done for each of a journal's receipts, however long it takes.
+//
+// All that is noted is how many are done, so the work must be safe to do again.
+
+import { TallylineError } from "../error.js";
+import { pause, Scope } from "./time.js";
+
+/** The pause before each round. By then archives and banks nearly always have a payment from the logs. */
+const PAUSE_MS = 1000;
+/** How many items that have failed are tried again in one round. */
+const RETRIES = 16;
+
+/** A journal's note that a queue has done its first so many items. */
+export interface Progress {
+  queue: string;
+  done: number;
+}
+
+export interface QueueOptions<Item> {
+  name: string;
+  /** It grows, with items that are durable. */
+  items: readonly Item[];
+  work: (item: Item, signal: AbortSignal) => Promise<unknown>;
+  save: (note: Progress) => Promise<void>;
+  onSetback?: (server: string, error: unknown) => void;
+}
+
+export class WorkQueue<Item> {
+  readonly #scope = new Scope();
+  #done = 0;
+  #running: Promise<void> | undefined;
+
+  constructor(private readonly options: QueueOptions<Item>) {}
+
+  /** Takes a note from the journal, if it is this queue's. */
+  apply({ queue, done }: Progress): void {
+    if (queue === this.options.name) this.#done = done;
+  }
+
+  /** Works until every item is done, or the queue is closed. It never rejects. */
+  run(afterMs = PAUSE_MS): Promise<void> {
+    if (!this.#running && this.#done < this.options.items.length && !this.#scope.signal.aborted) {
+      this.#running = this.#work(afterMs).catch((error) =>
+        this.options.onSetback?.(this.options.name, error),
+      );
+    }
+    return this.#running ?? Promise.resolve();
+  }
+
+  async close(): Promise<void> {
+    this.#scope.end();
+    await this.#running;
+  }
+
+  async #work(afterMs: number): Promise<void> {
+    const [{ name, items, work, save, onSetback }, { signal }] = [this.options, this.#scope];
+    const failed: number[] = [];
+    for (
+      let next = this.#done, waitMs = afterMs;
+      !signal.aborted && this.#done < items.length;
+      waitMs = PAUSE_MS
+    ) {
+      const end = items.length;
+      await pause(waitMs, signal);
+      // New items go first, so that one which keeps failing cannot stand in front of another.
+      for (
+        let retries = Math.min(failed.length, RETRIES);
+        !signal.aborted && (next < end || retries-- > 0);
+      ) {
+        const number = next < end ? next++ : (failed.shift() ?? 0);
+        try {
+          await work(items[number] as Item, signal);
+        } catch (error) {
+          failed.push(number);
+          if (!signal.aborted) onSetback?.(name, error);
+          if (error instanceof TallylineError && error.code === "unreachable") break;
+        }
+      }
+      const done = failed.reduce((least, number) => Math.min(least, number), next);
+      if (done > this.#done) await save({ queue: name, done });
+      this.#done = done;
+    }
+    this.#running = undefined;
+  }
+}

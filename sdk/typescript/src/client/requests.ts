@@ -1,0 +1,171 @@
+// A till's payment requests. Each gets one lasting outcome: paid by one payment, or expired.
+//
+// An outcome is whatever is written first, and is durable before anyone hears of it. A journal that was put back from a
+// backup may have lost one, so its open requests are in doubt until the archives have shown what happened since.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { ensure } from "../error.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
+import { type Account, isCancel, type Payment } from "../protocol/payment.js";
+import type { Paid } from "../protocol/proof.js";
+import { type PaymentRequest, parseRequest, requestUri } from "../protocol/request.js";
+import { fetchReceipt, history, noArchive } from "./archives.js";
+
+/** How far a till's clock may be from the validators'. A payer's may be no further. */
+const CLOCK_SLACK_US = 30_000_000n;
+
+export type Outcome = { state: "paid"; id: Hex } | { state: "expired" };
+
+/** What a payment is to a till. The last three are paid back. */
+export type Disposition = "unrequested" | "paid" | "late" | "duplicate" | "wrong_amount";
+
+export interface Order {
+  /** In minor units. */
+  amount: bigint;
+  /** Text of 1 to 36 bytes that this account has never used, such as a UUID. */
+  reference: string;
+  /** Five minutes unless told. */
+  expiresInMs?: number;
+}
+
+export type RequestEntry =
+  | { opened: string; atMs: number }
+  /** With no outcome, the request is still open, and no longer in doubt. */
+  | { decided: string; outcome?: Outcome }
+  | { restored: true };
+
+interface Opened extends PaymentRequest {
+  openedAt: bigint;
+  /** Payments confirmed before this were for something else. */
+  since: bigint;
+  outcome?: Outcome;
+  inDoubt?: boolean;
+}
+
+export interface Surroundings {
+  network: Network;
+  account: Account;
+  archives: readonly string[];
+  write: (entry: RequestEntry) => Promise<void>;
+  /** Resolves once all that has been written is durable. */
+  saved: () => Promise<void>;
+}
+
+export class Requests {
+  /** By the reference in hex. */
+  readonly #opened = new Map<Hex, Opened>();
+  /** Whatever a backup lacks happened before this. */
+  readonly #startedAt = BigInt(Date.now()) * 1000n;
+
+  constructor(private readonly till: Surroundings) {}
+
+  apply(entry: RequestEntry): void {
+    if ("opened" in entry) {
+      const request = parseRequest(this.till.network, entry.opened);
+      const openedAt = BigInt(entry.atMs) * 1000n;
+      this.#opened.set(keyOf(request.reference), { ...request, openedAt, since: openedAt - CLOCK_SLACK_US });
+    } else if ("decided" in entry) {
+      Object.assign(this.get(entry.decided), { outcome: entry.outcome, inDoubt: false });
+    } else {
+      for (const request of this.#opened.values()) request.inDoubt = !request.outcome;
+    }
+  }
+
+  get(reference: string): Opened {
+    const request = this.#opened.get(keyOf(reference));
+    ensure(request, "unknown_request", `the till has no request ${reference}`);
+    return request;
+  }
+
+  /** The reference of the request that a payment names, if there is one so far. */
+  namedBy({ payment }: Paid): string | undefined {
+    return this.#opened.get(hex.encode(payment.terms.reference))?.reference;
+  }
+
+  /** Opening the same request again gives the first. */
+  async open({ amount, reference, expiresInMs = 300_000 }: Order): Promise<PaymentRequest & { uri: string }> {
+    const [{ network, account: payee }, atMs] = [this.till, Date.now()];
+    if (!this.#opened.has(keyOf(reference))) {
+      const expiresAt = BigInt(atMs + Math.round(expiresInMs)) * 1000n;
+      await this.#record({ opened: requestUri(network, { payee, amount, reference, expiresAt }), atMs });
+    }
+    await this.till.saved();
+    const first = this.get(reference);
+    ensure(first.amount === amount, "reference_taken", `request ${reference} is for another amount`);
+    return { payee, amount, reference, expiresAt: first.expiresAt, uri: requestUri(network, first) };
+  }
+
+  /** The request's outcome, if it has one by now. A payment that is given is its first, if that is in time. */
+  async settle(reference: string, paidBy?: Hex, signal?: AbortSignal): Promise<Outcome | undefined> {
+    const request = this.get(reference);
+    if (request.inDoubt) {
+      const outcome = await this.#recover(request, signal);
+      if (request.inDoubt) await this.#record({ decided: reference, outcome });
+    }
+    if (!request.outcome && isOver(request)) {
+      await this.#record({ decided: reference, outcome: { state: "expired" } });
+    } else if (!request.outcome && paidBy) {
+      await this.#record({ decided: reference, outcome: { state: "paid", id: paidBy } });
+    }
+    const { outcome } = request;
+    await this.till.saved();
+    return outcome;
+  }
+
+  /** What a payment is, which named this request when it came. The answer never changes. */
+  async dispose(reference: string, { id, payment, sway }: Paid, signal?: AbortSignal): Promise<Disposition> {
+    const request = this.get(reference);
+    const latest = sway.max ?? request.openedAt;
+    if (latest < request.since) return "unrequested";
+    if (payment.terms.amount !== request.amount) return "wrong_amount";
+    // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
+    if (!request.outcome && latest < request.openedAt && !isOver(request)) request.inDoubt = true;
+    const outcome = await this.settle(request.reference, id, signal);
+    if (outcome?.state !== "paid") return "late";
+    return outcome.id === id ? "paid" : "duplicate";
+  }
+
+  /**
+   * The till may have called the request paid. If so, it was by the first payment in time that it did not pay back.
+   * If it has paid one back and kept none, it had called the request expired.
+   */
+  async #recover(request: Opened, signal?: AbortSignal): Promise<Outcome | undefined> {
+    const [{ network, account, archives }, { since }] = [this.till, request];
+    const [candidates, returned] = [new Set<Hex>(), new Set<Hex>()];
+    const fits = ({ terms }: Payment) =>
+      !isCancel(terms) &&
+      terms.amount === request.amount &&
+      hex.encode(terms.reference) === keyOf(request.reference);
+    const search = { network, account, since, upTo: this.#startedAt, signal };
+    const attempts = archives.map(async (archive) => {
+      for await (const [id, payment] of history(archive, { ...search, direction: "incoming" })) {
+        if (fits(payment)) candidates.add(id);
+      }
+      for await (const [, { terms }] of history(archive, { ...search, direction: "outgoing" })) {
+        const payBack = payBackOf(terms);
+        if (payBack?.number === AUTOMATIC) returned.add(payBack.original);
+      }
+    });
+    if ((await Promise.allSettled(attempts)).every(({ status }) => status === "rejected")) throw noArchive();
+    let first: Paid | undefined;
+    for (const id of [...candidates].filter((id) => !returned.has(id))) {
+      const paid = await fetchReceipt(network, archives, id, signal);
+      const isInTime = paid && paid.sway.min < request.expiresAt && (paid.sway.max ?? since) >= since;
+      if (isInTime && (!first || paid.timestamp < first.timestamp)) first = paid;
+    }
+    if (first) return { state: "paid", id: first.id };
+    return [...candidates].some((id) => returned.has(id)) ? { state: "expired" } : undefined;
+  }
+
+  /** It takes effect before anything is awaited, so no other call can decide otherwise. */
+  #record(entry: RequestEntry): Promise<void> {
+    this.apply(entry);
+    return this.till.write(entry);
+  }
+}
+
+const isOver = ({ expiresAt }: PaymentRequest) => BigInt(Date.now()) * 1000n >= expiresAt;
+const keyOf = (reference: string) => hex.encode(utf8ToBytes(reference));

@@ -1,0 +1,67 @@
+// Payment requests (protocol §9): what a till shows a payer, as a URI or its QR code. The network never sees one.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import encodeQR from "qr";
+import { ensure } from "../error.js";
+import { U64_MAX } from "./codec.js";
+import type { Network } from "./network.js";
+import { type Account, parseAccount } from "./payment.js";
+
+export interface PaymentRequest {
+  payee: Account;
+  /** In minor units. */
+  amount: bigint;
+  /** Text of 1 to 36 bytes, by which a payment names this request. */
+  reference: string;
+  /** Microseconds since the Unix epoch. From then on a wallet refuses it, and the till pays back what still comes. */
+  expiresAt: bigint;
+}
+
+export function requestUri(
+  network: Network,
+  { payee, amount, reference, expiresAt }: PaymentRequest,
+): string {
+  const query = new URLSearchParams({
+    amount: String(amount),
+    currency: network.currency.code,
+    reference,
+    expires_at: String(expiresAt),
+    network: network.tag,
+  });
+  return `tallyline:${payee}?${query}`;
+}
+
+/** Reads a request's URI, whether or not it has expired. Parameters that it does not know are ignored. */
+export function parseRequest(network: Network, uri: string): PaymentRequest {
+  const malformed = (part: string) =>
+    `this is not a payment request: its ${part} is missing, repeated or malformed`;
+  const [, payee, rest] = uri.match(/^tallyline:([^?]*)(\?.*)$/s) ?? [];
+  ensure(payee !== undefined, "malformed", malformed("scheme"));
+  const query = new URLSearchParams(rest);
+  const text = (name: string) => {
+    const [value, repeat] = query.getAll(name);
+    ensure(value !== undefined && repeat === undefined, "malformed", malformed(name));
+    return value;
+  };
+  const number = (name: string) => {
+    ensure(/^[0-9]+$/.test(text(name)) && BigInt(text(name)) <= U64_MAX, "malformed", malformed(name));
+    return BigInt(text(name));
+  };
+  parseAccount(payee);
+  ensure(text("network") === network.tag, "wrong_network", "the request is for another network");
+  ensure(text("currency") === network.currency.code, "wrong_currency", "the request is in another currency");
+  const [amount, reference] = [number("amount"), text("reference")];
+  ensure(amount > 0n, "malformed", malformed("amount"));
+  // A decoder puts U+FFFD in place of bytes that are not text.
+  ensure(
+    /^[^\ufffd]+$/.test(reference) && utf8ToBytes(reference).length <= 36,
+    "malformed",
+    malformed("reference"),
+  );
+  return { payee, amount, reference, expiresAt: number("expires_at") };
+}
+
+/** The QR code of a request's URI, as an SVG image. It is black on nothing, so put it on white. */
+export function qrCode(uri: string): string {
+  return encodeQR(uri, "svg", { border: 4 });
+}
