@@ -4,6 +4,7 @@ So every payment meets the trick, whatever route the wallet prefers. The honest 
 """
 
 import asyncio
+import base64
 from functools import partial
 
 from ...protocol.payment import Payment
@@ -13,7 +14,7 @@ from ..http import call
 from ..session import RETRY_AFTER_S, Session, encoded
 from .forgery import Pieces
 from .link import Link
-from .server import listen, request, respond
+from .server import BINARY, head, listen, request, respond
 
 # With these the payment is really passed on, and so a wallet that believed them and paid anew would pay twice.
 SPOILED = {
@@ -103,4 +104,4 @@ class Gateways:
             votes = pieces if trick == "dead by its own votes" else self.other
             respond(writer, 409, {"code": "dead", "proof": votes.as_the_death_of(payment)})
         else:
-            respond(writer, 200, {"id": payment.id, "receipt": pieces.receipt()})
+            writer.write(head(200, BINARY) + base64.b64decode(pieces.receipt()))

@@ -10,6 +10,7 @@ from ...protocol.network import Network
 from ...protocol.payment import Payment
 from ...protocol.wire import decode
 
+BINARY = "application/octet-stream"
 _SERVERS: list[asyncio.Server] = []
 
 
@@ -28,8 +29,9 @@ async def request(network: Network, reader: asyncio.StreamReader) -> tuple[str, 
     """Its path, and the payment that it posts, if any."""
     head = (await reader.readuntil(b"\r\n\r\n")).decode()
     length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)
-    body = json.loads(await reader.readexactly(int(length[1]))) if length and int(length[1]) else {}
-    content = base64.b64decode(body.get("payment", ""))
+    content = await reader.readexactly(int(length[1])) if length else b""
+    if content and not re.search(f"content-type: *{BINARY}", head, re.IGNORECASE):
+        content = base64.b64decode(json.loads(content).get("payment", ""))
     return head.split()[1], decode(content, lambda d: Payment.decode(network, d)) if content else None
 
 

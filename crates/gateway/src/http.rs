@@ -4,9 +4,10 @@ use std::hash::BuildHasher;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use axum::extract::{ConnectInfo, Query, State};
-use axum::http::header::ACCEPT;
-use axum::http::{HeaderMap, StatusCode};
+use axum::body::Bytes;
+use axum::extract::{ConnectInfo, FromRequest, Query, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -15,13 +16,12 @@ use tallyline_protocol::wire::{self, Failure};
 use tallyline_protocol::{Network, Payment, ProofFile, Retry};
 use tallyline_relay::{Origin, Relay};
 use tallyline_service::Problem;
+use tallyline_service::api::BINARY;
 use tallyline_service::api::gateway::{Confirmed, Hole, NetworkDescription, Submission, SubmitQuery};
 use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
 use crate::archives::{Archives, Busy};
-
-const BINARY: &str = "application/octet-stream";
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Tallyline gateway"), paths(submit, describe_network), components(schemas(Hole)))]
@@ -32,6 +32,12 @@ struct Api {
     relay: Relay,
     archives: Archives,
     origins: RandomState,
+}
+
+/// A payment that was posted, in JSON or bare, and whether its receipt is wanted bare.
+struct Posted {
+    payment: Payment,
+    accepts_binary: bool,
 }
 
 pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) -> Router {
@@ -50,7 +56,8 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
     post,
     path = "/v1/payments",
     params(SubmitQuery),
-    request_body = Submission,
+    request_body(description = "The payment. As `application/octet-stream`, its bare encoding.",
+        content((Submission = "application/json"), ("application/octet-stream"))),
     responses(
         (status = 200, description = "The payment is final. With `Accept: application/octet-stream`, the bare proof file.",
             content((Confirmed = "application/json"), ("application/octet-stream"))),
@@ -68,20 +75,15 @@ async fn submit(
     State(api): State<Arc<Api>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     Query(SubmitQuery { attempt }): Query<SubmitQuery>,
-    headers: HeaderMap,
-    Json(submission): Json<Submission>,
+    Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
-    let payment: Payment = wire::decode(&submission.payment.0).map_err(|error| {
-        Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"))
-    })?;
     let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
         Ok(receipt) => ProofFile::Receipt(receipt),
         Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?,
         Err(failure) => return Err(problem(&failure)),
     }
     .encode(&api.network);
-    let accepted = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
-    Ok(if accepted.is_some_and(|accepted| accepted.starts_with(BINARY)) {
+    Ok(if accepts_binary {
         receipt.into_response()
     } else {
         Json(Confirmed { id: payment.id(&api.network), receipt: Base64(receipt) }).into_response()
@@ -99,6 +101,25 @@ async fn submit(
 )]
 async fn describe_network(State(api): State<Arc<Api>>) -> Json<NetworkDescription> {
     Json(NetworkDescription::from(&*api.network))
+}
+
+impl<S: Send + Sync> FromRequest<S> for Posted {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Response> {
+        let [is_binary, accepts_binary] = [CONTENT_TYPE, ACCEPT].map(|header| {
+            request.headers().get(header).is_some_and(|value| value.as_bytes().starts_with(BINARY.as_bytes()))
+        });
+        let bytes = if is_binary {
+            Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?
+        } else {
+            let submission = Json::<Submission>::from_request(request, state).await;
+            submission.map_err(IntoResponse::into_response)?.0.payment.0
+        };
+        let malformed = |error| Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"));
+        let payment = wire::decode(&bytes).map_err(|error| malformed(error).into_response())?;
+        Ok(Self { payment, accepts_binary })
+    }
 }
 
 impl Api {

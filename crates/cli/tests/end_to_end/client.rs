@@ -1,7 +1,5 @@
 //! A client with no wallet's caution: it signs whatever a test wants, and sends it wherever the test says.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use serde_json::json;
 use tallyline_devnet::Role;
 use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
@@ -9,6 +7,7 @@ use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Bundle, Confirmation, Offset, Payment, ProofFile, Reference,
     SecretKey, Sequence, Terms, Verdict, sample,
 };
+use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
 use tokio::time::timeout;
 
@@ -48,8 +47,8 @@ impl Rig {
     pub async fn post(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
         let url = format!("{}/v1/payments", self.node(Role::Gateway.node(gateway)).http);
         let request = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap().post(url);
-        let body = json!({"payment": BASE64_STANDARD.encode(wire::encode(payment))});
-        let response = request.header("accept", "application/octet-stream").json(&body).send().await.unwrap();
+        let request = request.header("content-type", BINARY).header("accept", BINARY);
+        let response = request.body(wire::encode(payment)).send().await.unwrap();
         if !response.status().is_success() {
             return Err(response.json().await.unwrap());
         }

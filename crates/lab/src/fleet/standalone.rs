@@ -12,10 +12,11 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use reqwest::header::ACCEPT;
-use tallyline_protocol::wire::Attempt;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use tallyline_protocol::wire::{self, Attempt};
 use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
-use tallyline_service::api::gateway::{Submission, SubmitQuery};
+use tallyline_service::api::BINARY;
+use tallyline_service::api::gateway::SubmitQuery;
 use tallyline_wallet::{Fate, Finding, Inquirer, retry};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -189,15 +190,8 @@ impl Wallets {
         let _request = self.requests.acquire().await?;
         let gateways = &self.network.file().gateways;
         let url = format!("{}/v1/payments", gateways[gateway % gateways.len()].http);
-        let body = Submission::from(payment);
-        let response = self
-            .client
-            .post(url)
-            .query(&SubmitQuery { attempt })
-            .header(ACCEPT, "application/octet-stream")
-            .json(&body)
-            .send()
-            .await?;
+        let request = self.client.post(url).query(&SubmitQuery { attempt }).body(wire::encode(payment));
+        let response = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).send().await?;
         let (status, bytes) = (response.status(), response.bytes().await?);
         ensure!(status.is_success(), serde_json::from_slice::<Refused>(&bytes)?);
         let finality = self.verify(payment, &ProofFile::decode(&self.network, &bytes)?).await?;

@@ -2,7 +2,7 @@
 //!
 //! | Route | Answer |
 //! |---|---|
-//! | `POST /v1/payments` | [`Submission`] → [`Confirmed`], or the bare proof file under `Accept: application/octet-stream` |
+//! | `POST /v1/payments` | [`Submission`] → [`Confirmed`]. With [`super::BINARY`] as `Content-Type` it takes the bare payment, and as `Accept` it gives the bare proof file. |
 //! | `GET /v1/network` | [`NetworkDescription`] |
 //!
 //! | Status | Code | Retry | Meaning |

@@ -5,3 +5,6 @@ pub mod bank;
 pub mod client;
 pub mod gateway;
 pub mod text;
+
+/// The content type of an encoded payment or a proof file, with no JSON around it.
+pub const BINARY: &str = "application/octet-stream";

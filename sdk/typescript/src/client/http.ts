@@ -9,7 +9,8 @@ import { Scope } from "./time.js";
 const ANSWER_WITHIN_MS = 10_000;
 /** An idle stream sends a comment every 15 s. */
 const STREAM_SILENCE_MS = 20_000;
-const MAX_ANSWER_CHARACTERS = 4 << 20;
+const MAX_ANSWER_LENGTH = 4 << 20;
+const BINARY = "application/octet-stream";
 
 export interface Request {
   method?: "GET" | "POST" | "PUT";
@@ -19,21 +20,35 @@ export interface Request {
 }
 
 /** Makes one request. `T` is what the server ought to answer: nothing has checked it. */
-export async function call<T>(base: string, path: string, request: Request = {}): Promise<T> {
+export function call<T>(base: string, path: string, request: Request = {}): Promise<T> {
   const { body, token, method = body === undefined ? "GET" : "POST" } = request;
-  const scope = new Scope(request.signal).endAfter(ANSWER_WITHIN_MS);
   const headers = {
     ...(body !== undefined && { "content-type": "application/json" }),
     ...(token !== undefined && { authorization: `Bearer ${token}` }),
   };
+  return exchange(base, path, { method, headers, body: JSON.stringify(body) }, request.signal, parse);
+}
+
+/** Posts bytes and returns the bytes of the answer, with no JSON around either. */
+export function post(base: string, path: string, body: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
+  const headers = { "content-type": BINARY, accept: BINARY };
+  return exchange(base, path, { method: "POST", headers, body: body.slice() }, signal, (answer) => answer);
+}
+
+async function exchange<T>(
+  base: string,
+  path: string,
+  init: RequestInit,
+  signal: AbortSignal | undefined,
+  read: (answer: Uint8Array) => T,
+): Promise<T> {
+  const scope = new Scope(signal).endAfter(ANSWER_WITHIN_MS);
   try {
-    const init = { method, headers, body: JSON.stringify(body), signal: scope.signal };
-    const response = await fetch(locate(base, path), init);
-    let text = "";
-    for await (const piece of pieces(response)) text = bounded(text + piece);
-    const answer = JSON.parse(text);
-    if (response.ok) return answer;
-    throw new TallylineError(String(answer.code), String(answer.detail), answer.retry === true, answer);
+    const response = await fetch(locate(base, path), { ...init, signal: scope.signal });
+    const answer = await whole(response);
+    if (response.ok) return read(answer);
+    const problem = parse(answer);
+    throw new TallylineError(String(problem.code), String(problem.detail), problem.retry === true, problem);
   } catch (error) {
     if (error instanceof TallylineError) throw error;
     throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true);
@@ -52,7 +67,7 @@ export async function* events<T>(
   const scope = new Scope(signal).endAfter(ANSWER_WITHIN_MS);
   const unread: string[] = [];
   const parser = createParser({
-    maxBufferSize: MAX_ANSWER_CHARACTERS,
+    maxBufferSize: MAX_ANSWER_LENGTH,
     onEvent: ({ data }) => unread.push(data),
     onError: ({ type }) => ensure(type !== "max-buffer-size-exceeded", "too_large", "an event is too large"),
   });
@@ -62,9 +77,10 @@ export async function* events<T>(
     if (!response.ok) throw new TallylineError("unreachable", `${base} answers ${response.status}`, true);
     scope.endAfter(STREAM_SILENCE_MS);
     onOpen?.();
+    const decoder = new TextDecoder();
     for await (const piece of pieces(response)) {
       scope.endAfter(STREAM_SILENCE_MS);
-      parser.feed(piece);
+      parser.feed(decoder.decode(piece, { stream: true }));
       for (const data of unread.splice(0)) yield JSON.parse(data);
     }
   } finally {
@@ -84,14 +100,32 @@ function locate(base: string, path: string): string {
   return base.replace(/\/$/, "") + path;
 }
 
-function bounded(text: string): string {
-  ensure(text.length <= MAX_ANSWER_CHARACTERS, "too_large", "the server's answer is too large");
-  return text;
+function bound(length: number): void {
+  ensure(length <= MAX_ANSWER_LENGTH, "too_large", "the server's answer is too large");
 }
 
-async function* pieces(response: Response): AsyncGenerator<string> {
-  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
-  for (let read = await reader?.read(); read?.value; read = await reader?.read()) {
-    yield decoder.decode(read.value, { stream: true });
+function parse(answer: Uint8Array) {
+  return JSON.parse(new TextDecoder().decode(answer));
+}
+
+async function whole(response: Response): Promise<Uint8Array> {
+  const read: Uint8Array[] = [];
+  let length = 0;
+  for await (const piece of pieces(response)) {
+    length += piece.length;
+    bound(length);
+    read.push(piece);
   }
+  const answer = new Uint8Array(length);
+  let at = 0;
+  for (const piece of read) {
+    answer.set(piece, at);
+    at += piece.length;
+  }
+  return answer;
+}
+
+async function* pieces(response: Response): AsyncGenerator<Uint8Array> {
+  const reader = response.body?.getReader();
+  for (let read = await reader?.read(); read?.value; read = await reader?.read()) yield read.value;
 }
