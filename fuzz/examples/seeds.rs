@@ -70,7 +70,7 @@ fn batch(indexes: &[usize]) -> ReceiptBatch {
         id: HISTORY.bundle.ids()[index],
         places: vec![BatchPlace { certificate: 0, place: HISTORY.bundle.place(index) }],
     };
-    let certificates = vec![Certificate { bundle: HISTORY.bundle.root(), votes: votes() }];
+    let certificates = vec![Certificate { bundle: HISTORY.bundle.root(), votes: votes().into() }];
     ReceiptBatch { certificates, entries: indexes.iter().map(entry).collect() }
 }
 

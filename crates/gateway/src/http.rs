@@ -78,11 +78,10 @@ async fn submit(
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
     let receipt = match api.relay.confirm_from(api.origin(client.ip()), attempt, payment).await {
-        Ok(receipt) => ProofFile::Receipt(receipt),
-        Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?,
+        Ok(batch) => batch.receipt_file(&api.network, &batch.entries[0], payment),
+        Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?.encode(&api.network),
         Err(failure) => return Err(problem(&failure)),
-    }
-    .encode(&api.network);
+    };
     Ok(if accepts_binary {
         receipt.into_response()
     } else {

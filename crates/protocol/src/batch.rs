@@ -1,15 +1,20 @@
 //! Receipts for many payments at once. Payments of one bundle share its votes, so a client with thousands
 //! in flight receives and checks those votes once.
 
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Quorum;
+use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
 use crate::payment::Payment;
 use crate::receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
 use crate::stamp::Exclusions;
 use crate::vote::Vote;
+use crate::wire;
 
 /// Votes on one bundle. Each may leave out some of its payments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +22,13 @@ pub struct Certificate {
     /// The bundle.
     pub bundle: BundleRoot,
     /// The votes.
-    pub votes: Vec<Vote>,
+    pub votes: SharedVotes,
 }
+
+/// A list of votes that many receipts have in common. Its clones share the votes, and one encoding of them.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "Vec<Vote>")]
+pub struct SharedVotes(Arc<(Vec<Vote>, OnceLock<Bytes>)>);
 
 /// Where a payment sits in one of the batch's bundles.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +111,21 @@ impl ReceiptBatch {
         Receipt(Endorsement { payment, parts })
     }
 
+    /// [`Self::receipt`] as a proof file. Usually that is one certificate's votes as they are, which are encoded only once.
+    pub fn receipt_file(&self, network: &Network, entry: &BatchEntry, payment: Payment) -> Bytes {
+        if let [only] = &entry.places[..]
+            && let Some(Certificate { votes, .. }) = self.certificates.get(usize::from(only.certificate))
+            && votes.len() == network.quorum().size()
+            && votes.iter().all(|vote| vote.covers(only.place.index()))
+        {
+            // The list of votes comes last in the file, and an empty list is one byte.
+            let parts = vec![Part { place: only.place.clone(), votes: Vec::new() }];
+            let empty = ProofFile::Receipt(Receipt(Endorsement { payment, parts })).encode(network);
+            return [&empty[..empty.len() - 1], votes.encoded()].concat().into();
+        }
+        ProofFile::Receipt(self.receipt(network.quorum(), entry, payment)).encode(network)
+    }
+
     fn check_places(&self, entry: &BatchEntry) -> Result<(), ProofError> {
         // Each place costs a pass over a certificate, so their number must not be the sender's to choose.
         if entry.places.len() > self.certificates.len() {
@@ -122,7 +147,7 @@ impl ReceiptBatch {
 
     fn votes_at<'a>(&'a self, placed: &'a BatchPlace) -> impl Iterator<Item = &'a Vote> {
         let certificate = self.certificates.get(usize::from(placed.certificate));
-        certificate.into_iter().flat_map(|held| &held.votes).filter(|vote| vote.covers(placed.place.index()))
+        certificate.into_iter().flat_map(|held| held.votes.iter()).filter(|vote| vote.covers(placed.place.index()))
     }
 }
 
@@ -133,6 +158,39 @@ impl Certificate {
         all
     }
 }
+
+impl SharedVotes {
+    fn encoded(&self) -> &Bytes {
+        self.0.1.get_or_init(|| wire::encode(self))
+    }
+}
+
+impl From<Vec<Vote>> for SharedVotes {
+    fn from(votes: Vec<Vote>) -> Self {
+        Self(Arc::new((votes, OnceLock::new())))
+    }
+}
+
+impl std::ops::Deref for SharedVotes {
+    type Target = [Vote];
+    fn deref(&self) -> &[Vote] {
+        &self.0.0
+    }
+}
+
+impl Serialize for SharedVotes {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        self[..].serialize(out)
+    }
+}
+
+impl PartialEq for SharedVotes {
+    fn eq(&self, other: &Self) -> bool {
+        self[..] == other[..]
+    }
+}
+
+impl Eq for SharedVotes {}
 
 impl VerifiedBatch {
     /// One confirmation for each entry, in order.

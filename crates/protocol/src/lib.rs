@@ -47,7 +47,7 @@ mod vote;
 pub mod wire;
 
 pub use account::{Account, AddressError};
-pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, VerifiedBatch};
+pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, ValidBundle};
 pub use currency::Currency;

@@ -73,8 +73,8 @@ fn a_batch_confirms_only_the_payments_that_have_a_quorum() {
         places: vec![BatchPlace { certificate: 0, place: bundle.place(at) }],
     };
     let batch = |fifth, entries| {
-        let votes = (0..4).map(|voter| vote(voter, &[])).chain([fifth]).collect();
-        ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes }], entries }
+        let votes: Vec<_> = (0..4).map(|voter| vote(voter, &[])).chain([fifth]).collect();
+        ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }], entries }
             .verify(&sample.network)
     };
 
@@ -88,6 +88,24 @@ fn a_batch_confirms_only_the_payments_that_have_a_quorum() {
     assert_eq!(batch(vote(4, &[2]), vec![entry(0, 0), entry(2, 2)]).err(), too_few);
     assert_eq!(batch(vote(3, &[]), vec![entry(0, 0)]).err(), too_few);
     assert_eq!(batch(vote(4, &[2]), vec![entry(0, 0), entry(2, 1)]).err(), Some(ProofError::BadPath));
+}
+
+#[test]
+fn a_receipt_file_is_the_same_whether_or_not_it_shares_its_votes_encoding() {
+    let (sample, bundle) = setting();
+    let vote = |voter, left_out| sample.vote(voter, 0, Sample::EPOCH, &stamp(&bundle, left_out));
+    // A bare quorum; one with a vote that leaves the last payment out; and more than a quorum.
+    for more in [vec![vote(4, &[])], vec![vote(4, &[2])], vec![vote(4, &[2]), vote(5, &[])]] {
+        let votes: Vec<_> = (0..4).map(|voter| vote(voter, &[])).chain(more).collect();
+        let certificates = vec![Certificate { bundle: bundle.root(), votes: votes.into() }];
+        let batch = ReceiptBatch { certificates, entries: Vec::new() };
+        for (index, &payment) in bundle.payments().iter().enumerate() {
+            let places = vec![BatchPlace { certificate: 0, place: bundle.place(index) }];
+            let entry = BatchEntry { id: bundle.ids()[index], places };
+            let plain = ProofFile::Receipt(batch.receipt(sample.network.quorum(), &entry, payment));
+            assert_eq!(batch.receipt_file(&sample.network, &entry, payment), plain.encode(&sample.network));
+        }
+    }
 }
 
 #[test]

@@ -73,8 +73,9 @@ impl Clients {
                 by_session.entry(session).or_default().push(position);
             }
         }
+        let receipts = flight.receipts(confirmed);
         for (session, positions) in by_session {
-            let batches = flight.receipts(positions.into_iter().collect());
+            let batches = receipts.of(&positions);
             self.outputs.extend(
                 batches.into_iter().map(|batch| Output::Reply(session, FromGateway::Receipts(batch))),
             );

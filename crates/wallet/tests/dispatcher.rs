@@ -79,7 +79,7 @@ impl Bench {
         let bundle = Bundle::new(&self.sample.network, vec![payment]);
         let part = self.sample.receipt(&bundle, 0).0.parts.remove(0);
         let batch = ReceiptBatch {
-            certificates: vec![Certificate { bundle: bundle.root(), votes: part.votes }],
+            certificates: vec![Certificate { bundle: bundle.root(), votes: part.votes.into() }],
             entries: vec![BatchEntry {
                 id: bundle.ids()[0],
                 places: vec![BatchPlace { certificate: 0, place: part.place }],

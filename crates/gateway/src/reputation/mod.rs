@@ -91,7 +91,7 @@ pub(crate) fn price(attempt: Attempt) -> usize {
 
 fn vote_times<'a>(batch: &'a ReceiptBatch, entry: &'a BatchEntry) -> impl Iterator<Item = Timestamp> {
     let votes =
-        entry.places.iter().flat_map(|place| &batch.certificates[usize::from(place.certificate)].votes);
+        entry.places.iter().flat_map(|place| batch.certificates[usize::from(place.certificate)].votes.iter());
     votes.map(|vote| vote.timestamp)
 }
 

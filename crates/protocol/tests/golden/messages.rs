@@ -81,7 +81,7 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
     use Invalid::*;
     let (id, votes) = (bundle.ids()[0], SAMPLE.receipt(bundle, 0).0.votes().cloned().collect());
     let batch = ReceiptBatch {
-        certificates: vec![Certificate { bundle: bundle.root(), votes }],
+        certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }],
         entries: vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: bundle.place(0) }] }],
     };
     let of_terms = [WrongNetwork, UnknownBank, WeakKey, ZeroAmount, Overflow, FloorAboveOffset, Unfunded];

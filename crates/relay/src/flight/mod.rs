@@ -20,12 +20,13 @@ use std::time::Duration;
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
 use refusals::Refusals;
+use receipts::Receipts;
 pub(crate) use source::Ballot;
 use source::Source;
 use tally::Tally;
 use tallyline_protocol::wire::{Answer, Failure};
 use tallyline_protocol::{
-    Bundle, BundleRoot, PaymentId, Quorum, ReceiptBatch, Signature, Timestamp, ValidatorIndex, Vote,
+    Bundle, BundleRoot, PaymentId, Quorum, Signature, Timestamp, ValidatorIndex, Vote,
 };
 
 use crate::shelf::Shelf;
@@ -230,9 +231,9 @@ impl Flight {
         hopeless.into_iter().map(|(position, why)| (self.key(position), why)).collect()
     }
 
-    /// Receipts for some of the payments that [`Self::end_check`] has returned.
-    pub fn receipts(&self, confirmed: Positions) -> Vec<ReceiptBatch> {
-        receipts::assemble(self.quorum, &self.sources, confirmed)
+    /// The receipts of the payments that [`Self::end_check`] has returned.
+    pub fn receipts(&self, confirmed: Positions) -> Receipts<'_> {
+        Receipts::new(self.quorum, &self.sources, confirmed)
     }
 
     fn take_vote(&mut self, source: usize, vote: Vote) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{BatchEntry, BatchPlace, Certificate, Quorum, ReceiptBatch, Vote, VoteProof};
+use tallyline_protocol::{BatchEntry, BatchPlace, BundleRoot, Certificate, Quorum, ReceiptBatch, Vote, VoteProof};
 
 use super::positions::Positions;
 use super::source::Source;
@@ -13,39 +13,50 @@ const PLACE_BYTES: usize = 500;
 const SIGNED_VOTE_BYTES: usize = 220;
 const SEALED_VOTE_BYTES: usize = 800;
 
-/// Receipts for `confirmed` payments of the first source, each of which has a quorum of good votes.
-pub(super) fn assemble(quorum: Quorum, sources: &[Source], confirmed: Positions) -> Vec<ReceiptBatch> {
-    if let Some(batch) = with_common_votes(quorum, &sources[0], confirmed) {
-        return vec![batch];
-    }
-    let mut drafts = vec![Draft::default()];
-    for position in confirmed.iter() {
-        if drafts.last().is_some_and(|draft| draft.bytes > MAX_FRAME_BYTES / 2) {
-            drafts.push(Draft::default());
-        }
-        drafts.last_mut().expect("there is always a draft").add(quorum, sources, position);
-    }
-    drafts.into_iter().map(|draft| draft.batch).collect()
+/// Makes the receipts of some payments of the first source, each of which has a quorum of good votes.
+pub(crate) struct Receipts<'a> {
+    quorum: Quorum,
+    sources: &'a [Source],
+    /// The usual case: one quorum of votes covers them all, and every client's receipts share it.
+    common: Option<Certificate>,
 }
 
-/// The usual case: one quorum of votes covers them all, and no payment needs votes chosen for it.
-fn with_common_votes(quorum: Quorum, own: &Source, confirmed: Positions) -> Option<ReceiptBatch> {
-    let mut voters = Voters::new(quorum);
-    let common = own.good.iter().filter(|ballot| (confirmed - ballot.covers).is_empty());
-    let votes = common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
-    let entry = |position| BatchEntry {
-        id: own.bundle.ids()[position],
-        places: vec![BatchPlace { certificate: 0, place: own.place(position) }],
-    };
-    (voters.needed == 0).then(|| ReceiptBatch {
-        certificates: vec![Certificate { bundle: own.bundle.root(), votes }],
-        entries: confirmed.iter().map(entry).collect(),
-    })
+impl<'a> Receipts<'a> {
+    pub(super) fn new(quorum: Quorum, sources: &'a [Source], confirmed: Positions) -> Self {
+        let (own, mut voters) = (&sources[0], Voters::new(quorum));
+        let common = own.good.iter().filter(|ballot| (confirmed - ballot.covers).is_empty());
+        let votes: Vec<_> = common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
+        let common = (voters.needed == 0).then(|| Certificate { bundle: own.bundle.root(), votes: votes.into() });
+        Self { quorum, sources, common }
+    }
+
+    /// The receipts of those that one client awaits.
+    pub fn of(&self, positions: &[usize]) -> Vec<ReceiptBatch> {
+        if let Some(certificate) = &self.common {
+            let own = &self.sources[0];
+            let entry = |&position: &usize| BatchEntry {
+                id: own.bundle.ids()[position],
+                places: vec![BatchPlace { certificate: 0, place: own.place(position) }],
+            };
+            let (certificates, entries) = (vec![certificate.clone()], positions.iter().map(entry).collect());
+            return vec![ReceiptBatch { certificates, entries }];
+        }
+        let mut drafts = vec![Draft::default()];
+        for &position in positions {
+            if drafts.last().is_some_and(|draft| draft.bytes > MAX_FRAME_BYTES / 2) {
+                drafts.push(Draft::default());
+            }
+            drafts.last_mut().expect("there is always a draft").add(self.quorum, self.sources, position);
+        }
+        drafts.into_iter().map(Draft::finish).collect()
+    }
 }
 
 #[derive(Default)]
 struct Draft {
-    batch: ReceiptBatch,
+    entries: Vec<BatchEntry>,
+    /// What is to become each certificate.
+    votes: Vec<(BundleRoot, Vec<Vote>)>,
     /// For each source in use, its certificate, and which of its good votes that has.
     certificates: BTreeMap<usize, (usize, Vec<bool>)>,
     bytes: usize,
@@ -69,13 +80,13 @@ impl Draft {
         }
         assert_eq!(voters.needed, 0, "only payments with a quorum get receipts");
         self.bytes += PLACE_BYTES * places.len();
-        self.batch.entries.push(BatchEntry { id: sources[0].bundle.ids()[position], places });
+        self.entries.push(BatchEntry { id: sources[0].bundle.ids()[position], places });
     }
 
     fn certify(&mut self, number: usize, source: &Source, useful: &[usize]) -> u16 {
         let (certificate, included) = self.certificates.entry(number).or_insert_with(|| {
-            self.batch.certificates.push(Certificate { bundle: source.bundle.root(), votes: Vec::new() });
-            (self.batch.certificates.len() - 1, vec![false; source.good.len()])
+            self.votes.push((source.bundle.root(), Vec::new()));
+            (self.votes.len() - 1, vec![false; source.good.len()])
         });
         for &index in useful.iter().filter(|&&index| !std::mem::replace(&mut included[index], true)) {
             let vote = &source.good[index].vote;
@@ -83,9 +94,14 @@ impl Draft {
                 VoteProof::Signed(_) => SIGNED_VOTE_BYTES,
                 VoteProof::Sealed { .. } => SEALED_VOTE_BYTES,
             };
-            self.batch.certificates[*certificate].votes.push(vote.clone());
+            self.votes[*certificate].1.push(vote.clone());
         }
         *certificate as u16
+    }
+
+    fn finish(self) -> ReceiptBatch {
+        let certificates = self.votes.into_iter().map(|(bundle, votes)| Certificate { bundle, votes: votes.into() });
+        ReceiptBatch { certificates: certificates.collect(), entries: self.entries }
     }
 }
 

@@ -13,7 +13,7 @@ use driver::Driver;
 use session::Submission;
 pub use session::{Replies, Submitter};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
-use tallyline_protocol::{Network, Payment, Receipt, SecretKey};
+use tallyline_protocol::{Network, Payment, Receipt, ReceiptBatch, SecretKey};
 use tokio::sync::{mpsc, watch};
 
 use crate::flight::TIMEOUT;
@@ -60,22 +60,22 @@ impl Relay {
     /// Submits one payment and waits for its receipt, or for the reason why there is none yet. In an outage
     /// that is [`Failure::NoQuorum`] after a few seconds, though the relay goes on trying.
     pub async fn confirm(&self, payment: Payment) -> Result<Receipt, Failure> {
-        self.confirm_from(Origin(0), Attempt::First, payment).await
+        let batch = self.confirm_from(Origin(0), Attempt::First, payment).await?;
+        Ok(batch.receipt(self.network.quorum(), &batch.entries[0], payment))
     }
 
-    /// [`Self::confirm`] on behalf of `origin`. Sessions count their own origins up from 1, so choose it above 2⁶³.
+    /// [`Self::confirm`] on behalf of `origin`, with the receipt as a batch of one. Sessions count their own origins up
+    /// from 1, so choose it above 2⁶³.
     pub async fn confirm_from(
         &self,
         origin: Origin,
         attempt: Attempt,
         payment: Payment,
-    ) -> Result<Receipt, Failure> {
+    ) -> Result<ReceiptBatch, Failure> {
         let (submitter, mut replies) = self.session_from(Some(origin));
         submitter.submit(attempt, vec![payment]).await;
         match tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)? {
-            Some(FromGateway::Receipts(batch)) => {
-                Ok(batch.receipt(self.network.quorum(), &batch.entries[0], payment))
-            }
+            Some(FromGateway::Receipts(batch)) => Ok(batch),
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
             Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
         }

@@ -81,7 +81,7 @@ impl Rogue {
                 id,
                 places: vec![BatchPlace { certificate: 0, place: bundle.place(index) }],
             };
-            let certificates = vec![Certificate { bundle: root, votes: votes.clone() }];
+            let certificates = vec![Certificate { bundle: root, votes: votes.clone().into() }];
             let entries = bundle.ids().iter().enumerate().map(entry).collect();
             context.send(wallet, &FromGateway::Receipts(ReceiptBatch { certificates, entries }));
         }
