@@ -1,18 +1,18 @@
 //! What stands between a request and a node's routes, and between their errors and the client.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
-use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode};
-use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use tokio::time::timeout;
+use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::rate::RateLimit;
@@ -21,37 +21,45 @@ use super::{HttpConfig, Problem};
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_DETAIL_BYTES: usize = 4096;
 
-/// Wraps `routes` as a whole, so that the guards see what the router itself answers, `Allow` included.
-pub(super) fn protect(routes: Router, config: &HttpConfig) -> io::Result<Router> {
-    let rate = Arc::new(RateLimit::new(config.requests_per_second));
-    Ok(Router::new()
-        .fallback_service(routes)
-        .layer(from_fn_with_state(rate, admit))
-        .layer(DefaultBodyLimit::max(config.max_body_bytes))
-        .layer(map_response(errors_as_problems))
-        .layer(cors(&config.cors_origins)?))
+/// A node's routes, behind the limits. It wraps them as a whole, so that it sees what the router itself answers, `Allow`
+/// included. It is plain functions and not axum's layers, which copy and box every layer below them for each request.
+pub(super) struct Guard {
+    routes: Router,
+    rate: RateLimit,
+    max_body_bytes: usize,
+    cors: CorsLayer,
 }
 
-async fn admit(
-    State(rate): State<Arc<RateLimit>>,
-    ConnectInfo(client): ConnectInfo<SocketAddr>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Response> {
-    let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
-    if !monitoring && !rate.admit(tallyline_link::source(client.ip())) {
-        let detail = "too many requests from this address; try again in a second";
-        return Err(Problem::from_status(StatusCode::TOO_MANY_REQUESTS, detail).into_response());
+impl Guard {
+    pub fn new(routes: Router, config: &HttpConfig) -> io::Result<Self> {
+        let (rate, cors) = (RateLimit::new(config.requests_per_second), cors(&config.cors_origins)?);
+        Ok(Self { routes: routes.with_state(()), rate, max_body_bytes: config.max_body_bytes, cors })
     }
-    // The body is read here, under one deadline, so that no handler can be held by a client that trickles.
-    let (parts, body) = request.into_parts();
-    let mut unread = Request::new(body);
-    *unread.extensions_mut() = parts.extensions.clone();
-    let body = timeout(BODY_TIMEOUT, Bytes::from_request(unread, &()))
-        .await
-        .map_err(|_| StatusCode::REQUEST_TIMEOUT.into_response())?
-        .map_err(IntoResponse::into_response)?;
-    Ok(next.run(Request::from_parts(parts, Body::from(body))).await)
+
+    pub async fn answer(&self, client: SocketAddr, request: Request) -> Result<Response, Infallible> {
+        let admit = move |request| async move { Ok(errors_as_problems(self.admit(client, request).await).await) };
+        self.cors.layer(service_fn(admit)).oneshot(request).await
+    }
+
+    async fn admit(&self, client: SocketAddr, request: Request) -> Response {
+        let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
+        if !monitoring && !self.rate.admit(tallyline_link::source(client.ip())) {
+            let detail = "too many requests from this address; try again in a second";
+            return Problem::from_status(StatusCode::TOO_MANY_REQUESTS, detail).into_response();
+        }
+        // The body is read here, under one deadline, so that no handler can be held by a client that trickles.
+        let (parts, body) = request.into_parts();
+        let mut unread = Request::new(body);
+        DefaultBodyLimit::max(self.max_body_bytes).apply(&mut unread);
+        let mut request = match timeout(BODY_TIMEOUT, Bytes::from_request(unread, &())).await {
+            Ok(Ok(body)) => Request::from_parts(parts, Body::from(body)),
+            Ok(Err(rejection)) => return rejection.into_response(),
+            Err(_) => return StatusCode::REQUEST_TIMEOUT.into_response(),
+        };
+        DefaultBodyLimit::disable().apply(&mut request);
+        request.extensions_mut().insert(ConnectInfo(client));
+        self.routes.clone().oneshot(request).await.into_response()
+    }
 }
 
 async fn errors_as_problems(response: Response) -> Response {

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::ConnectInfo;
+use axum::body::Body;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyline_link::{Seat, Seats, tcp};
@@ -22,7 +21,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::{HttpConfig, TlsFiles, guard};
+use super::guard::Guard;
+use super::{HttpConfig, TlsFiles};
 use crate::{ConfigError, Shutdown, read_private};
 
 /// How long a client may take over a handshake or a request's headers, sit idle, or be unreachable.
@@ -59,7 +59,7 @@ impl Server {
 
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
-        let routes = guard::protect(routes, &self.config)?;
+        let guard = Arc::new(Guard::new(routes, &self.config)?);
         let seats = Seats::new(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
@@ -70,7 +70,7 @@ impl Server {
                 continue;
             };
             let Some(seat) = seats.take(client.ip()) else { continue };
-            let connection = Connection { client, seat, routes: routes.clone(), shutdown: shutdown.clone() };
+            let connection = Connection { client, seat, guard: guard.clone(), shutdown: shutdown.clone() };
             let tls = self.tls.clone();
             connections.spawn(async move {
                 tokio::select! {
@@ -90,7 +90,7 @@ impl Server {
 struct Connection {
     client: SocketAddr,
     seat: Seat,
-    routes: Router,
+    guard: Arc<Guard>,
     shutdown: Shutdown,
 }
 
@@ -106,11 +106,9 @@ impl Connection {
     }
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
-        let routes = TowerToHyperService::new(self.routes);
-        let service = service_fn(|mut request: hyper::Request<Incoming>| {
+        let service = service_fn(|request: hyper::Request<Incoming>| {
             self.seat.touch();
-            request.extensions_mut().insert(ConnectInfo(self.client));
-            routes.call(request)
+            self.guard.answer(self.client, request.map(Body::new))
         });
         let mut connection = pin!(
             http1::Builder::new()
