@@ -1,14 +1,14 @@
 import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
-import { text } from "node:stream/consumers";
+import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
-/** A server that answers as it is told until the test ends. Returns its URL. */
+/** A server that answers as it is told until the test ends. It is given each body with a character for each byte. Returns its URL. */
 export async function liar(t: TestContext, answer: (response: ServerResponse, body: string) => unknown) {
   const server = createServer((request, response) =>
-    text(request).then(
-      (body) => answer(response, body),
+    buffer(request).then(
+      (body) => answer(response, body.toString("latin1")),
       () => {},
     ),
   );
@@ -18,4 +18,4 @@ export async function liar(t: TestContext, answer: (response: ServerResponse, bo
 }
 
 export const says = (status: number, body: unknown) => (response: ServerResponse) =>
-  response.writeHead(status).end(JSON.stringify(body));
+  response.writeHead(status).end(body instanceof Uint8Array ? body : JSON.stringify(body));

@@ -5,6 +5,7 @@ import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { type Account, accountOf, call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
+import { post } from "../src/client/http.js";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -68,6 +69,10 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const old = await devnet.wallet(key, { journal, archivePatienceMs: PATIENCE_MS });
     equal((await old.pay(rent)).id, id);
   });
+
+  /** What a real gateway answers to a body that a liar was sent. */
+  const passOn = (body: string) =>
+    post(gateway(0), "/v1/payments", Buffer.from(body, "latin1")).catch(() => null);
 
   /** An archive that passes requests on to a real one, when `gate` lets it. */
   const relayed = (t: TestContext, gate: () => Promise<unknown>) =>
@@ -187,12 +192,12 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("fails over past gateways that are down or lie", async (t) => {
-    const other = base64.encode((await (await devnet.wallet(await devnet.customer())).pay(bill(5n))).proof);
+    const other = (await (await devnet.wallet(await devnet.customer())).pay(bill(5n))).proof;
     const lies = [
-      says(200, { receipt: other }),
+      says(200, other),
       says(200, null),
-      says(200, { receipt: "A".repeat(5 << 20) }),
-      says(409, { code: "dead", proof: other }),
+      says(200, new Uint8Array(5 << 20)),
+      says(409, { code: "dead", proof: base64.encode(other) }),
       says(409, { code: "too_many_holes", holes: 7 }),
       says(422, { code: "invalid_payment", retry: false }),
     ];
@@ -213,9 +218,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("gets the receipt from an archive when a gateway keeps it", async (t) => {
-    const keeper = await liar(t, (_, body) =>
-      call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => {}),
-    );
+    const keeper = await liar(t, (_, body) => passOn(body));
     await (await devnet.wallet(await devnet.customer(), { gateways: [keeper] })).pay(bill(5n));
   });
 
@@ -224,10 +227,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const picky = await liar(t, async (response, body) => {
       const refuses = offers.push(body) > 1 && offers.lastIndexOf(offers[0] ?? "") === 0;
       if (refuses) return says(409, { code: "too_many_holes", holes: [{ start: "0", end: "5" }] })(response);
-      says(
-        200,
-        await call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => null),
-      )(response);
+      says(200, await passOn(body))(response);
     });
     const wallet = await devnet.wallet(await devnet.customer(), { gateways: [picky] });
     await wallet.pay(bill(5n));
@@ -251,10 +251,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const leaky = await liar(t, async (response, body) => {
       lost ??= body;
       if (body === lost) return says(503, { code: "busy", retry: true })(response);
-      says(
-        200,
-        await call(gateway(0), "/v1/payments", { body: JSON.parse(body) }).catch(() => null),
-      )(response);
+      says(200, await passOn(body))(response);
     });
     const wallet = await devnet.wallet(await devnet.customer(), { gateways: [leaky] });
     const paying = rejects(wallet.pay(bill(5n)), { code: "dead" });

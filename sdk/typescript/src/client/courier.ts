@@ -10,7 +10,7 @@ import type { Network } from "../protocol/network.js";
 import { Payment, verifyPayment } from "../protocol/payment.js";
 import { type Fate, verifyFate } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
-import { call, fromBase64 } from "./http.js";
+import { call, fromBase64, post } from "./http.js";
 import { type Attempt, attemptAt, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
@@ -34,7 +34,8 @@ export interface DeliveryOptions {
 /** One payment on its way. */
 interface Delivery extends DeliveryOptions {
   id: string;
-  body: { payment: string };
+  /** The payment, encoded. */
+  body: Uint8Array;
   signal: AbortSignal;
 }
 
@@ -60,7 +61,7 @@ export class Courier {
   async deliver(payment: Payment, options: DeliveryOptions = {}): Promise<Fate> {
     const id = verifyPayment(this.network, payment);
     const scope = new Scope(options.signal);
-    const delivery = { ...options, id, body: bodyOf(payment), signal: scope.signal };
+    const delivery = { ...options, id, body: encode(Payment, payment), signal: scope.signal };
     const contested = new Set<string>();
     const attempts = [
       this.#send(delivery),
@@ -76,7 +77,7 @@ export class Courier {
   /** Sends a payment once, for the sake of validators that missed it. */
   async repeat(payment: Payment, signal?: AbortSignal): Promise<void> {
     const [gateway = ""] = this.#gateways;
-    const sent = call(gateway, "/v1/payments?attempt=retry", { body: bodyOf(payment), signal });
+    const sent = post(gateway, "/v1/payments?attempt=retry", encode(Payment, payment), signal);
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
@@ -97,9 +98,7 @@ export class Courier {
         const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age())] as const;
         const gateway = gateways[copy % gateways.length] ?? "";
         try {
-          resolve(
-            verifyFate(this.network, delivery.id, fromBase64(await this.#submit(delivery, gateway, attempt))),
-          );
+          resolve(verifyFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
         } catch (error) {
           this.#setback(delivery, gateway, error);
@@ -111,13 +110,12 @@ export class Courier {
     });
   }
 
-  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<unknown> {
+  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<Uint8Array> {
     try {
-      return (await call<{ receipt: string }>(gateway, `/v1/payments?attempt=${attempt}`, { body, signal }))
-        .receipt;
+      return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
-      if (error.code === "dead") return error.members.proof;
+      if (error.code === "dead") return fromBase64(error.members.proof);
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
         await fill?.(holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) })));
@@ -133,7 +131,7 @@ export class Courier {
       signal.throwIfAborted();
       try {
         const answer = await call<{ state: string; proof?: string }>(archive, "/v1/payments/lookup", {
-          body,
+          body: { payment: base64.encode(body) },
           signal,
         });
         if (answer.proof) return verifyFate(this.network, id, fromBase64(answer.proof));
@@ -153,8 +151,4 @@ export class Courier {
   #setback({ signal }: Delivery, server: string, error: unknown): void {
     if (!signal.aborted) this.options.onSetback?.(server, error);
   }
-}
-
-function bodyOf(payment: Payment) {
-  return { payment: base64.encode(encode(Payment, payment)) };
 }

@@ -30,7 +30,12 @@ export function call<T>(base: string, path: string, request: Request = {}): Prom
 }
 
 /** Posts bytes and returns the bytes of the answer, with no JSON around either. */
-export function post(base: string, path: string, body: Uint8Array, signal?: AbortSignal): Promise<Uint8Array> {
+export function post(
+  base: string,
+  path: string,
+  body: Uint8Array,
+  signal?: AbortSignal,
+): Promise<Uint8Array> {
   const headers = { "content-type": BINARY, accept: BINARY };
   return exchange(base, path, { method: "POST", headers, body: body.slice() }, signal, (answer) => answer);
 }
