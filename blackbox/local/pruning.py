@@ -1,10 +1,12 @@
 """Pruning while an archive is away, and what is left when every archive has lost what was pruned."""
 
 import asyncio
+import base64
 import time
 
 from .. import journal
 from ..protocol.network import Network
+from ..protocol.proof import RECEIPT
 from ..record.http import Answer, call, gauge
 from ..record.impostors.forgery import Pieces
 from ..record.session import encoded
@@ -43,7 +45,9 @@ def receipts_of(rig: Rig) -> list[Pieces]:
     """Of payments between banks to the recorder's funded accounts, oldest first."""
     events, network = journal.read(rig.folder.parent / "clients.jsonl"), Network.load(rig.network)
     opened = {event["account"] for event in events if event["event"] == "deposit"}
-    receipts = (Pieces.of(network, e["body"]["receipt"]) for e in events if "receipt" in e.get("body", ()))
+    files = (e["body"]["receipt"] for e in events if "receipt" in e.get("body", ()))
+    # One that a gateway had from an archive may be packed, and cannot be taken apart.
+    receipts = (Pieces.of(network, file) for file in files if base64.b64decode(file)[36] == RECEIPT)
     return [r for r in receipts if str(r.payment.payee) in opened and r.payment.payer.bank != r.payment.payee.bank]
 
 

@@ -94,7 +94,7 @@ async def _handle_receipts(session: Session, archive: int) -> None:
     moved = session.network_with(f"moved-{archive}", validators=None, gateways=None, archives=None, banks=None)
     honest = [payment for payment in session.confirmed if payment.payer != payment.payee]
     for payment in honest[:: len(honest) // RECEIPTS + 1]:
-        plain = await call("GET", f"{url}/payments/{payment.id}/receipt")
+        plain = await call("GET", f"{url}/payments/{payment.id}/receipt?packed=false")
         packed = await call("GET", f"{url}/payments/{payment.id}/receipt?packed=true")
         session.journal.write("packed", id=payment.id, plain=plain.body.get("proof"), packed=packed.body.get("proof"))
         if plain.status == packed.status == 200:

@@ -9,9 +9,8 @@ use tallyline_service::api::gateway::Confirmed;
 libfuzzer_sys::fuzz_target!(|request: &[u8]| {
     let Some(answer) = call(Role::Gateway, request) else { return };
     if let Ok(Confirmed { id, receipt }) = serde_json::from_slice(&answer) {
-        let Ok(ProofFile::Receipt(receipt)) = ProofFile::decode(DEVNET.network(), &receipt.0) else {
-            panic!()
-        };
+        let proof = ProofFile::decode(DEVNET.network(), &receipt.0).unwrap();
+        let receipt = proof.into_receipt(DEVNET.network()).unwrap();
         assert_eq!(receipt.verify(DEVNET.network()).unwrap().id(), id);
     }
 });

@@ -115,7 +115,8 @@ impl<S: Send + Sync> FromRequest<S> for Posted {
             let submission = Json::<Submission>::from_request(request, state).await;
             submission.map_err(IntoResponse::into_response)?.0.payment.0
         };
-        let malformed = |error| Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"));
+        let malformed =
+            |error| Problem::bad_request("malformed_payment", format_args!("this is not a payment: {error}"));
         let payment = wire::decode(&bytes).map_err(|error| malformed(error).into_response())?;
         Ok(Self { payment, accepts_binary })
     }
@@ -134,12 +135,12 @@ impl Api {
             .await
             .map_err(|Busy| problem(&Failure::Busy { retry_after_ms: 1000 }))?
         {
-            Some(receipt @ ProofFile::Receipt(_)) => Ok(receipt),
-            Some(death) => {
+            Some(death @ ProofFile::Death(_)) => {
                 let detail = "a rival took its range, so the payment can never be confirmed";
                 let problem = Problem::new(StatusCode::CONFLICT, "dead", Retry::No, detail);
                 Err(problem.with("proof", Base64(death.encode(&self.network))))
             }
+            Some(receipt) => Ok(receipt),
             None => Err(problem(&Failure::Overlaps)),
         }
     }

@@ -147,7 +147,10 @@ impl ReceiptBatch {
 
     fn votes_at<'a>(&'a self, placed: &'a BatchPlace) -> impl Iterator<Item = &'a Vote> {
         let certificate = self.certificates.get(usize::from(placed.certificate));
-        certificate.into_iter().flat_map(|held| held.votes.iter()).filter(|vote| vote.covers(placed.place.index()))
+        certificate
+            .into_iter()
+            .flat_map(|held| held.votes.iter())
+            .filter(|vote| vote.covers(placed.place.index()))
     }
 }
 

@@ -66,6 +66,15 @@ impl ProofFile {
         Ok(wire::decode_canonical(proof)?)
     }
 
+    /// The receipt that it holds, packed or not, which is yet to be verified.
+    pub fn into_receipt(self, network: &Network) -> Result<Receipt, ProofError> {
+        match self {
+            Self::Receipt(receipt) => Ok(receipt),
+            Self::Packed(packed) => packed.unpack(network),
+            _ => Err(ProofError::NotAReceipt),
+        }
+    }
+
     /// Checks the proof.
     pub fn verify(&self, network: &Network) -> Result<Verdict, ProofError> {
         match self {

@@ -89,6 +89,14 @@ impl PackedReceipt {
         Self { payment, earliest, leaves, parts }
     }
 
+    /// Whether its leaves take fewer bytes than the paths that they replace. With few validators and large seals they do not.
+    pub fn is_smaller(&self) -> bool {
+        let others =
+            self.parts.iter().flat_map(|(_, votes)| votes).map(|vote| vote.before.len() + vote.after.len());
+        let path_hashes: usize = others.clone().map(|others| (others + 1).ilog2() as usize).sum();
+        self.leaves.len() + others.sum::<usize>() / size_of::<Digest>() <= path_hashes
+    }
+
     /// The receipt that it stands for, which is yet to be verified.
     pub fn unpack(&self, network: &Network) -> Result<Receipt, ProofError> {
         let (id, votes) = (self.payment.id(network), || self.parts.iter().flat_map(|(_, votes)| votes));

@@ -72,6 +72,8 @@ pub enum ProofError {
     BadPath,
     #[error("the receipt is not packed as it must be")]
     BadPacking,
+    #[error("this proof is not a receipt")]
+    NotAReceipt,
     #[error("a payment or bundle is listed with no votes")]
     NoVotes,
     #[error("{held} votes are too few: {needed} are needed")]

@@ -74,8 +74,11 @@ fn a_batch_confirms_only_the_payments_that_have_a_quorum() {
     };
     let batch = |fifth, entries| {
         let votes: Vec<_> = (0..4).map(|voter| vote(voter, &[])).chain([fifth]).collect();
-        ReceiptBatch { certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }], entries }
-            .verify(&sample.network)
+        ReceiptBatch {
+            certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }],
+            entries,
+        }
+        .verify(&sample.network)
     };
 
     let verified = batch(vote(4, &[2]), vec![entry(0, 0), entry(1, 1)]).unwrap();

@@ -104,7 +104,8 @@ impl Fixture {
         let fate = (state == State::Confirmed, state == State::Dead);
         assert!(!is_truthful || fate == (confirmed.contains(&id), dead.contains(&id)), "a wrong state");
         context.votes(&known)?;
-        context.packed_receipt(&known)?;
+        context.receipt_as(&known, Some(true))?;
+        context.receipt_as(&known, Some(false))?;
         if let Some(proof) = context.proof(&known, &judged)?.filter(|_| is_truthful) {
             ProofFile::decode(&store.network, &proof.0).unwrap().verify(&store.network).unwrap();
         }

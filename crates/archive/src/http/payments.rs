@@ -81,9 +81,8 @@ pub(super) async fn receipt(
     Query(query): Query<ReceiptQuery>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let build = |context: &mut QueryContext, known: &KnownPayment, _: &[KnownPayment]| match query.packed {
-        Some(true) => context.packed_receipt(known),
-        _ => context.receipt(known),
+    let build = |context: &mut QueryContext, known: &KnownPayment, _: &[KnownPayment]| {
+        context.receipt_as(known, query.packed)
     };
     proof(&frontend, &id, &headers, (Fate::Confirmed, "not_confirmed"), build).await
 }
@@ -127,15 +126,12 @@ pub(super) async fn import(
 ) -> Answer<Json<PaymentStatus>> {
     let verified = frontend.read(Pool::Proofs, move |store| {
         let network = &store.network;
-        let checked = |receipt: Receipt| receipt.verify(network).map(|_| receipt);
-        Ok(match ProofFile::decode(network, &offered.proof.0) {
-            Ok(ProofFile::Receipt(receipt)) => checked(receipt).map_err(|error| error.to_string()),
-            Ok(ProofFile::Packed(packed)) => {
-                packed.unpack(network).and_then(checked).map_err(|error| error.to_string())
-            }
-            Ok(_) => Err("this proof is not a receipt".to_owned()),
-            Err(error) => Err(error.to_string()),
-        })
+        let check = |proof: ProofFile| {
+            let receipt = proof.into_receipt(network)?;
+            receipt.verify(network).map(|_| receipt)
+        };
+        let proof = ProofFile::decode(network, &offered.proof.0).map_err(|error| error.to_string());
+        Ok(proof.and_then(|proof| check(proof).map_err(|error| error.to_string())))
     });
     let receipt = verified.await?.map_err(|why| unprocessable("invalid_receipt", why))?;
     let payment = *receipt.payment();

@@ -39,26 +39,32 @@ impl QueryContext<'_> {
         }
     }
 
-    /// The receipt of a confirmed payment, with the shortest votes that make a quorum.
+    /// The receipt of a confirmed payment, packed if that makes it smaller.
     pub fn receipt(&mut self, known: &KnownPayment) -> Result<Base64> {
-        Ok(Base64(ProofFile::Receipt(self.plain_receipt(known)?).encode(&self.store.network)))
+        self.receipt_as(known, None)
     }
 
-    /// The same, before it is made a file.
+    /// The receipt as it is before any packing.
     pub fn plain_receipt(&mut self, known: &KnownPayment) -> Result<Receipt> {
         Ok(Receipt(self.endorsement(known.payment, known.counted(self.quorum), self.quorum.size())?))
     }
 
-    /// The same in about half the bytes, unless it needs a vote that came in a receipt and has no record here.
-    pub fn packed_receipt(&mut self, known: &KnownPayment) -> Result<Base64> {
+    /// The receipt, with the shortest votes that make a quorum. `packed` overrides the choice of form.
+    pub fn receipt_as(&mut self, known: &KnownPayment, packed: Option<bool>) -> Result<Base64> {
+        let packing = if packed == Some(false) { None } else { self.packed_receipt(known)? };
+        let file = match packing.filter(|packing| packed.unwrap_or_else(|| packing.is_smaller())) {
+            Some(packing) => ProofFile::Packed(packing),
+            None => ProofFile::Receipt(self.plain_receipt(known)?),
+        };
+        Ok(Base64(file.encode(&self.store.network)))
+    }
+
+    /// There is none if it needs a vote that came in a receipt, and has no record here.
+    fn packed_receipt(&mut self, known: &KnownPayment) -> Result<Option<PackedReceipt>> {
         let stored_votes = known.counted(self.quorum).into_iter().filter(|stored| !stored.is_imported());
         let mut votes: Vec<_> = stored_votes.map(|stored| self.stamp(stored)).collect::<Result<_>>()?;
-        if votes.len() < self.quorum.size() {
-            return self.receipt(known);
-        }
         votes.sort_by_key(|(_, record, _)| record.stamps.len());
-        let packed = PackedReceipt::new(known.payment, &votes[..self.quorum.size()]);
-        Ok(Base64(ProofFile::Packed(packed).encode(&self.store.network)))
+        Ok(votes.get(..self.quorum.size()).map(|votes| PackedReceipt::new(known.payment, votes)))
     }
 
     pub fn death(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {

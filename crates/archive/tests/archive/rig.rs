@@ -170,6 +170,9 @@ impl Rig {
                 assert!(
                     matches!(proof("receipt?packed=true").await, Ok(Verdict::Confirmed(it)) if it.id() == id)
                 );
+                assert!(
+                    matches!(proof("receipt?packed=false").await, Ok(Verdict::Confirmed(it)) if it.id() == id)
+                );
                 assert!((status.min..=status.max.unwrap()).contains(&confirmation.timestamp()));
             }
             (State::Dead, Err(_), Ok(Verdict::Dead(death))) => assert_eq!(death.id(), id),

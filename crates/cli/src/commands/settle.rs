@@ -145,9 +145,6 @@ fn check(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -
 
 fn read_receipt(network: &Network, path: &Path) -> Result<Receipt> {
     let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    match ProofFile::decode(network, &bytes).context(path.display().to_string())? {
-        ProofFile::Receipt(receipt) => Ok(receipt),
-        ProofFile::Packed(packed) => packed.unpack(network).context(path.display().to_string()),
-        _ => bail!("{} is a proof, but not a receipt", path.display()),
-    }
+    let proof = ProofFile::decode(network, &bytes).context(path.display().to_string())?;
+    proof.into_receipt(network).context(path.display().to_string())
 }

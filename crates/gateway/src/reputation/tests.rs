@@ -42,8 +42,10 @@ fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
     let mut alarm = Alarm::new(Instant::now());
     let mut is_new = |seconds: [u64; 5]| {
         let vote = |(validator, second)| sample.vote(validator, 1, Timestamp(second * 1_000_000), &stamp);
-        let certificate =
-            Certificate { bundle: bundle.root(), votes: (0..).zip(seconds).map(vote).collect::<Vec<_>>().into() };
+        let certificate = Certificate {
+            bundle: bundle.root(),
+            votes: (0..).zip(seconds).map(vote).collect::<Vec<_>>().into(),
+        };
         let places = vec![BatchPlace { certificate: 0, place: bundle.place(0) }];
         let entries = vec![BatchEntry { id: bundle.ids()[0], places }];
         alarm.handle_receipts(Instant::now(), &ReceiptBatch { certificates: vec![certificate], entries }) == 1

@@ -79,7 +79,7 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
 
 fn from_gateway(bundle: &Bundle) -> Vec<Value> {
     use Invalid::*;
-    let (id, votes) = (bundle.ids()[0], SAMPLE.receipt(bundle, 0).0.votes().cloned().collect());
+    let (id, votes) = (bundle.ids()[0], SAMPLE.receipt(bundle, 0).0.votes().cloned().collect::<Vec<_>>());
     let batch = ReceiptBatch {
         certificates: vec![Certificate { bundle: bundle.root(), votes: votes.into() }],
         entries: vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: bundle.place(0) }] }],

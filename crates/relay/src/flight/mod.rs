@@ -19,15 +19,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 pub(crate) use positions::Positions;
-use refusals::Refusals;
 use receipts::Receipts;
+use refusals::Refusals;
 pub(crate) use source::Ballot;
 use source::Source;
 use tally::Tally;
 use tallyline_protocol::wire::{Answer, Failure};
-use tallyline_protocol::{
-    Bundle, BundleRoot, PaymentId, Quorum, Signature, Timestamp, ValidatorIndex, Vote,
-};
+use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Signature, Timestamp, ValidatorIndex, Vote};
 
 use crate::shelf::Shelf;
 use crate::window::Sent;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{BatchEntry, BatchPlace, BundleRoot, Certificate, Quorum, ReceiptBatch, Vote, VoteProof};
+use tallyline_protocol::{
+    BatchEntry, BatchPlace, BundleRoot, Certificate, Quorum, ReceiptBatch, Vote, VoteProof,
+};
 
 use super::positions::Positions;
 use super::source::Source;
@@ -25,8 +27,10 @@ impl<'a> Receipts<'a> {
     pub(super) fn new(quorum: Quorum, sources: &'a [Source], confirmed: Positions) -> Self {
         let (own, mut voters) = (&sources[0], Voters::new(quorum));
         let common = own.good.iter().filter(|ballot| (confirmed - ballot.covers).is_empty());
-        let votes: Vec<_> = common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
-        let common = (voters.needed == 0).then(|| Certificate { bundle: own.bundle.root(), votes: votes.into() });
+        let votes: Vec<_> =
+            common.map(|ballot| &ballot.vote).filter(|vote| voters.count(vote)).cloned().collect();
+        let common =
+            (voters.needed == 0).then(|| Certificate { bundle: own.bundle.root(), votes: votes.into() });
         Self { quorum, sources, common }
     }
 
@@ -100,7 +104,8 @@ impl Draft {
     }
 
     fn finish(self) -> ReceiptBatch {
-        let certificates = self.votes.into_iter().map(|(bundle, votes)| Certificate { bundle, votes: votes.into() });
+        let certificates =
+            self.votes.into_iter().map(|(bundle, votes)| Certificate { bundle, votes: votes.into() });
         ReceiptBatch { certificates: certificates.collect(), entries: self.entries }
     }
 }

@@ -37,7 +37,8 @@ impl Guard {
     }
 
     pub async fn answer(&self, client: SocketAddr, request: Request) -> Result<Response, Infallible> {
-        let admit = move |request| async move { Ok(errors_as_problems(self.admit(client, request).await).await) };
+        let admit =
+            move |request| async move { Ok(errors_as_problems(self.admit(client, request).await).await) };
         self.cors.layer(service_fn(admit)).oneshot(request).await
     }
 

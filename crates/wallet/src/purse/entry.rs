@@ -61,11 +61,8 @@ pub enum Fate {
 impl Paid {
     /// Checks that a proof file is the receipt of a payment to `payee` from someone else.
     pub fn to(payee: &Account, network: &Network, file: &[u8]) -> Result<Self, String> {
-        let receipt = match ProofFile::decode(network, file).map_err(|error| error.to_string())? {
-            ProofFile::Receipt(receipt) => receipt,
-            ProofFile::Packed(packed) => packed.unpack(network).map_err(|error| error.to_string())?,
-            _ => return Err("it is another kind of proof".to_owned()),
-        };
+        let proof = ProofFile::decode(network, file).map_err(|error| error.to_string())?;
+        let receipt = proof.into_receipt(network).map_err(|error| error.to_string())?;
         let confirmation = receipt.verify(network).map_err(|error| error.to_string())?;
         match receipt.payment().terms {
             terms if terms.payee != *payee => Err(format!("it pays {}", terms.payee)),
@@ -87,12 +84,12 @@ impl Fate {
     /// Checks a receipt or a proof of death for the payment `id`.
     pub fn verify(network: &Network, id: PaymentId, proof: ProofFile) -> Option<Self> {
         match proof {
-            ProofFile::Receipt(receipt) => {
+            ProofFile::Death(proof) => (proof.verify(network).ok()?.id() == id).then_some(Self::Dead(proof)),
+            proof => {
+                let receipt = proof.into_receipt(network).ok()?;
                 let confirmation = receipt.verify(network).ok().filter(|proved| proved.id() == id)?;
                 Some(Self::Paid(Paid { receipt, confirmation }))
             }
-            ProofFile::Death(proof) => (proof.verify(network).ok()?.id() == id).then_some(Self::Dead(proof)),
-            ProofFile::Evidence(_) | ProofFile::Release(_) | ProofFile::Packed(_) => None,
         }
     }
 }

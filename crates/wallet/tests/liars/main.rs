@@ -38,7 +38,8 @@ fn receipt(sample: &Sample, payment: Payment, votes: u16) -> Receipt {
 
 fn receipts(sample: &Sample, payment: Payment, votes: u16) -> FromGateway {
     let (id, part) = (payment.id(&sample.network), receipt(sample, payment, votes).0.parts.remove(0));
-    let certificates = vec![Certificate { bundle: part.place.bundle(&id).unwrap(), votes: part.votes.into() }];
+    let certificates =
+        vec![Certificate { bundle: part.place.bundle(&id).unwrap(), votes: part.votes.into() }];
     let entries = vec![BatchEntry { id, places: vec![BatchPlace { certificate: 0, place: part.place }] }];
     FromGateway::Receipts(ReceiptBatch { certificates, entries })
 }

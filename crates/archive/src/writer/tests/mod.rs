@@ -224,7 +224,7 @@ fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
     let mut context = QueryContext::new(&writer.store);
     let known = context.find(ours.ids()[0]).unwrap().unwrap();
     let proof = ProofFile::decode(&sample.network, &context.receipt(&known).unwrap().0);
-    let Ok(ProofFile::Receipt(receipt)) = proof else { panic!("not a receipt") };
+    let receipt = proof.unwrap().into_receipt(&sample.network).unwrap();
     assert!(receipt.0.votes().map(|vote| vote.validator.0).eq(1..6));
 }
 

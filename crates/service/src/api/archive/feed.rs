@@ -66,8 +66,6 @@ pub enum FeedError {
     File(#[from] FileError),
     #[error(transparent)]
     Proof(#[from] ProofError),
-    #[error("no proof file but a receipt has a place in a bank's feed")]
-    OtherProof,
 }
 
 impl FeedPage {
@@ -82,9 +80,9 @@ impl FeedPage {
         let mut errors = Vec::new();
         let extract = keep([wire::decode::<Extract>(&self.extract.0)], &mut errors).pop().unwrap_or_default();
         let mut confirmed = keep(extract.verify_each(network), &mut errors);
-        let receipt = |proof: &Base64| match ProofFile::decode(network, &proof.0)? {
-            ProofFile::Receipt(receipt) => Ok((receipt.verify(network)?, *receipt.payment())),
-            _ => Err(FeedError::OtherProof),
+        let receipt = |proof: &Base64| {
+            let receipt = ProofFile::decode(network, &proof.0)?.into_receipt(network)?;
+            Ok::<_, FeedError>((receipt.verify(network)?, *receipt.payment()))
         };
         confirmed.extend(keep(self.proofs.iter().map(receipt), &mut errors));
         let void = |votes: &Base64| Ok::<_, FeedError>(wire::decode::<VoidVotes>(&votes.0)?.verify(network)?);

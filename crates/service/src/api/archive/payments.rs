@@ -77,7 +77,7 @@ pub struct PaymentStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ReceiptQuery {
-    /// Whether to pack it, which halves a large network's receipt. One that cannot be packed comes as it is.
+    /// Whether to pack it. By default it is packed if that makes it smaller, and one that cannot be packed never is.
     pub packed: Option<bool>,
 }
 
