@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State as Shared};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_protocol::{Fate, Payment, ProofFile, Receipt, Reference, Retry, wire};
+use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
     History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, Votes,

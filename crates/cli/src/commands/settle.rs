@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
