@@ -9,17 +9,20 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
+use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use reqwest::Url;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use tallyline_protocol::wire::{self, Attempt};
 use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
 use tallyline_service::api::BINARY;
+use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::gateway::SubmitQuery;
 use tallyline_wallet::{Fate, Finding, Inquirer, retry};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use super::news::Finality;
@@ -28,25 +31,14 @@ use super::{News, inquiries};
 use crate::clock;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
-/// In an outage the rest wait their turn, so that they do not use up the machine's ports.
-const MAX_REQUESTS: usize = 12_000;
+/// The most requests under way for payments in their first second, and for the backlog. Real wallets have sockets of their
+/// own, so the backlog of an outage must neither use up this machine's nor keep a new payment waiting for one.
+const MAX_NEW_REQUESTS: usize = 6000;
+const MAX_BACKLOG_REQUESTS: usize = 3000;
 /// The share of all payments whose receipts are verified with no help.
 const UNAIDED_SHARE: f64 = 0.01;
 const MAX_INQUIRIES: usize = 2;
 const MAX_THREADS: usize = 8;
-
-/// The part of a gateway's problem document that a wallet acts on.
-#[derive(Debug, serde::Deserialize)]
-struct Refused {
-    code: String,
-    retry_after_ms: Option<u64>,
-}
-
-impl std::fmt::Display for Refused {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str(&self.code)
-    }
-}
 
 pub struct Standalone {
     runtime: Option<Runtime>,
@@ -56,7 +48,10 @@ pub struct Standalone {
 struct Wallets {
     network: Arc<Network>,
     client: reqwest::Client,
-    requests: Semaphore,
+    /// Where each gateway takes payments.
+    urls: Vec<Url>,
+    new_requests: Arc<Semaphore>,
+    backlog_requests: Arc<Semaphore>,
     checked: CheckedVotes,
     /// The share of these wallets that do without `checked`.
     unaided_share: f64,
@@ -69,23 +64,22 @@ impl Standalone {
     /// Starts wallets that are to make `share` of all payments.
     pub fn start(network: Arc<Network>, share: f64, news: Sender<Vec<News>>) -> Result<Self> {
         let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-        let client = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("standalone")
             .enable_all()
             .build()?;
-        let (requests, inquiries) = (Semaphore::new(MAX_REQUESTS), Semaphore::new(MAX_INQUIRIES));
-        let inquirer = Inquirer::new(network.clone());
-        let (checked, unaided_share) = (CheckedVotes::default(), UNAIDED_SHARE / share);
+        let urls = network.file().gateways.iter().map(|it| format!("{}/v1/payments", it.http).parse());
         let wallets = Arc::new(Wallets {
+            client: client::new()?,
+            urls: urls.collect::<Result<_, _>>()?,
+            new_requests: Semaphore::new(MAX_NEW_REQUESTS).into(),
+            backlog_requests: Semaphore::new(MAX_BACKLOG_REQUESTS).into(),
+            checked: CheckedVotes::default(),
+            unaided_share: UNAIDED_SHARE / share,
+            inquirer: Inquirer::new(network.clone()),
+            inquiries: Semaphore::new(MAX_INQUIRIES),
             network,
-            client,
-            requests,
-            checked,
-            unaided_share,
-            inquirer,
-            inquiries,
             news,
         });
         Ok(Self { runtime: Some(runtime), wallets })
@@ -124,40 +118,62 @@ impl Drop for Standalone {
 
 impl Wallets {
     /// Follows the [`retry`] rule.
-    async fn deliver(&self, payment: &Payment, first: usize) -> News {
-        let gateways = self.network.file().gateways.len();
+    async fn deliver(&self, payment: &Payment, mut gateway: usize) -> News {
         let age = || clock::now().since(payment.terms.issued_at);
         let (mut copies, mut unrefused) = (FuturesUnordered::new(), Vec::<Timestamp>::new());
-        let (mut gateway, mut attempt) = (first, retry::first_attempt(age()));
+        // The newest copy: when it left, and as what.
+        let mut newest = None;
+        let mut next_copy = pin!(self.turn(payment, Duration::ZERO));
         loop {
-            let newest = clock::now();
-            unrefused.push(newest);
-            copies.push(self.submit(payment, gateway, attempt).map(move |outcome| (newest, outcome)));
-            let mut next_copy = pin!(sleep(retry::patience(age())));
-            loop {
-                let (sent, error) = tokio::select! {
-                    Some((sent, outcome)) = copies.next() => match outcome {
-                        Ok(news) => return News { admitted_at: unrefused.into_iter().min(), ..news },
-                        Err(error) => (sent, error),
-                    },
-                    () = &mut next_copy => break,
-                };
-                tracing::debug!("a stand-alone wallet has no receipt yet: {error:#}");
-                if !error.downcast_ref().is_some_and(reqwest::Error::is_timeout) {
-                    unrefused.retain(|&other| other != sent);
+            let (sent, answer) = tokio::select! {
+                Some(answered) = copies.next() => answered,
+                turn = &mut next_copy => {
+                    let attempt = if newest.is_none() { retry::first_attempt } else { retry::attempt };
+                    let (sent, attempt) = *newest.insert((clock::now(), attempt(age())));
+                    unrefused.push(sent);
+                    copies.push(self.post(payment, gateway, attempt, turn).map(move |answer| (sent, answer)));
+                    gateway += rand::random_range(1..self.urls.len().max(2));
+                    next_copy.set(self.turn(payment, retry::patience(age())));
+                    continue;
                 }
-                if sent == newest {
-                    let asked = error.downcast_ref().and_then(|problem: &Refused| problem.retry_after_ms);
-                    next_copy.set(sleep(retry::pause(
-                        attempt,
-                        age(),
-                        Duration::from_millis(asked.unwrap_or(0)),
-                        rand::random(),
-                    )));
+            };
+            let error = match self.accept(payment, answer).await {
+                Ok(news) => {
+                    // Dropping a request would close its connection, and keep that port from use for a minute.
+                    if !copies.is_empty() {
+                        tokio::spawn(copies.count());
+                    }
+                    return News { admitted_at: unrefused.into_iter().min(), ..news };
                 }
+                Err(error) => error,
+            };
+            tracing::debug!("a stand-alone wallet has no receipt yet: {error:#}");
+            let (is_timeout, asked_ms) = match error.downcast_ref() {
+                Some(CallError::Unreachable(error)) => (error.is_timeout() && !error.is_connect(), None),
+                Some(CallError::Refused(problem)) => {
+                    (false, problem.extensions.get("retry_after_ms").and_then(|ms| ms.as_u64()))
+                }
+                _ => (false, None),
+            };
+            unrefused.retain(|&other| is_timeout || other != sent);
+            if let Some((_, attempt)) = newest.filter(|&(newest, _)| newest == sent) {
+                let asked = Duration::from_millis(asked_ms.unwrap_or(0));
+                next_copy.set(self.turn(payment, retry::pause(attempt, age(), asked, rand::random())));
             }
-            (gateway, attempt) = (gateway + rand::random_range(1..gateways.max(2)), retry::attempt(age()));
         }
+    }
+
+    /// Waits for `delay`, and then for room for one more request.
+    async fn turn(&self, payment: &Payment, delay: Duration) -> OwnedSemaphorePermit {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        if retry::attempt(clock::now().since(payment.terms.issued_at)) != Attempt::Backlog
+            && let Ok(turn) = self.new_requests.clone().try_acquire_owned()
+        {
+            return turn;
+        }
+        self.backlog_requests.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// After the gateways' head start, asks the archives until one has the receipt.
@@ -186,14 +202,27 @@ impl Wallets {
         News { from_archives: true, ..News::new(id, clock::now(), confirmation) }
     }
 
-    async fn submit(&self, payment: &Payment, gateway: usize, attempt: Attempt) -> Result<News> {
-        let _request = self.requests.acquire().await?;
-        let gateways = &self.network.file().gateways;
-        let url = format!("{}/v1/payments", gateways[gateway % gateways.len()].http);
-        let request = self.client.post(url).query(&SubmitQuery { attempt }).body(wire::encode(payment));
-        let response = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).send().await?;
-        let (status, bytes) = (response.status(), response.bytes().await?);
-        ensure!(status.is_success(), serde_json::from_slice::<Refused>(&bytes)?);
+    fn post(
+        &self,
+        payment: &Payment,
+        gateway: usize,
+        attempt: Attempt,
+        turn: OwnedSemaphorePermit,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        let request = (self.client.post(self.urls[gateway % self.urls.len()].clone()))
+            .query(&SubmitQuery { attempt })
+            .header(CONTENT_TYPE, BINARY)
+            .header(ACCEPT, BINARY)
+            .body(wire::encode(payment))
+            .timeout(REQUEST_TIMEOUT);
+        async move {
+            let _turn = turn;
+            Ok(client::open(request).await?.bytes().await?)
+        }
+    }
+
+    async fn accept(&self, payment: &Payment, answer: Result<Bytes, CallError>) -> Result<News> {
+        let bytes = answer?;
         let finality = self.verify(payment, &ProofFile::decode(&self.network, &bytes)?).await?;
         let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
         Ok(News { receipt_bytes: Some(bytes.len()), ..news })
