@@ -17,6 +17,7 @@
 //! One party holds every key here, so a devnet is no way to form a real network.
 
 mod configs;
+mod create;
 mod error;
 mod folder;
 mod layout;

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
+use crate::tls::Stream;
 use crate::{Error, Receiver, Result, Seat, Sender, sender, tcp, tls};
 
 /// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
@@ -21,8 +22,6 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// rustls reads 4 kB at a time, so without a buffer beneath it a bundle would cost several system calls.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-
-pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// An authenticated connection. [`Link::split`] it to use it.
 #[derive(Debug)]

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
 
-use crate::link::Stream;
+use crate::tls::Stream;
 use crate::{Error, Result, Seat, farewell};
 
 /// The most that a length prefix alone makes us allocate.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 
-use crate::link::Stream;
+use crate::tls::Stream;
 use crate::{Error, Result, Seat, farewell};
 
 /// How much is gathered before it is written without waiting for a flush.

@@ -19,6 +19,11 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 use tallyline_protocol::{PublicKey, SecretKey};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// The DER that precedes the 32 bytes of an Ed25519 public key, and of a seed (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";

@@ -3,23 +3,14 @@
 //! A sum cannot show that one set lies within another. So a reader passes a second only if it has exactly the payments
 //! with receipts, or exactly those that were sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
 
+use super::claims::Census;
 use super::findings::{Findings, Promise};
 use super::observer::{Observer, Role};
 use crate::history::Stage;
-
-/// Some payments, as their number and the wrapping sum of their ids.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Digest {
-    pub count: u64,
-    pub sum: u64,
-}
-
-/// One observer's census, by stage and second.
-pub type Census = BTreeMap<(Stage, u64), Digest>;
 
 /// What the census shows of all honest payments, in the sample or not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -30,12 +21,6 @@ pub struct Totals {
     pub receipts: u64,
     /// The readers lack this many of those between them, or may: a second that differs counts as one at least.
     pub unconverged: u64,
-}
-
-impl Digest {
-    pub fn add(&mut self, other: Self) {
-        *self = Self { count: self.count + other.count, sum: self.sum.wrapping_add(other.sum) };
-    }
 }
 
 /// Compares every reader's census with the fleets'. There is nothing to say if no fleet took one.

@@ -17,6 +17,7 @@
 //! Slowness is never a violation. Unanswered payments and readers that lag are counted apart.
 
 mod census;
+mod claims;
 mod findings;
 mod id;
 mod money;

@@ -3,30 +3,14 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use super::claims::Claim;
 use super::findings::{Findings, Promise};
 use super::id::Id;
 use super::observer::{Observer, Role};
 use crate::workload::Kind;
 
-/// What the fleet said of a payment when it sent it.
-#[derive(Clone, Copy, Debug)]
-pub struct Claim {
-    pub payer: u64,
-    pub offset: u64,
-    pub amount: u64,
-    pub limit: u64,
-    pub kind: Kind,
-    pub due_us: u64,
-}
-
 /// Every payment that any fleet sent.
 pub struct Sent(pub HashMap<Id, Claim>);
-
-impl Claim {
-    fn end(&self) -> u128 {
-        u128::from(self.offset) + u128::from(self.amount)
-    }
-}
 
 impl Sent {
     pub fn gather(observers: &[Observer], findings: &mut Findings) -> Self {

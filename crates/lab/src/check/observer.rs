@@ -10,10 +10,9 @@ use serde::Deserialize;
 use serde::de::value::{BorrowedStrDeserializer, Error as ValueError};
 use serde_json::value::RawValue;
 
-use super::census::{Census, Digest};
+use super::claims::{Census, Claim, Digest};
 use super::findings::{Findings, Promise};
 use super::id::Id;
-use super::money::Claim;
 use crate::history::Line;
 use crate::usage::Usage;
 use crate::workload::Kind;

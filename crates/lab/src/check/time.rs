@@ -5,9 +5,10 @@
 
 use rayon::prelude::*;
 
+use super::claims::Claim;
 use super::findings::{Findings, Promise};
 use super::id::Id;
-use super::money::{Claim, Sent};
+use super::money::Sent;
 use super::observer::{Knew, Observer, Role, Timing};
 use crate::workload::Kind;
 

@@ -13,8 +13,8 @@ use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 
 use crate::clock::{self, parse_unix};
 use crate::faults::Faults;
-use crate::faults::driver::Driver;
 use crate::nodes::Site;
+use crate::nodes::driver::Driver;
 use crate::nodes::placement::numbers;
 use crate::report::Part;
 

@@ -13,7 +13,7 @@ use crate::clock::{self, parse_unix};
 use crate::fleet::Fleet;
 use crate::history::{Writer, unused_file};
 use crate::nodes::Metered;
-use crate::nodes::readers::Readers;
+use crate::payee::readers::Readers;
 use crate::report::{Hosted, Part, Report};
 use crate::usage::Usage;
 use crate::workload::Shard;

@@ -11,13 +11,13 @@ use tallyline_service::Shutdown;
 
 use super::options::{LoadOptions, NetworkOptions, signer};
 use crate::faults::Faults;
-use crate::faults::driver::Driver;
 use crate::fleet::Fleet;
 use crate::flood::{self, Flood, Forgeries};
 use crate::history::Writer;
-use crate::nodes::readers::Readers;
+use crate::nodes::driver::Driver;
 use crate::nodes::{Site, archives};
 use crate::payee::Goal;
+use crate::payee::readers::Readers;
 use crate::report::{Part, Report};
 use crate::usage::Usage;
 use crate::workload::{Shard, Workload};

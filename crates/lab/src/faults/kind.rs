@@ -49,7 +49,8 @@ impl Kind {
         matches!(self, Self::Skew { .. } | Self::Backdate { .. } | Self::Postdate { .. } | Self::Equivocate)
     }
 
-    pub(super) fn kills(self) -> bool {
+    /// Whether the process is killed.
+    pub fn kills(self) -> bool {
         use Kind::{EmptyDisk, Kill, KillEntryPoint, OldDisk, PowerLoss};
         matches!(self, Kill | KillEntryPoint | PowerLoss | OldDisk { .. } | EmptyDisk)
     }

@@ -2,18 +2,17 @@
 //!
 //! | Kinds | Done by |
 //! |---|---|
-//! | `pause`, `kill`, `kill_entry_point`, `old_disk`, `empty_disk` | The [`driver`], from outside, to the real program. |
+//! | `pause`, `kill`, `kill_entry_point`, `old_disk`, `empty_disk` | The [driver](crate::nodes::driver), from outside, to the real program. |
 //! | `cut`, `slow` | A TCP [`proxy`] between the validator and its clients. Its witness stays in reach. |
 //! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. |
 //! | `backdate`, `postdate`, `equivocate`, `withhold` | A [`liar`] that holds the validator's keys, in front of it. |
 
 mod disk;
-pub mod driver;
 mod kind;
 mod liar;
 mod lies;
 mod proxy;
-mod schedule;
+pub mod schedule;
 #[cfg(test)]
 mod tests;
 pub mod wrapper;
@@ -165,7 +164,8 @@ impl Faults {
         changes.filter(|change| *change <= limit).max().unwrap_or_default()
     }
 
-    fn of(&self, node: NodeId) -> impl Iterator<Item = &Fault> {
+    /// The faults that hit `node`.
+    pub fn of(&self, node: NodeId) -> impl Iterator<Item = &Fault> {
         self.0.iter().filter(move |fault| fault.targets().any(|target| target == node))
     }
 

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyline_protocol::{PaymentId, Sway, Timestamp, ValidatorIndex};
 
-use super::Stage;
 use crate::workload::Kind;
 
 /// Something that the fleet or a reader saw.
@@ -49,6 +48,16 @@ pub enum Event {
     /// Whatever `tallyline follow` would print.
     #[serde(untagged)]
     Read(tallyline_reader::Line),
+}
+
+/// What had become of the payments that a line of the census counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// A fleet sent them.
+    Sent,
+    /// A fleet has their receipts, or a reader confirmed them.
+    Confirmed,
 }
 
 /// Any line of any history, ours or not. It is flat and borrows its text, which makes it fast to parse.

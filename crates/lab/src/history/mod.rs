@@ -5,7 +5,7 @@ mod manifest;
 mod sample;
 mod writer;
 
-pub use event::{Event, Line};
+pub use event::{Event, Line, Stage};
 pub use manifest::{Manifest, Outage};
-pub use sample::{Sampler, Stage};
+pub use sample::Sampler;
 pub use writer::{Writer, unused_file};

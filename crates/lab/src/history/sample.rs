@@ -8,22 +8,11 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
-use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, Terms};
 
-use super::Event;
+use super::{Event, Stage};
 use crate::clock::second_of;
 use crate::workload::Kind;
-
-/// What had become of the payments that a line of the census counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    /// A fleet sent them.
-    Sent,
-    /// A fleet has their receipts, or a reader confirmed them.
-    Confirmed,
-}
 
 /// One observer's choice of what to keep, and its census.
 #[derive(Debug)]

@@ -4,9 +4,9 @@
 //! library in a [wrapper](crate::faults::wrapper).
 
 pub mod archives;
+pub mod driver;
 mod meter;
 pub mod placement;
-pub mod readers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;

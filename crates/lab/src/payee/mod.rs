@@ -4,6 +4,7 @@
 //! On another machine than the fleet's, the figures are off by the difference between the two clocks.
 
 mod holding;
+pub mod readers;
 mod rows;
 #[cfg(test)]
 mod tests;

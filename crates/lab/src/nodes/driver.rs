@@ -14,10 +14,10 @@ use tallyline_devnet::{Node, Role};
 use tallyline_protocol::Timestamp;
 use tokio::task::{JoinSet, block_in_place};
 
-use super::{Fault, Faults, Kind, schedule};
+use super::Site;
 use crate::clock;
+use crate::faults::{Fault, Faults, Kind, schedule};
 use crate::history::Outage;
-use crate::nodes::Site;
 
 /// The faults of one run, under way.
 pub struct Driver(JoinSet<Result<Vec<Outage>>>);

@@ -13,7 +13,7 @@ use tallyline_protocol::wire;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
-use crate::payee::Goal;
+use super::Goal;
 use crate::report::Part;
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
