@@ -4,6 +4,7 @@
 #   us     CPU a payment in one validator/witness/gateway/reader/archive/the load generator
 #   cores  of the busiest validator/reader
 #   MiB    of a validator/reader/archive
+#   vote   the longest that a validator took to vote after it was started again, in ms
 #   slow   the payments that took over a second, and the second from which none did
 
 def brief: if . == null then "-" elif . < 100 then (. * 10 | round) / 10 else round end;
@@ -17,6 +18,7 @@ def slow_until: [.seconds[] | select(.due > 0 and (.max_ms // infinite) > 1000) 
   "MiB \(list(.rss_mib | .validator, .reader, .archive | if . then round else . end))",
   "hedges \(.hedges) busy \(.busy)",
   "violations \(.violations)",
+  (.restarts // [] | select(length > 0) | "vote \(map(.first_vote_ms // "never") | max)"),
   (select(.over_1s > 0) | "slow \(.over_1s) until \(slow_until)"),
   (select($status != "0")
     | "FAILED unconfirmed \(.honest - .honest_confirmed) readers \([.honest - .readers[].confirmed])"

@@ -83,7 +83,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let mut parts = readers.finish(&goal).await?;
-    parts.push(Part::Hosted(Hosted { nodes, crashed: Vec::new() }));
+    parts.push(Part::Hosted(Hosted { nodes, ..Hosted::default() }));
 
     let verdict = match history {
         Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),

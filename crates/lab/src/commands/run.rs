@@ -37,9 +37,9 @@ const EXAMPLES: &str = r#"Examples:
   echo '[{"at_s": 2, "for_s": 3, "kind": "power_loss", "validators": [0]}]' > faults.json
   tallyline-lab run --validators 6 --rate 1000 --seconds 10 --faults faults.json --history seen
 
-Kinds of fault: pause, kill, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms), slow_disk
-(delay_ms), skew, backdate and postdate (offset_ms), equivocate, withhold, kill_entry_point (entry_points).
-Pause, kill, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
+Kinds of fault: pause, kill, reboot, power_loss, old_disk (snapshot_at_s), empty_disk, cut, slow (delay_ms),
+slow_disk (delay_ms), skew, backdate and postdate (offset_ms), equivocate, withhold, kill_entry_point (entry_points).
+Pause, kill, reboot, power_loss, old_disk and empty_disk also take "entry_points", "witnesses", "archives" and "banks"."#;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

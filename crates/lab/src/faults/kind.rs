@@ -12,6 +12,8 @@ pub enum Kind {
     Kill,
     /// The same for gateways.
     KillEntryPoint,
+    /// Killed, and started again with none of its data in the page cache.
+    Reboot,
     /// Killed, and unsynced writes are lost.
     PowerLoss,
     /// Killed, and started again on the disk that it had at `snapshot_at_s`: by default, half way to the fault.
@@ -51,8 +53,8 @@ impl Kind {
 
     /// Whether the process is killed.
     pub fn kills(self) -> bool {
-        use Kind::{EmptyDisk, Kill, KillEntryPoint, OldDisk, PowerLoss};
-        matches!(self, Kill | KillEntryPoint | PowerLoss | OldDisk { .. } | EmptyDisk)
+        use Kind::{EmptyDisk, Kill, KillEntryPoint, OldDisk, PowerLoss, Reboot};
+        matches!(self, Kill | KillEntryPoint | Reboot | PowerLoss | OldDisk { .. } | EmptyDisk)
     }
 
     pub(super) fn reaches_inside(self) -> bool {

@@ -14,7 +14,7 @@ use tallyline_devnet::{Node, Role};
 use tallyline_protocol::Timestamp;
 use tokio::task::{JoinSet, block_in_place};
 
-use super::Site;
+use super::{Site, restarts};
 use crate::clock;
 use crate::faults::{Fault, Faults, Kind, schedule};
 use crate::history::Outage;
@@ -112,6 +112,7 @@ impl Victim {
         }
         self.site.control(|processes| processes.kill(id));
         match kind {
+            Kind::Reboot => drop_from_page_cache(&self.node.data)?,
             Kind::EmptyDisk => {
                 fs::remove_dir_all(&self.node.data).and_then(|()| fs::create_dir(&self.node.data))?
             }
@@ -131,6 +132,9 @@ impl Victim {
         }
         if may_restart && self.kills == 0 {
             self.site.control(|processes| processes.restart(id)).transpose()?;
+            if id.role == Role::Validator {
+                tokio::spawn(restarts::time_first_vote(Arc::downgrade(&self.site), self.node.clone()));
+            }
         }
         self.signal(if self.pauses > 0 { Signal::STOP } else { Signal::CONT });
         if is_away {
@@ -161,6 +165,17 @@ impl Victim {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
+}
+
+fn drop_from_page_cache(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| drop_from_page_cache(&entry?.path()));
+    }
+    let file = fs::File::open(path)?;
+    file.sync_all()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
 }
 
 fn copy_folder(from: &Path, to: &Path) -> std::io::Result<()> {

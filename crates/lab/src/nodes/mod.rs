@@ -7,6 +7,7 @@ pub mod archives;
 pub mod driver;
 mod meter;
 pub mod placement;
+mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -20,7 +21,7 @@ use tallyline_protocol::Timestamp;
 
 use crate::clock;
 use crate::faults::Faults;
-use crate::report::Hosted;
+use crate::report::{Hosted, Restart};
 use crate::usage::Usage;
 pub use meter::Metered;
 use meter::{Meter, SAMPLE_EVERY};
@@ -43,6 +44,7 @@ struct State {
     /// Nodes whose end is no surprise.
     excused: BTreeSet<NodeId>,
     crashed: Vec<String>,
+    restarts: Vec<Restart>,
 }
 
 impl Site {
@@ -69,7 +71,8 @@ impl Site {
         }
         // A liar is shown its own lies, and stops for good as any validator would.
         let excused = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();
-        let state = State { processes, meters: BTreeMap::new(), excused, crashed: Vec::new() };
+        let state =
+            State { processes, meters: BTreeMap::new(), excused, crashed: Vec::new(), restarts: Vec::new() };
         let site = Arc::new(Self { devnet, nodes, state: Mutex::new(Some(state)) });
         let weak = Arc::downgrade(&site);
         tokio::spawn(async move {
@@ -111,9 +114,9 @@ impl Site {
     /// What the nodes have used so far.
     pub fn hosted(&self) -> Hosted {
         let state = self.state.lock();
-        let Some(State { meters, crashed, .. }) = &*state else { return Hosted::default() };
+        let Some(State { meters, crashed, restarts, .. }) = &*state else { return Hosted::default() };
         let nodes = meters.iter().map(|(id, meter)| (id.to_string(), meter.samples())).collect();
-        Hosted { nodes, crashed: crashed.clone() }
+        Hosted { nodes, crashed: crashed.clone(), restarts: restarts.clone() }
     }
 
     /// Kills every node, and says what they used.

@@ -21,7 +21,7 @@ use crate::clock::second_of;
 use crate::flood::Flooded;
 use costs::{ByRole, Costs};
 pub use latency::Latencies;
-pub use parts::{Archived, Hosted, Paid, Part, Sample, Samples, Second, Tally, Watched};
+pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, Tally, Watched};
 pub use reader::Reader;
 
 /// What a run measured.
@@ -61,6 +61,8 @@ pub struct Report {
     pub archives: Vec<Archived>,
     /// The nodes that ended when no fault called for it.
     pub crashed: Vec<String>,
+    /// Each start of a validator after a fault.
+    pub restarts: Vec<Restart>,
     /// The flood that ran beside the load, if any.
     pub flood: Option<Flooded>,
     /// What the checker found.
@@ -147,6 +149,7 @@ impl Report {
             readers,
             archives,
             crashed: hosts.iter().flat_map(|host| host.crashed.clone()).collect(),
+            restarts: hosts.iter().flat_map(|host| host.restarts.clone()).collect(),
             check,
             start,
             elapsed_s: round(window.seconds()),

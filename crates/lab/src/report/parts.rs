@@ -124,6 +124,18 @@ pub struct Hosted {
     pub nodes: BTreeMap<String, Samples>,
     /// The nodes that ended when no fault called for it, and how.
     pub crashed: Vec<String>,
+    /// The validators that were started again.
+    #[serde(default)]
+    pub restarts: Vec<Restart>,
+}
+
+/// One start of a validator after a fault.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restart {
+    /// Which validator.
+    pub validator: usize,
+    /// From the start of its process to its first vote, if it cast one.
+    pub first_vote_ms: Option<u64>,
 }
 
 /// How far an archive had come once it had caught up with the fleet, or was given up on.

@@ -50,7 +50,7 @@ fn cost_is_the_mean_of_a_role_during_the_load_alone() {
         (name.to_owned(), Samples([90, 99, 101, 103, 110].map(sample).into()))
     };
     let hosted =
-        Hosted { nodes: [node("validator-0", 100), node("validator-1", 300)].into(), crashed: vec![] };
+        Hosted { nodes: [node("validator-0", 100), node("validator-1", 300)].into(), ..Hosted::default() };
     let report = Report::merge(&[fleet(0, 10, waits([5; 10])), Part::Hosted(hosted)], None);
     assert_eq!(
         (report.cpu_us_per_payment["validator"], report.rss_mib["validator"]),

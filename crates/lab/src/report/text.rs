@@ -33,6 +33,12 @@ impl Display for Report {
         for Archived { confirmed, after_load_ms, .. } in &self.archives {
             writeln!(f, "archive       {confirmed} confirmed, {after_load_ms} ms after the load")?;
         }
+        if let Some(slowest) =
+            self.restarts.iter().map(|it| it.first_vote_ms).max_by_key(|ms| ms.unwrap_or(u64::MAX))
+        {
+            let (count, slowest) = (self.restarts.len(), ms(slowest.map(|ms| ms as f64)));
+            writeln!(f, "restarts      {count}; the slowest voted after {slowest}")?;
+        }
         writeln!(f, "µs a payment  {}", roles(&self.cpu_us_per_payment))?;
         writeln!(f, "most cores    {}", roles(&self.busiest_cores))?;
         writeln!(f, "MiB           {}", roles(&self.rss_mib))?;

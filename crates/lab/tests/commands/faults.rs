@@ -57,6 +57,18 @@ fn old_and_empty_disks_come_back_without_evidence() {
 }
 
 #[test]
+fn the_report_says_when_a_rebooted_validator_voted_again() {
+    // With another down for good, no payment after the reboot is confirmed without it.
+    let faults = json!([
+        {"at_s": 0.5, "for_s": 1, "kind": "reboot", "validators": [0]},
+        {"at_s": 1, "kind": "kill", "validators": [1]},
+    ]);
+    let report = survive(3, "", faults);
+    let [restart] = &report["restarts"].as_array().unwrap()[..] else { panic!("{}", report["restarts"]) };
+    assert!(restart["validator"] == 0 && restart["first_vote_ms"].as_u64() > Some(0), "{restart}");
+}
+
+#[test]
 fn every_machine_loses_power_and_nothing_confirmed_is_lost() {
     let all = [0, 1, 2, 3, 4, 5];
     let faults = json!([
