@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use reqwest::Client;
-use tallyline_protocol::{Network, Payment, ProofFile};
+use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
 use tallyline_service::Monitor;
 use tallyline_service::api::archive::{PaymentStatus, Proof, State};
 use tallyline_service::api::client::call;
@@ -71,8 +71,8 @@ async fn send(network: &Network, http: &Client, payment: &Payment) -> bool {
 async fn receipt(network: &Network, http: &Client, payment: &Payment) -> Option<Base64> {
     let (id, submission) = (payment.id(network), Submission::from(payment));
     let holds = |file: &Base64| {
-        let Ok(ProofFile::Receipt(receipt)) = ProofFile::decode(network, &file.0) else { return false };
-        receipt.verify(network).is_ok_and(|confirmation| confirmation.id() == id)
+        let Ok(proof) = ProofFile::decode(network, &file.0) else { return false };
+        matches!(proof.verify(network), Ok(Verdict::Confirmed(confirmation)) if confirmation.id() == id)
     };
     for archive in &network.file().archives {
         let request = http.get(format!("{}/v1/payments/{id}/receipt", archive.http));
