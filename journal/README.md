@@ -73,6 +73,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Latency](archive-latency.md): why statuses and tills waited, and what is still missed.
 - [Backlog](archive-backlog.md): why heavy hedging left an archive 37 payments short.
 - [Packed receipts](packed-receipts.md): half the bytes, from the same seals.
+- [Stand-alone payments](stand-alone-payments.md): what a wallet on its own costs a gateway, and the size of its receipt.
 - [Bounded disputes](bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
 - [Outcomes](archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback.
 - [The explorer](explorer.md): one committed page, and showing 150 validators at once.

@@ -23,5 +23,5 @@ The second and the last were built. In `cargo bench -p tallyline-archive`, whose
 So it meets the goal narrowly, and only while seals are small. It was not measured on a real network of 150, where slow disks make
 seals larger, and gateways at different distances make the list longer.
 
-It is a kind of proof file of its own, served only to a client that asks with `?packed=true`, so no existing client breaks.
-`tallyline verify` and `settle`, the SDK and an archive's import read it. Streams, lookups and feeds still carry the plain kind.
+It is a kind of proof file of its own. At first it was served only to a client that asked with `?packed=true`. Now lookups, streams
+and feeds carry it too, wherever its leaves take fewer bytes than the paths that they replace. With few validators and large seals they do not.
