@@ -50,6 +50,13 @@ then rebounded by half for 3 s. One run each:
 
 The fleet takes 120 µs a payment with 11 validators and 250 with 150, signing and checking included. Over that outage it took 450.
 
+## A stall that was nobody's code
+
+In the runs with 11 validators p99 was 25 ms on links, and 110 to 180 ms over HTTP, with the same median. The delay came early in each
+run, while connections were being opened. Linux doubles a process's table of descriptors as it fills, and in a process with threads each
+doubling waits for a grace period of the kernel's. With the table grown beforehand, by an inherited high descriptor, the worst second's p99
+fell from 195 and 297 ms to 52 and 28, alternately on a busy machine. Every program now grows its table before it starts a thread.
+
 ## Not built
 
 HTTP/2 would save system calls only where many wallets share a connection, and real ones do not.
