@@ -1,0 +1,42 @@
+// The customer's side: read a request, show it, and pay it.
+
+import { type Network, parseRequest, TimedOut, type Wallet } from "@tallyline/sdk";
+import { element, onClick, show } from "./view.js";
+
+const PATIENCE_MS = 5000;
+
+export async function runPhone(network: Network, wallet: Wallet): Promise<void> {
+  async function pay(uri: string) {
+    element("phone").dataset.stage = "paying";
+    show("phone-status", "wait", "Paying…");
+    try {
+      await wallet.payRequest(uri, { signal: AbortSignal.timeout(PATIENCE_MS) }).catch((error) => {
+        if (!(error instanceof TimedOut)) throw error;
+        // A time-out is not a refusal. Asking again waits for the same payment, and never makes a second.
+        show("phone-status", "wait", "No receipt yet. It may still go through, so do not pay another way.");
+        return wallet.payRequest(uri);
+      });
+      show("phone-status", "good", "Paid. The receipt is verified.");
+    } finally {
+      element("phone").dataset.stage = "idle";
+    }
+  }
+
+  onClick("scan", "phone-status", async () => {
+    const { uri = "" } = element("code").dataset;
+    const { amount, payee } = parseRequest(network, uri);
+    element("pay").textContent = `Pay ${network.format(amount)}`;
+    element("phone").dataset.stage = "scanned";
+    show("phone-status", "wait", `To ${payee.slice(0, 12)}…${payee.slice(-6)}`);
+    onClick("pay", "phone-status", () => pay(uri));
+  });
+
+  const showBalance = async () => {
+    element("balance").textContent = await wallet.balance().then(
+      (balance) => network.format(balance),
+      () => "unknown",
+    );
+    setTimeout(showBalance, 1000);
+  };
+  await Promise.all([showBalance(), wallet.resume()]);
+}

@@ -1,0 +1,49 @@
+// Serves the checkout page, on a network that `tallyline devnet --dir net` is running.
+//
+//   npx tsx examples/checkout/serve.ts net [PORT]
+//
+// The till and the wallet both run in the browser. This only stands in for their bank's back office, whose token must
+// never reach a page.
+
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { fileURLToPath } from "node:url";
+import { BankOperator, Network } from "@tallyline/sdk";
+import { buildSync } from "esbuild";
+
+const [devnet, port = "8080"] = process.argv.slice(2);
+if (!devnet) throw new Error("usage: serve.ts DEVNET [PORT]");
+const toml = readFileSync(`${devnet}/network.toml`, "utf8");
+const bank = new BankOperator(Network.fromToml(toml), readFileSync(`${devnet}/keys/bank-0.token`, "utf8"));
+
+const beside = (name: string) => fileURLToPath(new URL(name, import.meta.url));
+const { outputFiles } = buildSync({
+  entryPoints: [beside("page.ts")],
+  bundle: true,
+  format: "esm",
+  write: false,
+});
+const files: Record<string, [type: string, body?: string]> = {
+  "/": ["text/html", readFileSync(beside("index.html"), "utf8")],
+  "/page.js": ["text/javascript", outputFiles[0]?.text],
+  "/network.toml": ["text/plain", toml],
+};
+
+const server = createServer(async ({ method, url = "" }, response) => {
+  const [, account] = url.match(/^\/accounts\/(\w+)$/) ?? [];
+  try {
+    if (account && method === "PUT") {
+      await bank.openAccount(account);
+      await bank.deposit(account, "welcome", 10_000n);
+      return response.end();
+    }
+    const [type = "text/plain", body] = files[url] ?? [];
+    response.writeHead(body ? 200 : 404, { "content-type": `${type}; charset=utf-8` }).end(body);
+  } catch (error) {
+    response.writeHead(502).end(String(error));
+  }
+});
+server.listen(Number(port), "127.0.0.1", () => {
+  console.log(`open http://localhost:${(server.address() as AddressInfo).port}/`);
+});
