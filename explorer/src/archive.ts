@@ -40,6 +40,13 @@ export interface Votes {
   votes: { validator: number; timestamp: number }[];
 }
 
+export interface Page {
+  payments: { state: string; payment: string }[];
+  next: string | null;
+}
+
+const PAGE_SIZE = "10";
+
 const get = <T>(path: string) => call<T>("", `/v1/${path}`);
 
 export const archive = {
@@ -47,6 +54,10 @@ export const archive = {
   status: () => get<Status>("status"),
   positions: () => get<{ banks: Position[] }>("positions"),
   evidence: () => get<{ validator: number; kind: string; proof: string }[]>("evidence"),
+  history: (address: string, direction: "incoming" | "outgoing", cursor: string) =>
+    get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
+  withReference: (reference: string, cursor: string) =>
+    get<Page>(`payments?${new URLSearchParams({ reference, cursor, limit: PAGE_SIZE })}`),
   votes: (id: string) => get<Votes>(`payments/${encodeURIComponent(id)}/votes`),
   proof: (id: string, kind: "receipt" | "death") => get<{ proof: string }>(`payments/${id}/${kind}`),
   log: (validator: number, from: number, limit: number) =>

@@ -1,8 +1,16 @@
 // Numbers and names, for people.
 
-import { type Network, parseAccount } from "@tallyline/sdk";
+import { type Network, parseAccount, payBackOf, type Terms } from "@tallyline/sdk";
 
 export const count = (value: number | bigint) => value.toLocaleString("en").replace("-", "−");
+
+/** With its thousands set apart, such as `−1,234.50 EUR`. */
+export function money(network: Network, amount: bigint): string {
+  const text = network
+    .format(amount < 0n ? -amount : amount)
+    .replace(/^\d+/, (whole) => count(BigInt(whole)));
+  return amount < 0n ? `−${text}` : text;
+}
 
 /** Three significant figures at most, in the unit that suits. */
 export function duration(ms: number): string {
@@ -32,4 +40,19 @@ export const words = (code: string) => code.replaceAll("_", " ");
 
 export function bankOf(network: Network, account: string): string {
   return network.banks[parseAccount(account).bank]?.name ?? "unknown bank";
+}
+
+const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** A reference as text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */
+export function purpose({ reference }: Terms): string {
+  const payBack = payBackOf({ reference });
+  if (payBack) return `pays back ${short(payBack.original)}`;
+  if (reference.every((byte) => byte >= 0x20 && byte < 0x7f)) return String.fromCharCode(...reference) || "–";
+  return `0x${toHex(reference)}`;
+}
+
+/** From either of those forms. */
+export function referenceInHex(text: string): string {
+  return text.match(/^0x((?:[0-9a-f]{2})+)$/)?.[1] ?? toHex(new TextEncoder().encode(text));
 }

@@ -5,6 +5,7 @@ import {
   fromBase64,
   type Network,
   Payment,
+  payBackOf,
   TallylineError,
   type Verdict,
   verifyFate,
@@ -12,11 +13,18 @@ import {
 } from "@tallyline/sdk";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { archive, usePolled } from "./archive.js";
-import { bankOf, count, shortAddress, words } from "./format.js";
+import { bankOf, money, purpose, shortAddress, words } from "./format.js";
+import { Matches } from "./matches.js";
 import { Timeline, type Timing } from "./timeline.js";
 
 /** A payment to look up, or a file to verify. */
-export type Subject = { id: string } | { name: string; read: () => Promise<Uint8Array> };
+type Single = { id: string } | { name: string; read: () => Promise<Uint8Array> };
+
+/** Or else an address or a reference, whose payments are listed. */
+export type Subject = Single | { search: string };
+
+export const subjectOf = (text: string): Subject =>
+  /^[0-9a-f]{64}$/i.test(text) ? { id: text.toLowerCase() } : { search: text };
 
 const MAX_FILE_BYTES = 4 << 20;
 
@@ -30,16 +38,20 @@ interface Finding {
   proof?: Uint8Array;
 }
 
-/** Follows the address's `#id`, and files dropped anywhere on the page. */
+/** Follows what comes after the `#` in the URL, and files dropped anywhere on the page. */
 export function useSubject(): [Subject | undefined, (subject: Subject) => void] {
   const [subject, setSubject] = useState<Subject>();
   const inspect = useCallback((subject: Subject) => {
-    history.replaceState(null, "", "id" in subject ? `#${subject.id}` : location.pathname);
+    const text = "id" in subject ? subject.id : "search" in subject && subject.search;
+    history.replaceState(null, "", text ? `#${encodeURIComponent(text)}` : location.pathname);
     setSubject(subject);
     document.querySelector(".inspector")?.scrollIntoView({ block: "nearest", behavior: "smooth" });
   }, []);
   useEffect(() => {
-    const follow = () => location.hash.length > 1 && inspect({ id: location.hash.slice(1) });
+    const follow = () => {
+      const text = new URLSearchParams(`text=${location.hash.slice(1)}`).get("text");
+      if (text) inspect(subjectOf(text));
+    };
     follow();
     window.onhashchange = follow;
     window.ondragover = (event) => event.preventDefault();
@@ -99,7 +111,7 @@ async function lookUp(network: Network, id: string, last?: Finding): Promise<Fin
   return { tone: "warn", headline, detail, id, payment: decode(Payment, fromBase64(status.payment)), timing };
 }
 
-async function examine(network: Network, subject: Subject, last?: Finding): Promise<Finding> {
+async function examine(network: Network, subject: Single, last?: Finding): Promise<Finding> {
   try {
     if ("id" in subject) return await lookUp(network, subject.id, last);
     return last ?? proved(network, verifyProof(network, await subject.read()));
@@ -123,21 +135,24 @@ export function Inspector({
   const ask = useCallback(
     async (last?: { finding?: Finding }) => ({
       subject,
-      finding: subject && (await examine(network, subject, last?.finding)),
+      finding: subject && !("search" in subject) ? await examine(network, subject, last?.finding) : undefined,
     }),
     [network, subject],
   );
   const { value } = usePolled<{ subject?: Subject; finding?: Finding }>(ask, 1000);
   // The verdict on one file must never stand beside the name of the next.
   const finding = value?.subject === subject ? value?.finding : undefined;
+  const search = subject && "search" in subject && subject.search;
   return (
     <section class="card inspector" aria-label="Payment">
       <div class="heading">
-        <h2>Payment</h2>
+        <h2>{search ? "Payments" : "Payment"}</h2>
+        {search && <code class="muted id">{search}</code>}
         {finding?.id && <code class="muted id">{finding.id}</code>}
       </div>
       {finding && <Report network={network} finding={finding} />}
-      {subject && !finding && <p class="muted">Checking…</p>}
+      {search && <Matches key={search} network={network} search={search} />}
+      {subject && !search && !finding && <p class="muted">Checking…</p>}
       <label class={`drop ${subject ? "" : "alone"}`}>
         <input type="file" onChange={(event) => offer(event.currentTarget.files, inspect)} />
         <span>
@@ -156,11 +171,15 @@ function Report({
   network: Network;
   finding: Finding;
 }) {
+  const original = payment && payBackOf(payment.terms)?.original;
   const party = (name: string, account: string) => (
     <div>
       <dt>{name}</dt>
       <dd title={account}>
-        {bankOf(network, account)} <code>{shortAddress(account)}</code>
+        {bankOf(network, account)}{" "}
+        <a href={`#${account}`}>
+          <code>{shortAddress(account)}</code>
+        </a>
       </dd>
     </div>
   );
@@ -173,7 +192,7 @@ function Report({
         <dl class="terms">
           <div>
             <dt>Amount</dt>
-            <dd>{count(payment.terms.amount)}</dd>
+            <dd>{money(network, payment.terms.amount)}</dd>
           </div>
           {party("From", payment.terms.payer)}
           {party(
@@ -182,17 +201,13 @@ function Report({
           )}
           <div>
             <dt>Reference</dt>
-            <dd>{reference(payment.terms.reference)}</dd>
+            <dd>
+              {original ? <a href={`#${original}`}>{purpose(payment.terms)}</a> : purpose(payment.terms)}
+            </dd>
           </div>
         </dl>
       )}
       {timing && timing.votes.length > 0 && <Timeline network={network} timing={timing} />}
     </>
   );
-}
-
-/** As text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */
-function reference(bytes: Uint8Array): string {
-  if (bytes.every((byte) => byte >= 0x20 && byte < 0x7f)) return String.fromCharCode(...bytes) || "–";
-  return `0x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }

@@ -3,7 +3,7 @@
 import { Body, decode, fromBase64, LogRecord, type Network, paymentId, type Terms } from "@tallyline/sdk";
 import { useCallback, useRef } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
-import { bankOf, count, short } from "./format.js";
+import { bankOf, money, short } from "./format.js";
 import { isAway } from "./validators.js";
 
 const SHOWN = 5;
@@ -50,7 +50,7 @@ export function Latest({ network, status }: { network: Network; status: Status }
             <span class="muted">
               {bankOf(network, payer)} → {bankOf(network, payee)}
             </span>
-            <span>{count(amount)}</span>
+            <span>{money(network, amount)}</span>
           </li>
         ))}
       </ul>

@@ -3,7 +3,7 @@ import { render } from "preact";
 import { useState } from "preact/hooks";
 import { archive, type Status, usePolled } from "./archive.js";
 import { short } from "./format.js";
-import { Inspector, type Subject, useSubject } from "./inspector.js";
+import { Inspector, type Subject, subjectOf, useSubject } from "./inspector.js";
 import { Latest } from "./latest.js";
 import { Positions } from "./positions.js";
 import { Validators } from "./validators.js";
@@ -53,15 +53,14 @@ function Explorer() {
           <Validators status={live.status} inspect={inspect} />
           <Inspector network={live.network} subject={subject} inspect={inspect} />
           <div class="side">
-            <Positions />
+            <Positions network={live.network} />
             <Latest network={live.network} status={live.status} />
           </div>
         </main>
       )}
       <footer>
-        Times are UTC and amounts are in minor units. This page and its network file come from the archive; to
-        trust no archive, check a proof with <code>tallyline verify</code>.{" "}
-        <a href="/openapi.json">The API</a>
+        Times are UTC. This page and its network file come from the archive; to trust no archive, check a
+        proof with <code>tallyline verify</code>. <a href="/openapi.json">The API</a>
       </footer>
     </>
   );
@@ -71,14 +70,14 @@ function Search({ inspect }: { inspect: (subject: Subject) => void }) {
   const [text, setText] = useState("");
   const submit = (event: Event) => {
     event.preventDefault();
-    if (text.trim()) inspect({ id: text.trim().toLowerCase() });
+    if (text.trim()) inspect(subjectOf(text.trim()));
   };
   return (
     <form onSubmit={submit}>
       <input
         type="search"
-        aria-label="Payment id"
-        placeholder="Find a payment by its id"
+        aria-label="Find payments"
+        placeholder="Payment id, address or reference"
         spellcheck={false}
         onInput={(event) => setText(event.currentTarget.value)}
       />

@@ -1,9 +1,10 @@
 // Each bank's net position, as bars on either side of zero.
 
+import type { Network } from "@tallyline/sdk";
 import { archive, usePolled } from "./archive.js";
-import { count } from "./format.js";
+import { money } from "./format.js";
 
-export function Positions() {
+export function Positions({ network }: { network: Network }) {
   const { value, error } = usePolled(archive.positions, 1000);
   const banks = (value?.banks ?? []).map((bank) => ({ ...bank, net: BigInt(bank.net) }));
   banks.sort((a, b) => Number(b.net - a.net));
@@ -16,7 +17,10 @@ export function Positions() {
       </div>
       <ul class="rows positions">
         {banks.map(({ bank, name, paid, received, net }) => (
-          <li key={bank} title={`Received ${count(BigInt(received))}, paid ${count(BigInt(paid))}`}>
+          <li
+            key={bank}
+            title={`Received ${money(network, BigInt(received))}, paid ${money(network, BigInt(paid))}`}
+          >
             <span>{name}</span>
             <span class="bar">
               <i
@@ -26,7 +30,7 @@ export function Positions() {
             </span>
             <span>
               {net > 0n && "+"}
-              {count(net)}
+              {money(network, net)}
             </span>
           </li>
         ))}

@@ -14,7 +14,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
   let [devnet, browser, page, wallet, paid] = [] as unknown as [Devnet, Browser, Page, Wallet, Paid];
   let [home, faults] = ["", [] as string[]];
   // Open, or its bank would pay everything back.
-  const shop = async (): Promise<Account> => accountOf(0, (await devnet.customer()).publicKey);
+  const shop = async (): Promise<Account> => accountOf(1, (await devnet.customer(1n, 1)).publicKey);
 
   before(async () => {
     [devnet, browser] = await Promise.all([Devnet.start(), launch()]);
@@ -39,6 +39,11 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
 
   const shows = (region: string, text: string | RegExp) =>
     page.getByRole("region", { name: region, exact: true }).getByText(text).first().waitFor();
+
+  async function search(text: string) {
+    await page.getByLabel("Find payments").fill(text);
+    await page.keyboard.press("Enter");
+  }
 
   async function drop(bytes: Uint8Array) {
     await shows("Payment", "Drop a receipt");
@@ -66,8 +71,8 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await page.goto(home);
     await shows("Validators heard", "6 of 6");
     await shows("Past-perfect lag", /\d m?s/);
-    await shows("Net positions", "+9,007,199,254,740,993");
-    await shows("Net positions", "−9,007,199,254,740,993");
+    await shows("Net positions", "+90,071,992,547,409.93 EUR");
+    await shows("Net positions", "−90,071,992,547,409.93 EUR");
     const second = await wallet.pay({ payee: await shop(), amount: 7n });
     await shows("Confirmed", /^2$/);
     await page.locator(`a[href="#${second.id}"]`).click();
@@ -79,17 +84,37 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
 
   test("finds a payment, and draws its votes and sway range", async () => {
     await page.goto(home);
-    const search = (id: string) =>
-      page
-        .getByLabel("Payment id")
-        .fill(id)
-        .then(() => page.keyboard.press("Enter"));
     await search("0".repeat(64));
     await shows("Payment", "seen no valid payment with that id");
     await search(paid.id);
     await shows("Payment", "<b>lunch</b>");
     ok((await page.locator(".timeline circle").count()) >= devnet.network.quorum.size);
     ok((await page.locator(".timeline .sway").boundingBox())?.width);
+  });
+
+  test("finds payments by address and by reference, and a refund's original", async () => {
+    const [cafe, customer] = [
+      await devnet.wallet(await devnet.customer()),
+      await devnet.wallet(await devnet.customer(2000n)),
+    ];
+    const sale = await customer.pay({ payee: cafe.account, amount: 1250n, reference: "tea & cake #1" });
+    for (let tips = 0; tips < 10; tips++) await customer.pay({ payee: cafe.account, amount: 1n });
+    const refund = await cafe.refund(sale, { amount: 250n });
+    await page.goto(`${home}/#${refund.id}`);
+    await shows("Payment", "Receipt verified");
+    await page.getByRole("link", { name: "pays back" }).click();
+    await shows("Payment", "tea & cake #1");
+
+    await search(cafe.account);
+    await shows("Paid", "2.50 EUR");
+    await page.getByRole("button", { name: "More" }).click();
+    await shows("Received", "12.50 EUR");
+    await search("tea");
+    await shows("With this reference", "nothing");
+    await search("tea & cake #1");
+    await page.reload();
+    await page.getByRole("region", { name: "With this reference" }).locator(`a[href="#${sale.id}"]`).click();
+    await shows("Payment", "Receipt verified");
   });
 
   test("verifies a dropped receipt with no network, and refuses it with one bit changed", async () => {

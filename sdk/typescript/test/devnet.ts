@@ -62,12 +62,15 @@ export class Devnet {
     }
   }
 
-  /** A new key, with money at bank 0. */
-  async customer(deposit = 1000n): Promise<SecretKey> {
+  /** A new key, with money at a bank. */
+  async customer(deposit = 1000n, index = 0): Promise<SecretKey> {
     const key = SecretKey.generate();
-    const bank = new BankOperator(this.network, readFileSync(join(this.dir, "keys/bank-0.token"), "utf8"));
-    await bank.openAccount(accountOf(0, key.publicKey));
-    await bank.deposit(accountOf(0, key.publicKey), "first", deposit);
+    const bank = new BankOperator(
+      this.network,
+      readFileSync(join(this.dir, `keys/bank-${index}.token`), "utf8"),
+    );
+    await bank.openAccount(accountOf(index, key.publicKey));
+    await bank.deposit(accountOf(index, key.publicKey), "first", deposit);
     return key;
   }
 
