@@ -8,7 +8,7 @@ thread of a busy 32-core machine, in the dev profile.
 takes 128 ns. Ours also refused every new address once it had seen 131,072 in a window, so a flood from many addresses
 could lock everyone out. Governor has no such cap, and quiet addresses are forgotten every 65,536 requests.
 
-**Bytes on links that share a rate: `link::Toll` stays.** Its job is to share a rate fairly, which governor does not claim to do.
+**Bytes on links that share a rate: `link::Toll` stays,** and is now named `SharedRate`. Its job is to share a rate fairly, which governor does not claim to do.
 255 links flooded a limit of 32 MiB/s while one more sent a frame now and then, for 8 s. All four kept within 6% of the rate.
 
 | | Flood of 128 KiB frames: worst wait for 4 KiB | Flood of 4 KiB frames: worst wait for 128 KiB | CPU in those two, ms a second |

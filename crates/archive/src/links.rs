@@ -40,11 +40,11 @@ pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
 }
 
 async fn serve_one(link: Link, frontend: Frontend) {
-    let unseated = link.unseated();
+    let evicted = link.evicted();
     let (mut requests, mut answers) = link.split();
     let error = tokio::select! {
         Err(error) = converse(&mut requests, &frontend, &mut answers) => error,
-        error = unseated => error.into(),
+        error = evicted => error.into(),
     };
     tracing::debug!(%error, "a client's link ended");
     if let Hangup::Link(error) = error {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_link::{Guests, Listener};
+use tallyline_link::{AccessList, Listener};
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
@@ -36,8 +36,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
     let validators = network.validators().map(|(_, validator)| validator.link_key);
     let listed = validators.chain(network.file().archives.iter().map(|it| it.link_key)).collect();
-    let guests = Guests { listed, strangers: links::MAX_STRANGERS };
-    let listener = Listener::bind_for(guests, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
+    let access_list = AccessList { listed, strangers: links::MAX_STRANGERS };
+    let listener =
+        Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let node = Node { config, network, identity, listener, shutdown };
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);

@@ -6,7 +6,7 @@
 mod commands;
 mod evidence;
 mod exit;
-mod origin;
+mod log_source;
 mod overdue;
 mod runtime;
 mod statements;

@@ -32,7 +32,7 @@ pub struct Place {
 
 /// How payments are sent.
 #[derive(clap::Args)]
-pub struct Sending {
+pub struct RouteArgs {
     /// Talk to the validators directly, with no gateway
     #[arg(long)]
     direct: bool,
@@ -76,7 +76,7 @@ impl Place {
     }
 }
 
-impl Sending {
+impl RouteArgs {
     pub fn options(&self, network: &Arc<Network>) -> WalletOptions {
         let routes = self.direct.then(|| Route::direct(network.clone())).into_iter().collect();
         WalletOptions { routes, ..WalletOptions::default() }

@@ -21,8 +21,8 @@ impl Devnet {
             return Err(Error::Occupied(dir));
         }
         let port_count = port_count(plan);
-        let (base_port, claim) = match plan.base_port {
-            Some(base) => (base, ports::claim(base, port_count).unwrap_or_default()),
+        let (base_port, reservation) = match plan.base_port {
+            Some(base) => (base, ports::reserve(base, port_count).unwrap_or_default()),
             None => ports::find(port_count)?,
         };
         let plan = Plan { base_port: Some(base_port), ..plan.clone() };
@@ -30,7 +30,7 @@ impl Devnet {
         let key_only = (plan.banks..plan.banks + plan.key_only_banks).map(|index| Role::Bank.node(index));
         let keys = plan.nodes().chain(key_only).map(|id| (id, make_keys(&plan, &id.to_string()))).collect();
         let network = Arc::new(assemble(&plan, &nodes, &keys)?);
-        let devnet = Self::new(dir, plan, network, nodes, claim);
+        let devnet = Self::new(dir, plan, network, nodes, reservation);
         devnet.write(&keys)?;
         Ok(devnet)
     }

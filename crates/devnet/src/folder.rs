@@ -21,7 +21,7 @@ pub struct Devnet {
     plan: Plan,
     network: Arc<Network>,
     nodes: Vec<Node>,
-    _ports: Arc<ports::Claim>,
+    _ports: Arc<ports::Reservation>,
 }
 
 impl Devnet {
@@ -32,8 +32,8 @@ impl Devnet {
         let plan: Plan = serde_json::from_slice(&fs::read(&path).map_err(at(&path))?).map_err(at(&path))?;
         let network = Arc::new(load_network(dir.join(NETWORK_FILE))?);
         let nodes = place(&dir, &plan)?;
-        let claim = plan.base_port.and_then(|base| ports::claim(base, port_count(&plan)));
-        Ok(Self::new(dir, plan, network, nodes, claim.unwrap_or_default()))
+        let reservation = plan.base_port.and_then(|base| ports::reserve(base, port_count(&plan)));
+        Ok(Self::new(dir, plan, network, nodes, reservation.unwrap_or_default()))
     }
 
     pub(crate) fn new(
@@ -41,7 +41,7 @@ impl Devnet {
         plan: Plan,
         network: Arc<Network>,
         nodes: Vec<Node>,
-        ports: ports::Claim,
+        ports: ports::Reservation,
     ) -> Self {
         Self { dir, plan, network, nodes, _ports: ports.into() }
     }

@@ -16,25 +16,25 @@ const ATTEMPTS: usize = 200;
 
 /// Keeps other devnets off a stretch of ports while it lives.
 #[derive(Debug, Default)]
-pub(crate) struct Claim {
+pub(crate) struct Reservation {
     _blocks: Vec<UdpSocket>,
 }
 
 /// The first of `count` free ports.
-pub(crate) fn find(count: usize) -> Result<(u16, Claim)> {
+pub(crate) fn find(count: usize) -> Result<(u16, Reservation)> {
     let starts = BLOCKS.start..BLOCKS.end.saturating_sub(count.div_ceil(BLOCK));
     let attempt = |_| {
         let base = (!starts.is_empty()).then(|| rand::random_range(starts.clone()) * BLOCK)? as u16;
-        let claim = claim(base, count)?;
+        let reservation = reserve(base, count)?;
         let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        (base..).take(count).all(free).then_some((base, claim))
+        (base..).take(count).all(free).then_some((base, reservation))
     };
     (0..ATTEMPTS).find_map(attempt).ok_or(Error::NoPorts(count))
 }
 
 /// Claims `count` ports from `base`, unless another devnet has some of them.
-pub(crate) fn claim(base: u16, count: usize) -> Option<Claim> {
+pub(crate) fn reserve(base: u16, count: usize) -> Option<Reservation> {
     let blocks = usize::from(base) / BLOCK..(usize::from(base) + count).div_ceil(BLOCK);
     let hold = |block: usize| UdpSocket::bind((Ipv4Addr::LOCALHOST, u16::try_from(block * BLOCK).ok()?)).ok();
-    Some(Claim { _blocks: blocks.map(hold).collect::<Option<_>>()? })
+    Some(Reservation { _blocks: blocks.map(hold).collect::<Option<_>>()? })
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tallyline_link::{Error, Link, Listener, Receiver, Sender, Toll};
+use tallyline_link::{Error, Link, Listener, Receiver, Sender, SharedRate};
 use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, SIGN_OF_LIFE_AFTER, ToGateway};
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
 use tallyline_relay::{Relay, Replies, Submitter};
@@ -28,9 +28,9 @@ const DOUBTED_PAYMENTS_PER_S: u32 = 2000;
 const BLAMED_PAYMENTS_PER_S: u32 = 1000;
 
 #[derive(Clone)]
-struct Tolls {
-    doubted: Toll,
-    blamed: Toll,
+struct Rates {
+    doubted: SharedRate,
+    blamed: SharedRate,
 }
 
 struct Wallet {
@@ -43,14 +43,16 @@ struct Wallet {
 pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) {
     let open = monitor.gauge("gateway_client_links", "Wallets' links that are open");
     let alarm = Arc::new(Mutex::new(Alarm::new(Instant::now())));
-    let tolls =
-        Tolls { doubted: Toll::new(DOUBTED_PAYMENTS_PER_S), blamed: Toll::new(BLAMED_PAYMENTS_PER_S) };
+    let rates = Rates {
+        doubted: SharedRate::new(DOUBTED_PAYMENTS_PER_S),
+        blamed: SharedRate::new(BLAMED_PAYMENTS_PER_S),
+    };
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
             link = listener.accept() => {
                 let wallet = Wallet { alarm: alarm.clone(), reputation: Mutex::default(), submitted: Notify::new() };
-                links.spawn(wallet.serve(link, relay.session(), tolls.clone()));
+                links.spawn(wallet.serve(link, relay.session(), rates.clone()));
             }
             Some(_ended) = links.join_next() => {}
         }
@@ -59,37 +61,37 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
 }
 
 impl Wallet {
-    async fn serve(self, link: Link, (submitter, replies): (Submitter, Replies), tolls: Tolls) {
-        let (client, unseated) = (link.peer_address(), link.unseated());
+    async fn serve(self, link: Link, (submitter, replies): (Submitter, Replies), rates: Rates) {
+        let (client, evicted) = (link.peer_address(), link.evicted());
         let (mut receiver, mut sender) = link.split();
         let error = tokio::select! {
-            Err(error) = self.read(&mut receiver, submitter, tolls) => error,
+            Err(error) = self.read(&mut receiver, submitter, rates) => error,
             Err(error) = self.write(&mut sender, replies) => error,
-            error = unseated => error,
+            error = evicted => error,
         };
         tracing::debug!(%client, %error, "a wallet's link ended");
         sender.hang_up(&error).await;
     }
 
-    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, tolls: Tolls) -> Result<(), Error> {
+    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, rates: Rates) -> Result<(), Error> {
         loop {
             // What has been read is decoded and held, so in a flood a link is read no further ahead than it has earned.
             let in_flood = self.alarm.lock().is_raised(Instant::now());
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 self.submitted.notify_one();
-                self.submit(&submitter, &tolls, attempt, payments).await;
+                self.submit(&submitter, &rates, attempt, payments).await;
             }
         }
     }
 
-    async fn submit(&self, submitter: &Submitter, tolls: &Tolls, attempt: Attempt, payments: Vec<Payment>) {
+    async fn submit(&self, submitter: &Submitter, rates: &Rates, attempt: Attempt, payments: Vec<Payment>) {
         let mut rest = &payments[..];
         while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
             let covered = self.reputation.lock().spend(attempt, rest.len());
             if covered == 0 {
-                let toll = if self.reputation.lock().is_blamed() { &tolls.blamed } else { &tolls.doubted };
-                toll.pay(1).await;
+                let rate = if self.reputation.lock().is_blamed() { &rates.blamed } else { &rates.doubted };
+                rate.spend(1).await;
             }
             let admitted;
             (admitted, rest) =

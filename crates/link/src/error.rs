@@ -34,8 +34,8 @@ pub enum Error {
     #[error("the peer did not answer in time; try again later")]
     TimedOut,
     /// The server has no room for this link, or has given its place to another.
-    #[error("the server has no seat for this link; try again later")]
-    NoSeat,
+    #[error("the server has no slot for this link; try again later")]
+    NoSlot,
     /// The peer hung up, and said why.
     #[error("the peer hung up: {reason}")]
     Farewell {
@@ -54,7 +54,7 @@ impl Error {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Oversized { .. } | Self::Malformed(_) | Self::WrongKey => Retry::No,
-            Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSeat | Self::Io(_) => Retry::Later,
+            Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSlot | Self::Io(_) => Retry::Later,
             Self::Farewell { retry, .. } => *retry,
         }
     }

@@ -15,20 +15,20 @@ mod link;
 mod listener;
 mod outbox;
 mod receiver;
-mod seats;
 mod sender;
+mod shared_rate;
+mod slots;
 pub mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod toll;
 
 pub use backoff::Backoff;
 pub use error::{Error, Result};
 pub use link::{Link, connect};
-pub use listener::{Guests, Listener};
+pub use listener::{AccessList, Listener};
 pub use outbox::{Drain, Outbox, PushError, outbox};
 pub use receiver::Receiver;
-pub use seats::{Seat, Seats, source};
 pub use sender::Sender;
-pub use toll::Toll;
+pub use shared_rate::SharedRate;
+pub use slots::{Slot, Slots, source};

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::tls::Stream;
-use crate::{Error, Receiver, Result, Seat, Sender, sender, tcp, tls};
+use crate::{Error, Receiver, Result, Sender, Slot, sender, tcp, tls};
 
 /// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,21 +73,21 @@ impl Link {
         Self { peer, peer_address, receiver: Receiver::new(read, max_frame), sender: Sender::new(write) }
     }
 
-    pub(crate) fn seated(mut self, seat: Seat) -> Self {
-        self.sender.seat = Some(Arc::new(seat));
-        self.receiver.seat = self.sender.seat.clone();
+    pub(crate) fn with_slot(mut self, slot: Slot) -> Self {
+        self.sender.slot = Some(Arc::new(slot));
+        self.receiver.slot = self.sender.slot.clone();
         self
     }
 
-    /// Waits until the listener has given this link's seat to another, and returns the reason to hang up with.
-    pub fn unseated(&self) -> impl Future<Output = Error> + use<> {
-        let lost = self.sender.seat.as_deref().map(Seat::lost);
+    /// Waits until the listener has given this link's slot to another, and returns the reason to hang up with.
+    pub fn evicted(&self) -> impl Future<Output = Error> + use<> {
+        let lost = self.sender.slot.as_deref().map(Slot::lost);
         async {
             match lost {
                 Some(lost) => lost.await,
                 None => std::future::pending().await,
             }
-            Error::NoSeat
+            Error::NoSlot
         }
     }
 

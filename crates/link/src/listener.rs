@@ -1,9 +1,9 @@
-//! The server's side: accepts sockets, runs their handshakes, and seats whoever finishes one.
+//! The server's side: accepts sockets, runs their handshakes, and gives a slot to whoever finishes one.
 //!
 //! Handshakes have a thread of their own, so a flood of them takes that thread and nothing from the links that are
 //! open. A client that connects and says nothing costs only a place among the pending handshakes, and when those are
-//! full the address with the most gives way. A seat is given only once the client's key is known, and each listed key
-//! has seats of its own, so no number of strangers can keep it out.
+//! full the address with the most gives way. A slot is given only once the client's key is known, and each listed key
+//! has slots of its own, so no number of strangers can keep it out.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -22,15 +22,15 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::link::{HANDSHAKE_TIMEOUT, prepare};
-use crate::{Error, Link, Result, Seats, tcp, tls};
+use crate::{Error, Link, Result, Slots, tcp, tls};
 
 const MAX_STRANGERS: usize = 4096;
 /// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
 const STRANGER_WINDOW_BYTES: usize = 64 << 10;
 /// The same where nobody is listed, and so the heavy senders are strangers too.
 const OPEN_WINDOW_BYTES: usize = 512 << 10;
-/// Three heartbeats, so no link that follows a log is idle. A wallet that finds the room full of idlers waits this
-/// long for a seat, and must still be paid within its second.
+/// Three heartbeats, so no link that follows a log is idle. A wallet that finds every slot idle waits this
+/// long for a slot, and must still be paid within its second.
 const STRANGER_IDLE: Duration = Duration::from_millis(300);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
@@ -41,14 +41,14 @@ type Socket = Arc<Mutex<Option<TcpListener>>>;
 
 /// Whom a listener lets in.
 #[derive(Clone, Debug)]
-pub struct Guests {
+pub struct AccessList {
     /// The keys that always get a link.
     pub listed: Vec<PublicKey>,
     /// How many links all others may have together.
     pub strangers: usize,
 }
 
-/// A listening socket that yields authenticated links. Their user ends each one when it is [`Link::unseated`].
+/// A listening socket that yields authenticated links. Their user ends each one when it is [`Link::evicted`].
 #[derive(Debug)]
 pub struct Listener {
     address: SocketAddr,
@@ -57,11 +57,11 @@ pub struct Listener {
     _stops_the_thread: oneshot::Sender<()>,
 }
 
-struct Door {
-    acceptor: TlsAcceptor,
+struct Acceptor {
+    tls: TlsAcceptor,
     max_frame: usize,
-    listed: HashMap<PublicKey, Seats>,
-    strangers: Seats,
+    listed: HashMap<PublicKey, Slots>,
+    strangers: Slots,
     window_bytes: usize,
     /// The runtime that will use the links, and so should be the one to watch their sockets.
     home: Handle,
@@ -71,25 +71,30 @@ struct Door {
 impl Listener {
     /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        Self::bind_for(Guests { listed: Vec::new(), strangers: MAX_STRANGERS }, address, identity, max_frame)
-            .await
+        Self::bind_for(
+            AccessList { listed: Vec::new(), strangers: MAX_STRANGERS },
+            address,
+            identity,
+            max_frame,
+        )
+        .await
     }
 
-    /// [`Self::bind`], for these guests.
+    /// [`Self::bind`], for those that `access_list` lets in.
     pub async fn bind_for(
-        guests: Guests,
+        access_list: AccessList,
         address: SocketAddr,
         identity: &SecretKey,
         max_frame: usize,
     ) -> Result<Self> {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
-        let is_for_anyone = guests.listed.is_empty();
-        let own_seats = |key| (key, Seats::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
-        let door = Arc::new(Door {
-            acceptor: tls::server(identity).into(),
+        let is_for_anyone = access_list.listed.is_empty();
+        let own_slots = |key| (key, Slots::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
+        let acceptor = Arc::new(Acceptor {
+            tls: tls::server(identity).into(),
             max_frame,
-            listed: guests.listed.into_iter().map(own_seats).collect(),
-            strangers: Seats::idle_after(guests.strangers, STRANGER_IDLE),
+            listed: access_list.listed.into_iter().map(own_slots).collect(),
+            strangers: Slots::idle_after(access_list.strangers, STRANGER_IDLE),
             window_bytes: if is_for_anyone { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES },
             home: Handle::current(),
             links,
@@ -102,7 +107,7 @@ impl Listener {
             let _there = thread.enter();
             Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
         };
-        thread.spawn(accept_sockets(socket.clone(), door));
+        thread.spawn(accept_sockets(socket.clone(), acceptor));
         Ok(Self { address, socket, links: accepted.into(), _stops_the_thread: stop })
     }
 
@@ -133,8 +138,8 @@ async fn start_thread(stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
     started.await.map_err(io::Error::other)?
 }
 
-async fn accept_sockets(listener: Socket, door: Arc<Door>) {
-    let pending = Seats::idle_after(MAX_PENDING_HANDSHAKES, Duration::ZERO);
+async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
+    let pending = Slots::idle_after(MAX_PENDING_HANDSHAKES, Duration::ZERO);
     loop {
         let accepted = poll_fn(|cx| listener.lock().as_ref().map_or(Poll::Pending, |it| it.poll_accept(cx)));
         let (socket, address) = match accepted.await {
@@ -145,11 +150,11 @@ async fn accept_sockets(listener: Socket, door: Arc<Door>) {
                 continue;
             }
         };
-        let (Some(place), door) = (pending.take(address.ip()), door.clone()) else { continue };
+        let (Some(place), acceptor) = (pending.take(address.ip()), acceptor.clone()) else { continue };
         tokio::spawn(async move {
             tokio::select! {
                 () = place.lost() => {}
-                outcome = door.admit(socket, address) => if let Err(error) = outcome {
+                outcome = acceptor.admit(socket, address) => if let Err(error) = outcome {
                     tracing::debug!(%address, %error, "did not let a client in");
                 },
             }
@@ -157,29 +162,29 @@ async fn accept_sockets(listener: Socket, door: Arc<Door>) {
     }
 }
 
-impl Door {
+impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
         let socket = {
             let _home = self.home.enter();
             prepare(TcpStream::from_std(socket.into_std()?)?)?
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket));
         let stream = handshake.await.map_err(|_| Error::TimedOut)??;
         let (socket, session) = stream.get_ref();
         let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
-        let seat = match key.and_then(|key| self.listed.get(&key)) {
-            // The seats are the key's, wherever it calls from.
-            Some(seats) => seats.take(Ipv4Addr::LOCALHOST.into()),
+        let slot = match key.and_then(|key| self.listed.get(&key)) {
+            // The slots are the key's, wherever it calls from.
+            Some(slots) => slots.take(Ipv4Addr::LOCALHOST.into()),
             None => {
                 tcp::hold_little(socket.get_ref(), self.window_bytes)?;
                 self.strangers.take(address.ip())
             }
         };
         let link = Link::new(stream.into(), address, self.max_frame);
-        let Some(seat) = seat else {
-            link.split().1.hang_up(&Error::NoSeat).await;
-            return Err(Error::NoSeat);
+        let Some(slot) = slot else {
+            link.split().1.hang_up(&Error::NoSlot).await;
+            return Err(Error::NoSlot);
         };
-        self.links.send(link.seated(seat)).await.map_err(|_| Error::Closed)
+        self.links.send(link.with_slot(slot)).await.map_err(|_| Error::Closed)
     }
 }

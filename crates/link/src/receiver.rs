@@ -12,7 +12,7 @@ use tallyline_protocol::wire;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
 
 use crate::tls::Stream;
-use crate::{Error, Result, Seat, farewell};
+use crate::{Error, Result, Slot, farewell};
 
 /// The most that a length prefix alone makes us allocate.
 const FIRST_ALLOCATION_BYTES: usize = 64 << 10;
@@ -26,13 +26,13 @@ pub struct Receiver<S = ReadHalf<Stream>> {
     prefix: [u8; 4],
     prefix_bytes: usize,
     body: Vec<u8>,
-    pub(crate) seat: Option<Arc<Seat>>,
+    pub(crate) slot: Option<Arc<Slot>>,
 }
 
 impl<S: AsyncRead + Unpin> Receiver<S> {
     /// Reads frames of up to `max_frame` bytes from any stream. A [`crate::Link`] makes its own.
     pub fn new(stream: S, max_frame: usize) -> Self {
-        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), seat: None }
+        Self { stream, max_frame, prefix: [0; 4], prefix_bytes: 0, body: Vec::new(), slot: None }
     }
 
     /// Changes the largest frame taken, for instance once the peer has said who it is.
@@ -54,7 +54,7 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
         if self.is_farewell() {
             return Err(farewell::decode(&self.body));
         }
-        self.seat.iter().for_each(|seat| seat.touch());
+        self.slot.iter().for_each(|slot| slot.touch());
         self.prefix_bytes = 0;
         Ok(std::mem::take(&mut self.body).into())
     }

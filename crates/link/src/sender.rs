@@ -8,7 +8,7 @@ use tallyline_protocol::wire;
 use tokio::io::{AsyncWriteExt, WriteHalf};
 
 use crate::tls::Stream;
-use crate::{Error, Result, Seat, farewell};
+use crate::{Error, Result, Slot, farewell};
 
 /// How much is gathered before it is written without waiting for a flush.
 pub(crate) const GATHER_BYTES: usize = 64 << 10;
@@ -25,12 +25,12 @@ pub struct Sender {
     stream: WriteHalf<Stream>,
     gathered: Vec<u8>,
     torn: bool,
-    pub(crate) seat: Option<Arc<Seat>>,
+    pub(crate) slot: Option<Arc<Slot>>,
 }
 
 impl Sender {
     pub(crate) fn new(stream: WriteHalf<Stream>) -> Self {
-        Self { stream, gathered: Vec::new(), torn: false, seat: None }
+        Self { stream, gathered: Vec::new(), torn: false, slot: None }
     }
 
     /// Adds a frame, which may not leave until [`Sender::flush`].
@@ -82,7 +82,7 @@ impl Sender {
         self.stream.write_all(rest).await?;
         self.gathered.clear();
         self.torn = false;
-        self.seat.iter().for_each(|seat| seat.touch());
+        self.slot.iter().for_each(|slot| slot.touch());
         Ok(())
     }
 }

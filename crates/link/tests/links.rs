@@ -4,7 +4,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallyline_link::{Backoff, Error, Guests, Link, Listener, PushError, Seats, Toll, connect, outbox};
+use tallyline_link::{
+    AccessList, Backoff, Error, Link, Listener, PushError, SharedRate, Slots, connect, outbox,
+};
 use tallyline_protocol::{Retry, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -146,58 +148,58 @@ async fn a_waiting_push_ends_with_the_drain() {
 }
 
 #[test]
-fn one_address_cannot_take_every_seat() {
-    let seats = Seats::new(4);
+fn one_address_cannot_take_every_slot() {
+    let slots = Slots::new(4);
     let address = |host: u8| IpAddr::from([192, 0, 2, host]);
-    let mut held = vec![seats.take(address(1)).unwrap()];
-    assert!(seats.take(address(1)).is_none());
-    held.extend((2..=4).map(|host| seats.take(address(host)).unwrap()));
-    assert!(seats.take(address(5)).is_none());
+    let mut held = vec![slots.take(address(1)).unwrap()];
+    assert!(slots.take(address(1)).is_none());
+    held.extend((2..=4).map(|host| slots.take(address(host)).unwrap()));
+    assert!(slots.take(address(5)).is_none());
     held.clear();
-    assert!(seats.take(address(1)).is_some());
+    assert!(slots.take(address(1)).is_some());
 }
 
 #[tokio::test]
-async fn a_full_room_makes_way_for_an_address_with_fewer_seats() {
-    let seats = Seats::idle_after(8, Duration::MAX);
+async fn a_full_room_makes_way_for_an_address_with_fewer_slots() {
+    let slots = Slots::idle_after(8, Duration::MAX);
     let address = |network: u16, host: u16| IpAddr::from([0x2001, 0xdb8, 0, network, 0, 0, 0, host]);
-    let crowd: Vec<_> = (0..8).map(|host| seats.take(address(host / 2, host)).unwrap()).collect();
-    assert!(seats.take(address(0, 99)).is_none(), "a /64 is one address");
+    let crowd: Vec<_> = (0..8).map(|host| slots.take(address(host / 2, host)).unwrap()).collect();
+    assert!(slots.take(address(0, 99)).is_none(), "a /64 is one address");
     tokio::time::sleep(Duration::from_millis(1)).await;
-    crowd.iter().step_by(2).for_each(|seat| seat.touch());
+    crowd.iter().step_by(2).for_each(|slot| slot.touch());
 
-    let _newcomers: Vec<_> = (4..8).map(|network| seats.take(address(network, 1)).unwrap()).collect();
-    for (number, seat) in crowd.iter().enumerate() {
-        assert_eq!(timeout(Duration::ZERO, seat.lost()).await.is_ok(), number % 2 == 1, "seat {number}");
+    let _newcomers: Vec<_> = (4..8).map(|network| slots.take(address(network, 1)).unwrap()).collect();
+    for (number, slot) in crowd.iter().enumerate() {
+        assert_eq!(timeout(Duration::ZERO, slot.lost()).await.is_ok(), number % 2 == 1, "slot {number}");
     }
-    assert!(seats.take(address(8, 1)).is_none(), "equals that are not idle keep their seats");
+    assert!(slots.take(address(8, 1)).is_none(), "equals that are not idle keep their slots");
 }
 
 #[tokio::test]
 async fn strangers_cannot_keep_a_listed_key_out_and_are_told_when_there_is_no_room() {
     let (key, listed) = (SecretKey::generate(), SecretKey::generate());
-    let guests = Guests { listed: vec![listed.public()], strangers: 0 };
-    let listener = Listener::bind_for(guests, "127.0.0.1:0".parse().unwrap(), &key, 16).await.unwrap();
+    let access_list = AccessList { listed: vec![listed.public()], strangers: 0 };
+    let listener = Listener::bind_for(access_list, "127.0.0.1:0".parse().unwrap(), &key, 16).await.unwrap();
     let address = listener.local_addr().to_string();
     let call = async |caller| connect(&address, &key.public(), caller, 16).await.unwrap();
     let error = call(None).await.split().0.frame().await.unwrap_err();
-    assert!(error.to_string().contains("no seat") && error.retry() == Retry::Later, "{error}");
+    assert!(error.to_string().contains("no slot") && error.retry() == Retry::Later, "{error}");
 
     let mut links = Vec::new();
     for _ in 0..20 {
         links.push((call(Some(&listed)).await, listener.accept().await));
     }
-    assert!(matches!(links[0].1.unseated().await, Error::NoSeat), "one key's links are bounded too");
-    assert!(timeout(Duration::ZERO, links[19].1.unseated()).await.is_err());
+    assert!(matches!(links[0].1.evicted().await, Error::NoSlot), "one key's links are bounded too");
+    assert!(timeout(Duration::ZERO, links[19].1.evicted()).await.is_err());
 }
 
 #[tokio::test]
 async fn links_that_share_a_toll_share_its_rate() {
-    let (toll, began) = (Toll::new(1000), std::time::Instant::now());
+    let (rate, began) = (SharedRate::new(1000), std::time::Instant::now());
     let mut links = tokio::task::JoinSet::new();
     // Each sends so little that it would never pause on its own account.
-    for toll in std::iter::repeat_n(toll, 100) {
-        links.spawn(async move { toll.pay(5).await });
+    for rate in std::iter::repeat_n(rate, 100) {
+        links.spawn(async move { rate.spend(5).await });
     }
     links.join_all().await;
     assert!(began.elapsed() >= Duration::from_millis(400));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES};
-use tallyline_link::{Guests, Link, Listener, Receiver, Sender};
+use tallyline_link::{AccessList, Link, Listener, Receiver, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Options, RealDisk};
@@ -39,13 +39,13 @@ pub fn create_log(config: &Config) -> Result<(), Error> {
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let (index, validator_key) = config.validator_in(&network)?;
-    let guests = Guests { listed: vec![validator_key], strangers: 0 };
+    let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
     let witness = Witness::new(open(&config, network, index)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
     let mut server = Server {
-        listener: Listener::bind_for(guests, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
+        listener: Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
         witness,
         pruning: JoinSet::new(),
         next_sequence: monitor

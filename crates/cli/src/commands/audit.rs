@@ -10,7 +10,7 @@ use tallyline_audit::{Cut, Flaw, Log, json, listing};
 use tallyline_protocol::{Digest, Evidence, Fate, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
 use tallyline_service::load_network;
 
-use crate::origin::{Origin, Origins, with_progress};
+use crate::log_source::{LogSource, LogSources, with_progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -28,7 +28,7 @@ pub struct Args {
     /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder.
     /// If it is repeated, each log comes from the first source that has it
     #[arg(long, value_name = "SOURCE", default_value = "network")]
-    from: Vec<Origin>,
+    from: Vec<LogSource>,
     /// Audit this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
@@ -95,8 +95,8 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (cut, log, flaws) = with_progress(|progress| {
-        let origins = Origins::new(&args.from, Origin::Network);
-        let fetched = origins.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
+        let sources = LogSources::new(&args.from, LogSource::Network);
+        let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;
         anyhow::Ok((cut, log, fetched.flaws))

@@ -11,7 +11,7 @@ use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Declined, Error, Fate, Wallet};
 
 use crate::exit::Usage;
-use crate::wallets::{Place, Sending};
+use crate::wallets::{Place, RouteArgs};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
 const LONG_WAIT: Duration = Duration::from_secs(2);
@@ -50,7 +50,7 @@ pub struct Paying {
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
-    pub sending: Sending,
+    pub sending: RouteArgs,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,

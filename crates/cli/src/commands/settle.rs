@@ -12,7 +12,7 @@ use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
 use tallyline_service::load_network;
 
 use crate::exit::Usage;
-use crate::origin::{Origin, Origins, with_progress};
+use crate::log_source::{LogSource, LogSources, with_progress};
 use crate::overdue::Overdue;
 use crate::statements::Folder;
 use crate::table::{self, Align::Left, Align::Right};
@@ -39,7 +39,7 @@ pub struct Args {
     /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder.
     /// If it is repeated, each log comes from the first source that has it
     #[arg(long, value_name = "SOURCE")]
-    from: Vec<Origin>,
+    from: Vec<LogSource>,
     /// Settle up to this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
@@ -97,18 +97,18 @@ pub struct Summary<'a> {
 fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
-    let (origins, log) = (Origins::new(&args.from, Origin::Network), folder.log());
+    let (sources, log) = (LogSources::new(&args.from, LogSource::Network), folder.log());
     if let Some(last) = folder.last()?
         && !Export::open_or_create(network, &log)?.cut().reaches(&last.cut)
     {
         // The statements came without their log, which must be fetched along the branches that they name.
-        origins.fetch(network, Some(&last.cut), Some(&log), progress)?;
+        sources.fetch(network, Some(&last.cut), Some(&log), progress)?;
     }
-    let export = origins.fetch(network, given.as_ref(), Some(&log), progress)?.export;
+    let export = sources.fetch(network, given.as_ref(), Some(&log), progress)?.export;
 
     let cut = given.as_ref().unwrap_or(export.cut());
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
-    let archives = if given.is_some() { Vec::new() } else { origins.archives(network) };
+    let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
@@ -137,8 +137,8 @@ fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> 
 
 fn check(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> Result<Statement> {
     let last = folder.last()?.ok_or(Usage(format!("{} has no statements", args.statements.display())))?;
-    let origins = Origins::new(&args.from, Origin::Folder(folder.log()));
-    let fetched = origins.fetch(network, Some(&last.cut), None, progress)?;
+    let sources = LogSources::new(&args.from, LogSource::Folder(folder.log()));
+    let fetched = sources.fetch(network, Some(&last.cut), None, progress)?;
     folder.catch_up(&mut Books::temporary(network), &fetched.export, progress)?;
     Ok(last)
 }

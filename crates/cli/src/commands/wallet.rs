@@ -14,7 +14,7 @@ use tallyline_wallet::{Declined, Disposition, Error, Fate, Held, Inbox, Mark, Ti
 use super::pay::explain;
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::{DEFAULT_TIMEOUT_S, Place, Sending};
+use crate::wallets::{DEFAULT_TIMEOUT_S, Place, RouteArgs};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
@@ -53,18 +53,18 @@ pub enum Args {
         release: bool,
     },
     /// Send every unsettled payment again, and wait for the outcomes
-    Resume(Errand),
+    Resume(SendArgs),
     /// Try to call off an unsettled payment. It may be paid all the same, or get stuck
     Cancel {
         #[command(flatten)]
-        errand: Errand,
+        send_args: SendArgs,
         /// The payment's id
         id: PaymentId,
     },
     /// Get back the money that dead or lost payments left behind
-    Reclaim(Errand),
+    Reclaim(SendArgs),
     /// After putting back a backup: learn from the archives what this key has paid, and how the till's requests ended
-    Restore(Errand),
+    Restore(SendArgs),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
         #[command(flatten)]
@@ -100,11 +100,11 @@ pub struct Common {
 
 /// The options of a command that sends payments.
 #[derive(clap::Args)]
-pub struct Errand {
+pub struct SendArgs {
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
-    sending: Sending,
+    sending: RouteArgs,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -117,21 +117,21 @@ pub async fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
-        Args::Resume(errand) => {
-            let wallet = errand.open(true).await?;
-            errand.see_out(&wallet, unsettled(&wallet)).await
+        Args::Resume(send_args) => {
+            let wallet = send_args.open(true).await?;
+            send_args.see_out(&wallet, unsettled(&wallet)).await
         }
-        Args::Cancel { errand, id } => cancel(&errand, id).await,
-        Args::Reclaim(errand) => {
-            let wallet = errand.open(false).await?;
-            errand.see_out(&wallet, wallet.reclaim().await?).await
+        Args::Cancel { send_args, id } => cancel(&send_args, id).await,
+        Args::Reclaim(send_args) => {
+            let wallet = send_args.open(false).await?;
+            send_args.see_out(&wallet, wallet.reclaim().await?).await
         }
-        Args::Restore(errand) => {
-            tills::requests(&errand.common.place, &errand.common.place.network()?)?.mark_restored()?;
-            let wallet = errand.open(true).await?;
+        Args::Restore(send_args) => {
+            tills::requests(&send_args.common.place, &send_args.common.place.network()?)?.mark_restored()?;
+            let wallet = send_args.open(true).await?;
             wallet.restore().await?;
-            errand.see_out(&wallet, unsettled(&wallet)).await?;
-            balance(&errand.common, &wallet).await
+            send_args.see_out(&wallet, unsettled(&wallet)).await?;
+            balance(&send_args.common, &wallet).await
         }
         Args::Accept { common, file, timeout_s } => {
             accept(&common, &file, Duration::from_secs(timeout_s)).await
@@ -202,11 +202,11 @@ async fn release_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Res
     Ok(ProofFile::Release(proof))
 }
 
-async fn cancel(errand: &Errand, id: PaymentId) -> Result<()> {
-    let wallet = errand.open(false).await?;
+async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
+    let wallet = send_args.open(false).await?;
     let mut race = wallet.cancel(id).await?;
     race.push(id);
-    errand.see_out(&wallet, race).await?;
+    send_args.see_out(&wallet, race).await?;
     match wallet.fate(id).await? {
         Fate::Dead(_) => Ok(()),
         Fate::Paid(_) => bail!("it was too late to cancel: the payment is final"),
@@ -325,7 +325,7 @@ impl Common {
     }
 }
 
-impl Errand {
+impl SendArgs {
     async fn open(&self, resume: bool) -> Result<Wallet> {
         let network = self.common.place.network()?;
         self.common.place.open(&network, WalletOptions { resume, ..self.sending.options(&network) }).await

@@ -109,7 +109,7 @@ fn idle_strangers_keep_neither_a_gateway_nor_another_stranger_out() {
         receiver.frame().await.ok().map(|_| (receiver, sender))
     };
     let _crowd: Vec<_> = (0..300).map(|_| rig.runtime.block_on(welcomed())).collect();
-    eventually("another stranger gets a seat", || rig.runtime.block_on(welcomed()));
+    eventually("another stranger gets a slot", || rig.runtime.block_on(welcomed()));
 
     rig.kill(Role::Gateway, 0..1);
     rig.restart(Role::Gateway, 0..1);

@@ -3,9 +3,9 @@
 //! The relay blames a forgery on its link, but only after paying to find it, and a new link starts with no blame.
 //! A replay is dearer still, since its votes are on a bundle of its own, and anyone can copy one out of the log.
 //! So while such waste is pouring in, a link must have earned its speed with new receipts, and all others share a
-//! small toll. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
+//! small rate. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
 //!
-//! Links that are known to bring waste have a toll of their own, so a new link does not wait its turn among them.
+//! Links that are known to bring waste have a rate of their own, so a new link does not wait its turn among them.
 //!
 //! A payment that is declared a retry is served after all first attempts, so it can do little harm, and costs little
 //! here. Otherwise the retries that follow an outage would be taken for a flood, and hold up new payments behind them.
@@ -41,7 +41,7 @@ pub(crate) struct Alarm {
     newest_receipt: Timestamp,
 }
 
-/// How much one link may submit without paying the toll.
+/// How much one link may submit without waiting for the shared rate.
 #[derive(Default)]
 pub(crate) struct Reputation {
     points: usize,

@@ -27,8 +27,8 @@ pub struct Totals {
 pub fn check(observers: &[Observer], others_paid: bool, findings: &mut Findings) -> Option<Totals> {
     let of_role = |role| observers.iter().filter(move |observer| observer.role == role);
     let mut fleets = Census::new();
-    for (key, digest) in of_role(Role::Fleet).flat_map(|fleet| &fleet.census) {
-        fleets.entry(*key).or_default().add(*digest);
+    for (key, checksum) in of_role(Role::Fleet).flat_map(|fleet| &fleet.census) {
+        fleets.entry(*key).or_default().add(*checksum);
     }
     fleets.first_key_value()?;
     let seconds: BTreeSet<_> = observers.iter().flat_map(|it| it.census.keys().map(|key| key.1)).collect();

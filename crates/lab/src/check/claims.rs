@@ -18,13 +18,13 @@ pub struct Claim {
 
 /// Some payments, as their number and the wrapping sum of their ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Digest {
+pub struct Checksum {
     pub count: u64,
     pub sum: u64,
 }
 
 /// One observer's census, by stage and second.
-pub type Census = BTreeMap<(Stage, u64), Digest>;
+pub type Census = BTreeMap<(Stage, u64), Checksum>;
 
 impl Claim {
     pub fn end(&self) -> u128 {
@@ -32,7 +32,7 @@ impl Claim {
     }
 }
 
-impl Digest {
+impl Checksum {
     pub fn add(&mut self, other: Self) {
         *self = Self { count: self.count + other.count, sum: self.sum.wrapping_add(other.sum) };
     }

@@ -1,7 +1,7 @@
 //! Checks a history against the promises, believing nothing but the history itself.
 //!
 //! It shares no logic with the product, so a mistake there cannot excuse itself here. Each file is first read
-//! alone, in parallel, into what its observer [`Knew`](observer::Knew) of each payment; then observers are compared.
+//! alone, in parallel, into its observer's [`Knowledge`](observer::Knowledge) of each payment; then observers are compared.
 //!
 //! | Promise | A violation is |
 //! |---|---|

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::value::{BorrowedStrDeserializer, Error as ValueError};
 use serde_json::value::RawValue;
 
-use super::claims::{Census, Claim, Digest};
+use super::claims::{Census, Checksum, Claim};
 use super::findings::{Findings, Promise};
 use super::id::Id;
 use crate::history::Line;
@@ -36,7 +36,7 @@ pub struct Timing {
 
 /// What one observer knew of one payment in the end.
 #[derive(Clone, Copy, Debug)]
-pub struct Knew {
+pub struct Knowledge {
     /// Present if it confirmed the payment.
     pub timing: Option<Timing>,
     pub dead: bool,
@@ -51,7 +51,7 @@ pub struct Observer {
     pub role: Role,
     pub name: String,
     pub sent: Vec<(Id, Claim)>,
-    pub payments: HashMap<Id, Knew>,
+    pub payments: HashMap<Id, Knowledge>,
     pub past_perfect: u64,
     /// A reader answers for the payments that are first stamped after this.
     pub start: u64,
@@ -154,19 +154,19 @@ impl Observer {
             "head" => drop(self.heads.insert(validator()?, timestamp()?)),
             "voters" => self.voters.push((id()?, field(line.validators.clone(), "validators")?)),
             "census" => {
-                let digest = Digest { count: field(line.count, "count")?, sum: field(line.sum, "sum")? };
+                let checksum = Checksum { count: field(line.count, "count")?, sum: field(line.sum, "sum")? };
                 let key = (field(line.stage, "stage")?, field(line.second, "second")?);
-                self.census.entry(key).or_default().add(digest);
+                self.census.entry(key).or_default().add(checksum);
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn knew(&mut self, id: Id) -> &mut Knew {
+    fn knew(&mut self, id: Id) -> &mut Knowledge {
         let listed_at = self.lost.get(&id).copied().unwrap_or(self.past_perfect);
         let first_seen = if self.role == Role::Reader { listed_at } else { u64::MAX };
-        self.payments.entry(id).or_insert(Knew {
+        self.payments.entry(id).or_insert(Knowledge {
             timing: None,
             dead: false,
             first_seen,

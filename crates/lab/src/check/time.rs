@@ -9,7 +9,7 @@ use super::claims::Claim;
 use super::findings::{Findings, Promise};
 use super::id::Id;
 use super::money::Sent;
-use super::observer::{Knew, Observer, Role, Timing};
+use super::observer::{Knowledge, Observer, Role, Timing};
 use crate::workload::Kind;
 
 /// How far a confirmed timestamp may stray from the time between sending and receipt, on one clock.
@@ -44,7 +44,7 @@ pub struct Judge {
     pub findings: Findings,
 }
 
-type View<'a> = (&'a Observer, Option<&'a Knew>);
+type View<'a> = (&'a Observer, Option<&'a Knowledge>);
 
 impl Judge {
     fn payment(&mut self, id: &Id, claim: Option<&Claim>, views: &[View], one_clock: bool) {
@@ -97,8 +97,8 @@ impl Judge {
     }
 
     /// A median of votes lies between two honest ones, and those were made while the payer waited.
-    fn true_time(&mut self, id: &Id, claim: &Claim, knew: Option<&Knew>) {
-        let Some(&Knew { timing: Some(own), first_seen: at_us, .. }) = knew else { return };
+    fn true_time(&mut self, id: &Id, claim: &Claim, knew: Option<&Knowledge>) {
+        let Some(&Knowledge { timing: Some(own), first_seen: at_us, .. }) = knew else { return };
         let due_us = claim.due_us;
         if own.earliest < due_us.saturating_sub(CLOCK_SLACK_US)
             || own.earliest > at_us.saturating_add(CLOCK_SLACK_US)

@@ -69,7 +69,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let file = history.map(|history| unused_file(history, &format!("fleet-{}", args.shard.index)));
 
     let readers = Readers::start(&args.network, args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(&network, args.shard, load.habits(), args.start_at).await?;
+    let fleet = Fleet::connect(&network, args.shard, load.fleet_options(), args.start_at).await?;
     if args.start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }

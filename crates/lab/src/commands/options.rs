@@ -13,7 +13,7 @@ use tallyline_protocol::{Network, Timestamp};
 use tallyline_service::NodeKeys;
 
 use crate::clock::parse_seconds;
-use crate::fleet::{Habits, Presigned};
+use crate::fleet::{FleetOptions, Presigned};
 use crate::usage::Usage;
 use crate::workload::{BuiltIn, During, Shape, Shard, Signer, Source, Workload};
 
@@ -123,8 +123,8 @@ impl LoadOptions {
         Workload::open(&source, shard)
     }
 
-    pub fn habits(&self) -> Habits {
-        Habits {
+    pub fn fleet_options(&self) -> FleetOptions {
+        FleetOptions {
             standalone_share: self.standalone_percent / 100.0,
             uneven_gateways: self.uneven_gateways,
             rival_after: self.rival_after_s,

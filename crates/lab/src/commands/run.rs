@@ -125,7 +125,7 @@ async fn experiment(
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
     let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.habits(), None).await?;
+    let fleet = Fleet::connect(devnet.network(), Shard::WHOLE, load.fleet_options(), None).await?;
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;

@@ -7,13 +7,13 @@
 //! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no receipt.
 
 mod inquiries;
-mod ledger;
 mod news;
 mod presign;
 mod refills;
 mod standalone;
 #[cfg(test)]
 mod tests;
+mod tracker;
 mod votes;
 
 use std::num::NonZero;
@@ -31,10 +31,10 @@ use crate::nodes::Metered;
 use crate::payee::Goal;
 use crate::report::Paid;
 use crate::workload::Shard;
-use ledger::{Ledger, Way};
 use news::{Holes, News, Rivals, stamp_deliveries};
 pub use presign::Presigned;
 use standalone::Standalone;
+use tracker::{Tracker, Transport};
 
 /// Payments that fall due within this long of each other share a frame.
 const TICK: Duration = Duration::from_micros(250);
@@ -51,7 +51,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// How the wallets behave, and what is recorded of them.
 #[derive(Clone, Copy, Debug)]
-pub struct Habits {
+pub struct FleetOptions {
     /// The share of payments that go alone.
     pub standalone_share: f64,
     /// Whether some of the shard's gateways are tried first far more often than others.
@@ -72,7 +72,7 @@ pub struct Fleet {
     /// Bounded by the submissions in flight, each of which has one outcome.
     news: Receiver<Vec<News>>,
     complaints: Receiver<Holes>,
-    ledger: Ledger,
+    tracker: Tracker,
     rivals: Rivals,
 }
 
@@ -81,7 +81,7 @@ impl Fleet {
     pub async fn connect(
         network: &Arc<Network>,
         shard: Shard,
-        habits: Habits,
+        fleet_options: FleetOptions,
         start: Option<Timestamp>,
     ) -> Result<Self> {
         let gateways = network.file().gateways.len();
@@ -102,9 +102,9 @@ impl Fleet {
             one.ok().context("no gateway of the network answers")?;
             eprintln!("some gateways do not answer; going on without them");
         }
-        let standalone = Standalone::start(network.clone(), habits.standalone_share, sender)?;
-        let ledger = Ledger::new(gateways, prefer, habits);
-        Ok(Self { shard, courier, cheats, standalone, news, complaints, ledger, rivals })
+        let standalone = Standalone::start(network.clone(), fleet_options.standalone_share, sender)?;
+        let tracker = Tracker::new(gateways, prefer, fleet_options);
+        Ok(Self { shard, courier, cheats, standalone, news, complaints, tracker, rivals })
     }
 
     /// Sends every payment when it is due, and waits for receipts until `patience` after the start.
@@ -127,30 +127,30 @@ impl Fleet {
         let mut progress_at = load.start() + PROGRESS_EVERY;
         loop {
             let now = clock::now();
-            load.take_due(now, TURN, |signed| self.ledger.handle_due(now, signed));
-            self.ledger.handle_timeout(now);
+            load.take_due(now, TURN, |signed| self.tracker.handle_due(now, signed));
+            self.tracker.handle_timeout(now);
             for (id, route, holes) in self.complaints.try_iter().take(MAX_COMPLAINTS) {
-                self.courier.refill(route, self.ledger.handle_holes(now, id, &holes));
+                self.courier.refill(route, self.tracker.handle_holes(now, id, &holes));
             }
             self.send();
             let has_more_news = self.take_news() >= TURN;
-            self.ledger.poll_events().for_each(|event| history.record(event));
+            self.tracker.poll_events().for_each(|event| history.record(event));
             if !has_more_news {
                 let wake = load.next_due().unwrap_or(now).clamp(now + TICK, now + IDLE_TICK);
                 std::thread::sleep(wake.since(clock::now()));
             }
-            if load.is_finished() && !has_more_news && (self.ledger.is_settled(now) || now > give_up_at) {
+            if load.is_finished() && !has_more_news && (self.tracker.is_settled(now) || now > give_up_at) {
                 break;
             }
             if now >= progress_at {
                 progress_at = now + PROGRESS_EVERY;
-                eprintln!("{:>4} s: {}", now.since(load.start()).as_secs(), self.ledger.progress());
+                eprintln!("{:>4} s: {}", now.since(load.start()).as_secs(), self.tracker.progress());
             }
         }
-        self.ledger.take_census().for_each(|line| history.record(line));
+        self.tracker.take_census().for_each(|line| history.record(line));
         history.finish()?;
         let counts = self.courier.counts();
-        let mut paid = self.ledger.finish(load.start());
+        let mut paid = self.tracker.finish(load.start());
         (paid.tally.hedges, paid.tally.retries, paid.tally.busy) =
             (counts.hedges, counts.retries, counts.busy);
         Ok(paid)
@@ -158,19 +158,19 @@ impl Fleet {
 
     fn send(&mut self) {
         let (mut honest, mut dishonest) = (Vec::new(), Vec::new());
-        for (payment, way) in self.ledger.poll_sends() {
-            match way {
-                Way::Courier(via) => honest.push(Submission { via, ..payment.into() }),
-                Way::Again(via) => {
+        for (payment, transport) in self.tracker.poll_sends() {
+            match transport {
+                Transport::Courier(via) => honest.push(Submission { via, ..payment.into() }),
+                Transport::Again(via) => {
                     let age = clock::now().since(payment.terms.issued_at);
                     honest.push(Submission { via: Some(via), age, ..payment.into() });
                 }
-                Way::Cheat(via) => dishonest.push(Submission { via: Some(via), ..payment.into() }),
-                Way::Standalone(gateway) => self.standalone.pay(payment, gateway),
-                Way::Archives => self.standalone.inquire(payment),
+                Transport::Cheat(via) => dishonest.push(Submission { via: Some(via), ..payment.into() }),
+                Transport::Standalone(gateway) => self.standalone.pay(payment, gateway),
+                Transport::Archives => self.standalone.inquire(payment),
             }
         }
-        self.ledger.poll_withdrawals().for_each(|id| self.courier.withdraw(id));
+        self.tracker.poll_withdrawals().for_each(|id| self.courier.withdraw(id));
         for (courier, submissions) in [(&self.courier, honest), (&self.cheats, dishonest)] {
             for slice in submissions.chunks(SLICE) {
                 // With millions already unanswered, these stay unanswered too, and count as infinitely slow.
@@ -185,7 +185,7 @@ impl Fleet {
             && let Ok(batch) = self.news.try_recv()
         {
             taken += batch.len();
-            batch.into_iter().for_each(|news| self.ledger.handle_news(news));
+            batch.into_iter().for_each(|news| self.tracker.handle_news(news));
         }
         taken
     }

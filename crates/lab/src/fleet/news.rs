@@ -1,4 +1,4 @@
-//! Outcomes on their way to the ledger. Each is timed where it is verified, so a wait for the ledger is no latency.
+//! Outcomes on their way to the tracker. Each is timed where it is verified, so a wait for the tracker is no latency.
 
 use crate::clock;
 use crate::workload::Kind;

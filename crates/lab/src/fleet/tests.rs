@@ -20,8 +20,8 @@ fn payment(payer: u64, kind: Kind, confirmed_ms: u64) -> (Signed, News) {
     (Signed { payment, id, payer, earlier: 5000, kind, rival: false, gateway: Some(4) }, news)
 }
 
-fn habits(standalone_share: f64) -> Habits {
-    Habits {
+fn fleet_options(standalone_share: f64) -> FleetOptions {
+    FleetOptions {
         standalone_share,
         uneven_gateways: false,
         rival_after: Duration::ZERO,
@@ -29,95 +29,101 @@ fn habits(standalone_share: f64) -> Habits {
     }
 }
 
-fn ways(ledger: &mut Ledger) -> Vec<Way> {
-    ledger.poll_sends().map(|(_, way)| way).collect()
+fn ways(tracker: &mut Tracker) -> Vec<Transport> {
+    tracker.poll_sends().map(|(_, transport)| transport).collect()
 }
 
-fn report(ledger: Ledger) -> Report {
-    Report::merge(&[Part::Paid(Box::new(ledger.finish(Sample::EPOCH)))], None)
+fn report(tracker: Tracker) -> Report {
+    Report::merge(&[Part::Paid(Box::new(tracker.finish(Sample::EPOCH)))], None)
 }
 
 #[test]
 fn latency_runs_from_the_due_time_to_the_first_receipt() {
-    let (mut ledger, (signed, news)) = (Ledger::new(3, vec![0], habits(0.0)), payment(1, Kind::Hedge, 900));
-    ledger.handle_due(at(800), &signed);
-    assert_eq!(ways(&mut ledger), [Way::Courier(Some(1)), Way::Courier(Some(2))]);
-    ledger.handle_news(news);
-    ledger.handle_news(News { at: at(5000), ..news });
-    assert!(ledger.is_settled(at(5000)));
-    let report = report(ledger);
+    let (mut tracker, (signed, news)) =
+        (Tracker::new(3, vec![0], fleet_options(0.0)), payment(1, Kind::Hedge, 900));
+    tracker.handle_due(at(800), &signed);
+    assert_eq!(ways(&mut tracker), [Transport::Courier(Some(1)), Transport::Courier(Some(2))]);
+    tracker.handle_news(news);
+    tracker.handle_news(News { at: at(5000), ..news });
+    assert!(tracker.is_settled(at(5000)));
+    let report = report(tracker);
     assert_eq!((report.tally.honest, report.tally.honest_confirmed), (1, 1));
     assert_eq!((report.payer.max_ms, report.fleet_lateness.max_ms), (Some(900.0), Some(800.0)));
 }
 
 #[test]
 fn a_resend_goes_again_by_another_gateway_even_when_confirmed() {
-    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Resend, 10));
-    ledger.handle_due(at(0), &signed);
-    ledger.handle_news(news);
-    ledger.handle_timeout(at(999));
-    assert_eq!(ways(&mut ledger), [Way::Courier(Some(0))]);
-    assert!(!ledger.is_settled(at(999)));
-    ledger.handle_timeout(at(1000));
-    assert_eq!(ways(&mut ledger), [Way::Again(1)]);
-    assert_eq!(report(ledger).tally.copies_unanswered, 1);
+    let (mut tracker, (signed, news)) =
+        (Tracker::new(2, vec![0], fleet_options(0.0)), payment(1, Kind::Resend, 10));
+    tracker.handle_due(at(0), &signed);
+    tracker.handle_news(news);
+    tracker.handle_timeout(at(999));
+    assert_eq!(ways(&mut tracker), [Transport::Courier(Some(0))]);
+    assert!(!tracker.is_settled(at(999)));
+    tracker.handle_timeout(at(1000));
+    assert_eq!(ways(&mut tracker), [Transport::Again(1)]);
+    assert_eq!(report(tracker).tally.copies_unanswered, 1);
 }
 
 #[test]
 fn a_refused_honest_payment_is_tried_again_and_until_then_is_infinitely_slow() {
-    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Pay, 10));
-    ledger.handle_due(at(0), &signed);
-    ledger.handle_news(News { confirmation: None, ..news });
-    ledger.handle_timeout(at(1010));
-    assert_eq!(ways(&mut ledger), [Way::Courier(Some(0)), Way::Again(1), Way::Archives]);
-    assert!(!ledger.is_settled(at(1_000_000)));
-    let report = report(ledger);
+    let (mut tracker, (signed, news)) =
+        (Tracker::new(2, vec![0], fleet_options(0.0)), payment(1, Kind::Pay, 10));
+    tracker.handle_due(at(0), &signed);
+    tracker.handle_news(News { confirmation: None, ..news });
+    tracker.handle_timeout(at(1010));
+    assert_eq!(ways(&mut tracker), [Transport::Courier(Some(0)), Transport::Again(1), Transport::Archives]);
+    assert!(!tracker.is_settled(at(1_000_000)));
+    let report = report(tracker);
     assert_eq!((report.payer.p50_ms, report.over_1s, report.is_success()), (None, 1, false));
 }
 
 #[test]
 fn a_busy_payer_told_of_holes_sends_its_own_payments_again_but_not_often() {
-    let mut ledger = Ledger::new(2, vec![0], habits(0.0));
+    let mut tracker = Tracker::new(2, vec![0], fleet_options(0.0));
     let [(confirmed, receipt), (others, _), (refused, _)] =
         [1, 2, 3].map(|payer| payment(payer, Kind::Pay, 10));
     [confirmed, others, Signed { payer: 1, ..refused }]
         .iter()
-        .for_each(|signed| ledger.handle_due(at(0), signed));
-    ledger.handle_news(receipt);
-    let mut sends_at = |ms, holes: Vec<_>| ledger.handle_holes(at(ms), refused.id, &holes);
+        .for_each(|signed| tracker.handle_due(at(0), signed));
+    tracker.handle_news(receipt);
+    let mut sends_at = |ms, holes: Vec<_>| tracker.handle_holes(at(ms), refused.id, &holes);
     let hole = confirmed.payment.terms.range();
     assert_eq!(sends_at(20, vec![hole]), [confirmed.payment, refused.payment]);
     assert_eq!(sends_at(30, vec![hole]), []);
     assert_eq!(sends_at(1000, vec![]), []);
-    assert_eq!(report(ledger).tally.refills, 2);
+    assert_eq!(report(tracker).tally.refills, 2);
 }
 
 #[test]
 fn rivals_race_by_different_gateways_and_nobody_waits_long_for_them() {
-    let mut ledger = Ledger::new(2, vec![0], habits(0.0));
-    ledger.handle_due(at(0), &payment(1, Kind::DoubleSpend, 0).0);
-    ledger.handle_due(at(0), &Signed { rival: true, ..payment(2, Kind::DoubleSpend, 0).0 });
-    assert_eq!(ways(&mut ledger), [Way::Cheat(0), Way::Cheat(1)]);
-    assert!(!ledger.is_settled(at(100)) && ledger.is_settled(at(10_000)));
+    let mut tracker = Tracker::new(2, vec![0], fleet_options(0.0));
+    tracker.handle_due(at(0), &payment(1, Kind::DoubleSpend, 0).0);
+    tracker.handle_due(at(0), &Signed { rival: true, ..payment(2, Kind::DoubleSpend, 0).0 });
+    assert_eq!(ways(&mut tracker), [Transport::Cheat(0), Transport::Cheat(1)]);
+    assert!(!tracker.is_settled(at(100)) && tracker.is_settled(at(10_000)));
 }
 
 #[test]
 fn at_least_the_asked_share_goes_alone() {
-    let mut ledger = Ledger::new(2, vec![0], habits(0.1));
-    (0..25).for_each(|payer| ledger.handle_due(at(0), &payment(payer, Kind::Pay, 0).0));
-    assert_eq!(ways(&mut ledger).iter().filter(|way| matches!(way, Way::Standalone(_))).count(), 3);
+    let mut tracker = Tracker::new(2, vec![0], fleet_options(0.1));
+    (0..25).for_each(|payer| tracker.handle_due(at(0), &payment(payer, Kind::Pay, 0).0));
+    assert_eq!(
+        ways(&mut tracker).iter().filter(|transport| matches!(transport, Transport::Standalone(_))).count(),
+        3
+    );
 }
 
 #[test]
 fn when_every_payment_goes_alone_so_does_every_copy() {
-    let mut ledger = Ledger::new(3, vec![0], habits(1.0));
+    let mut tracker = Tracker::new(3, vec![0], fleet_options(1.0));
     let (hedged, news) = payment(1, Kind::Hedge, 700);
-    ledger.handle_due(at(0), &hedged);
-    ledger.handle_due(at(0), &payment(2, Kind::Resend, 0).0);
-    ledger.handle_timeout(at(1000));
-    assert_eq!(ways(&mut ledger), [1, 2, 1, 2].map(Way::Standalone));
-    ledger.handle_news(News { admitted_at: Some(at(500)), ..news });
-    assert_eq!(report(ledger).admitted_latency.max_ms, Some(200.0));
+    tracker.handle_due(at(0), &hedged);
+    tracker.handle_due(at(0), &payment(2, Kind::Resend, 0).0);
+    tracker.handle_timeout(at(1000));
+    assert_eq!(ways(&mut tracker), [1, 2, 1, 2].map(Transport::Standalone));
+    tracker.handle_news(News { admitted_at: Some(at(500)), ..news });
+    assert_eq!(report(tracker).admitted_latency.max_ms, Some(200.0));
 }
 
 #[tokio::test]
@@ -148,32 +154,34 @@ async fn shared_checks_accept_only_what_a_wallet_alone_would() {
 
 #[test]
 fn silence_leads_to_the_archives_and_their_receipt_is_timed_from_the_due_time() {
-    let (mut ledger, (signed, news)) = (Ledger::new(2, vec![0], habits(0.0)), payment(1, Kind::Pay, 2500));
+    let (mut tracker, (signed, news)) =
+        (Tracker::new(2, vec![0], fleet_options(0.0)), payment(1, Kind::Pay, 2500));
     let mut sends_by = |ms, finding: Option<News>| {
-        finding.into_iter().for_each(|news| ledger.handle_news(News { from_archives: true, ..news }));
+        finding.into_iter().for_each(|news| tracker.handle_news(News { from_archives: true, ..news }));
         if ms == 0 {
-            ledger.handle_due(at(0), &signed);
+            tracker.handle_due(at(0), &signed);
         }
-        ledger.handle_timeout(at(ms));
-        ways(&mut ledger)
+        tracker.handle_timeout(at(ms));
+        ways(&mut tracker)
     };
-    assert_eq!(sends_by(0, None), [Way::Courier(Some(0))]);
+    assert_eq!(sends_by(0, None), [Transport::Courier(Some(0))]);
     assert_eq!(sends_by(1999, None), []);
-    assert_eq!(sends_by(2000, None), [Way::Archives]);
+    assert_eq!(sends_by(2000, None), [Transport::Archives]);
     assert_eq!(sends_by(2299, Some(News { at: at(2100), confirmation: None, ..news })), []);
-    assert_eq!(sends_by(2300, None), [Way::Archives]);
+    assert_eq!(sends_by(2300, None), [Transport::Archives]);
     assert_eq!(sends_by(60_000, Some(news)), []);
-    assert_eq!(ledger.poll_withdrawals().collect::<Vec<_>>(), [signed.id]);
-    let report = report(ledger);
+    assert_eq!(tracker.poll_withdrawals().collect::<Vec<_>>(), [signed.id]);
+    let report = report(tracker);
     assert_eq!((report.payer.max_ms, report.tally.from_archives), (Some(2500.0), 1));
 }
 
 #[test]
 fn a_late_rival_waits_its_time() {
-    let mut ledger = Ledger::new(2, vec![0], Habits { rival_after: Duration::from_secs(9), ..habits(0.0) });
-    ledger.handle_due(at(0), &Signed { rival: true, ..payment(1, Kind::DoubleSpend, 0).0 });
-    ledger.handle_timeout(at(8999));
-    assert_eq!(ways(&mut ledger), []);
-    ledger.handle_timeout(at(9000));
-    assert_eq!(ways(&mut ledger), [Way::Cheat(1)]);
+    let mut tracker =
+        Tracker::new(2, vec![0], FleetOptions { rival_after: Duration::from_secs(9), ..fleet_options(0.0) });
+    tracker.handle_due(at(0), &Signed { rival: true, ..payment(1, Kind::DoubleSpend, 0).0 });
+    tracker.handle_timeout(at(8999));
+    assert_eq!(ways(&mut tracker), []);
+    tracker.handle_timeout(at(9000));
+    assert_eq!(ways(&mut tracker), [Transport::Cheat(1)]);
 }

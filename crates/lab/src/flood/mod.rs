@@ -52,7 +52,7 @@ pub enum Kind {
     Rewinds,
     /// TLS handshakes at every port that takes links
     Handshakes,
-    /// Links to every such port that say nothing, more of them than there are seats for strangers
+    /// Links to every such port that say nothing, more of them than there are slots for strangers
     Idle,
 }
 

@@ -42,7 +42,7 @@ struct State {
     processes: Processes,
     meters: BTreeMap<NodeId, Meter>,
     /// Nodes whose end is no surprise.
-    excused: BTreeSet<NodeId>,
+    may_end: BTreeSet<NodeId>,
     crashed: Vec<String>,
     restarts: Vec<Restart>,
 }
@@ -70,9 +70,9 @@ impl Site {
             }
         }
         // A liar is shown its own lies, and stops for good as any validator would.
-        let excused = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();
+        let may_end = faults.liars().into_iter().map(|liar| Role::Validator.node(liar.into())).collect();
         let state =
-            State { processes, meters: BTreeMap::new(), excused, crashed: Vec::new(), restarts: Vec::new() };
+            State { processes, meters: BTreeMap::new(), may_end, crashed: Vec::new(), restarts: Vec::new() };
         let site = Arc::new(Self { devnet, nodes, state: Mutex::new(Some(state)) });
         let weak = Arc::downgrade(&site);
         tokio::spawn(async move {
@@ -144,7 +144,7 @@ impl State {
     fn sample(&mut self) {
         for (id, status) in self.processes.reap() {
             eprintln!("{id} ended with {status}");
-            if !self.excused.contains(&id) {
+            if !self.may_end.contains(&id) {
                 self.crashed.push(format!("{id} ended with {status}"));
             }
         }

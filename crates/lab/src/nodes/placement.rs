@@ -59,27 +59,27 @@ fn shares(item: &str) -> Result<Vec<(String, usize)>, String> {
 /// each goes on another machine of its validator's group, so that it is near but does not share its fate.
 pub fn place(plan: &Plan, groups: &[Group]) -> Result<BTreeMap<NodeId, String>, Usage> {
     // Each machine of a role, as its group and its position in that group, as many times as its share.
-    let seats_of = |role: Role| -> Vec<(&Group, usize)> {
+    let places_of = |role: Role| -> Vec<(&Group, usize)> {
         let groups = groups.iter().filter(|group| group.role == role);
         let machines = groups.flat_map(|group| (0..group.hosts.len()).map(move |position| (group, position)));
-        machines.flat_map(|seat| std::iter::repeat_n(seat, seat.0.hosts[seat.1].1)).collect()
+        machines.flat_map(|place| std::iter::repeat_n(place, place.0.hosts[place.1].1)).collect()
     };
     let mut placed = BTreeMap::new();
     for role in Role::ALL {
-        let beside_validators = role == Role::Witness && seats_of(role).is_empty();
+        let beside_validators = role == Role::Witness && places_of(role).is_empty();
         let host_role = if beside_validators { Role::Validator } else { role };
-        let (seats, count) = (seats_of(host_role), plan.count(role));
-        if seats.is_empty() && count > 0 {
+        let (places, count) = (places_of(host_role), plan.count(role));
+        if places.is_empty() && count > 0 {
             let name = host_role.name();
             return Err(Usage(format!("say where each {name} goes, with --on {name}=HOSTS")));
         }
-        let seat = |index: usize| seats[index * seats.len() / count];
+        let place = |index: usize| places[index * places.len() / count];
         let host = |(group, position): (&Group, usize)| group.hosts[position % group.hosts.len()].0.clone();
         for index in 0..count {
-            let (group, position) = seat(index);
+            let (group, position) = place(index);
             // One machine's validators have their witnesses on different ones, or one stalled link would stop them all.
             let earlier =
-                (0..index).rev().take_while(|&other| host(seat(other)) == host(seat(index))).count();
+                (0..index).rev().take_while(|&other| host(place(other)) == host(place(index))).count();
             let shift = if beside_validators { 1 + earlier % (group.hosts.len() - 1).max(1) } else { 0 };
             placed.insert(role.node(index), host((group, position + shift)));
         }

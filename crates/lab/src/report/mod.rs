@@ -74,7 +74,7 @@ pub struct Report {
     /// Each shard's own p99, to find a slow machine.
     pub shard_p99_ms: Vec<Option<f64>>,
     /// Second by second.
-    pub seconds: Vec<Moment>,
+    pub seconds: Vec<SecondSummary>,
     /// How many honest payments got their receipts in each second from the start, whenever they were due.
     pub completed: Vec<u64>,
 }
@@ -90,7 +90,7 @@ pub struct Quantiles {
 
 /// The honest payments due in one second.
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct Moment {
+pub struct SecondSummary {
     /// From the start.
     pub at_s: u64,
     pub due: u64,
@@ -124,7 +124,7 @@ impl Report {
         let waits = |fleet: &&Paid| Latencies::sum(fleet.seconds.values().map(|second| &second.waits));
         let by_shard: Vec<_> = fleets.iter().map(waits).collect();
         let all = Latencies::sum(&by_shard);
-        let seconds = moments(&fleets, start);
+        let seconds = summarise_seconds(&fleets, start);
         let readers: Vec<_> =
             watchers.iter().map(|watched| Reader::of(watched, window, tally.honest)).collect();
 
@@ -136,7 +136,7 @@ impl Report {
                 None => fleets.iter().map(|fleet| fleet.violations).sum(),
             },
             payer: Quantiles::of(&all, tally.honest),
-            worst_second_p99_ms: worst(seconds.iter().map(|moment| moment.payer.p99_ms)),
+            worst_second_p99_ms: worst(seconds.iter().map(|summary| summary.payer.p99_ms)),
             over_1s: all.count_above(Duration::from_secs(1)) + tally.honest - tally.honest_confirmed,
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),
@@ -196,20 +196,20 @@ impl Window {
     }
 }
 
-fn moments(fleets: &[&Paid], start: Timestamp) -> Vec<Moment> {
+fn summarise_seconds(fleets: &[&Paid], start: Timestamp) -> Vec<SecondSummary> {
     let mut seconds = BTreeMap::<u64, Second>::new();
     for (second, part) in fleets.iter().flat_map(|fleet| &fleet.seconds) {
         let total = seconds.entry(second - second_of(start)).or_default();
         total.due += part.due;
         total.waits.absorb(&part.waits);
     }
-    let moment = |(at_s, Second { due, waits })| Moment {
+    let summary = |(at_s, Second { due, waits })| SecondSummary {
         at_s,
         due,
         confirmed: Latencies::count(&waits),
         payer: Quantiles::of(&waits, due),
     };
-    seconds.into_iter().map(moment).collect()
+    seconds.into_iter().map(summary).collect()
 }
 
 fn worst(latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {

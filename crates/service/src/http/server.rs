@@ -14,7 +14,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tallyline_link::{Seat, Seats, tcp};
+use tallyline_link::{Slot, Slots, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -60,7 +60,7 @@ impl Server {
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
         let guard = Arc::new(Guard::new(routes, &self.config)?);
-        let seats = Seats::new(self.config.max_connections);
+        let slots = Slots::new(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
             while connections.try_join_next().is_some() {}
@@ -69,12 +69,12 @@ impl Server {
                 sleep(tcp::ACCEPT_PAUSE).await;
                 continue;
             };
-            let Some(seat) = seats.take(client.ip()) else { continue };
-            let connection = Connection { client, seat, guard: guard.clone(), shutdown: shutdown.clone() };
+            let Some(slot) = slots.take(client.ip()) else { continue };
+            let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.clone() };
             let tls = self.tls.clone();
             connections.spawn(async move {
                 tokio::select! {
-                    () = connection.seat.lost() => {}
+                    () = connection.slot.lost() => {}
                     outcome = connection.run(socket, tls) => if let Err(error) = outcome {
                         tracing::debug!(%client, %error, "an HTTP connection failed");
                     },
@@ -89,7 +89,7 @@ impl Server {
 
 struct Connection {
     client: SocketAddr,
-    seat: Seat,
+    slot: Slot,
     guard: Arc<Guard>,
     shutdown: Shutdown,
 }
@@ -107,7 +107,7 @@ impl Connection {
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
         let service = service_fn(|request: hyper::Request<Incoming>| {
-            self.seat.touch();
+            self.slot.touch();
             self.guard.answer(self.client, request.map(Body::new))
         });
         let mut connection = pin!(

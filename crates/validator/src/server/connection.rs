@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_link::{Link, Outbox, Receiver, Toll, outbox, source};
+use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
 };
@@ -54,8 +54,8 @@ struct Connection {
 }
 
 /// Serves one link until it ends.
-pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: Toll, link: Link) {
-    let (peer, address, unseated) = (link.peer(), link.peer_address(), link.unseated());
+pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: SharedRate, link: Link) {
+    let (peer, address, evicted) = (link.peer(), link.peer_address(), link.evicted());
     let (mut receiver, mut writer) = link.split();
     let (outbox, drain) =
         outbox(if let Sender::Listed(_) = sender { OUTBOX_BYTES } else { STRANGER_OUTBOX_BYTES });
@@ -64,12 +64,12 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, toll: 
     let converse = async {
         let answers = connection.greet(&mut receiver).await?;
         joined = true;
-        connection.run(&mut receiver, answers, toll).await
+        connection.run(&mut receiver, answers, rate).await
     };
     let hangup = tokio::select! {
         Err(hangup) = converse => hangup,
         Err(error) = drain.run_on(&mut writer) => error.into(),
-        error = unseated => error.into(),
+        error = evicted => error.into(),
     };
     let Shared { events, feed, .. } = &connection.shared;
     match hangup {
@@ -96,7 +96,7 @@ enum Hangup {
 }
 
 impl Connection {
-    async fn run(&self, receiver: &mut Receiver, answers: Answered, toll: Toll) -> Result<(), Hangup> {
+    async fn run(&self, receiver: &mut Receiver, answers: Answered, rate: SharedRate) -> Result<(), Hangup> {
         let credit =
             Credit::new(if let Sender::Listed(_) = self.sender { LISTED_CREDIT } else { STRANGER_CREDIT });
         let (follow, starts) = watch::channel(None);
@@ -113,7 +113,7 @@ impl Connection {
                     }
                     ToValidator::Follow(start) => {
                         follow.send_replace(Some(start));
-                        toll.pay(FOLLOW_BYTES).await;
+                        rate.spend(FOLLOW_BYTES).await;
                     }
                     ToValidator::GetBodies(wanted) if wanted.len() <= MAX_BODY_REQUESTS => {
                         drop(ask.send(wanted).await)
@@ -125,7 +125,7 @@ impl Connection {
                         ));
                     }
                 }
-                toll.pay(frame.len().max(LEAST_FRAME_BYTES)).await;
+                rate.spend(frame.len().max(LEAST_FRAME_BYTES)).await;
             }
         };
         tokio::select! {

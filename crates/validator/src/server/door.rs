@@ -1,8 +1,8 @@
-//! Lets clients in, and gives each the thread and the toll that go with its standing.
+//! Lets clients in, and gives each the thread and the rate that go with its standing.
 
 use std::sync::Arc;
 
-use tallyline_link::{Guests, Listener, Toll};
+use tallyline_link::{AccessList, Listener, SharedRate};
 use tallyline_protocol::{Network, PublicKey};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,8 +32,8 @@ pub(super) struct Door {
 
 impl Door {
     /// Whom the listener should let in.
-    pub(super) fn guests(network: &Network) -> Guests {
-        Guests { listed: listed(network), strangers: MAX_STRANGERS }
+    pub(super) fn access_list(network: &Network) -> AccessList {
+        AccessList { listed: listed(network), strangers: MAX_STRANGERS }
     }
 
     pub(super) fn open(
@@ -69,16 +69,16 @@ fn listed(network: &Network) -> Vec<PublicKey> {
 
 async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
     let listed = listed(&shared.feed.identity.network);
-    let tolls: Vec<_> = listed.iter().map(|_| Toll::new(LISTED_BYTES_PER_S)).collect();
-    let strangers_toll = Toll::new(STRANGER_BYTES_PER_S);
+    let rates: Vec<_> = listed.iter().map(|_| SharedRate::new(LISTED_BYTES_PER_S)).collect();
+    let strangers_rate = SharedRate::new(STRANGER_BYTES_PER_S);
     let mut connections = JoinSet::new();
     for client in (0..).map(Client) {
         let (link, shared) = (listener.accept().await, shared.clone());
         while connections.try_join_next().is_some() {}
         if let Some(number) = listed.iter().position(|&key| link.peer() == Some(key)) {
-            connections.spawn(serve(shared, client, Sender::Listed(number), tolls[number].clone(), link));
+            connections.spawn(serve(shared, client, Sender::Listed(number), rates[number].clone(), link));
         } else {
-            let serving = serve(shared, client, Sender::Stranger(client), strangers_toll.clone(), link);
+            let serving = serve(shared, client, Sender::Stranger(client), strangers_rate.clone(), link);
             connections.spawn_on(serving, &strangers);
         }
     }

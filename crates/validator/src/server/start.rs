@@ -98,8 +98,8 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         pruner,
         environment.disk,
     ));
-    let guests = Door::guests(&identity.network);
-    let listener = Listener::bind_for(guests, config.listen, &link_key, MAX_FRAME_BYTES).await?;
+    let access_list = Door::access_list(&identity.network);
+    let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
     let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone(), health)?;
     let pace = config.tuning.pace();
     let (memory, (), ()) = tokio::join!(

@@ -1,7 +1,7 @@
 //! Slows the reading of links that send too much.
 //!
 //! A server can shed what it is sent, but receiving it and saying so still cost something, and a link that is not
-//! read costs nothing. So while the links of one toll are over its rate together, what each sends earns it a pause,
+//! read costs nothing. So while the links that share a rate are over it together, what each sends earns it a pause,
 //! longer for each other link that is pausing. That shares the rate evenly, and a link that sends little waits little.
 
 use std::sync::Arc;
@@ -17,7 +17,7 @@ const MAX_DEBT: Duration = Duration::from_secs(1);
 
 /// A rate that its clones share.
 #[derive(Clone, Debug)]
-pub struct Toll {
+pub struct SharedRate {
     per_second: u32,
     account: Arc<Mutex<Account>>,
 }
@@ -31,7 +31,7 @@ struct Account {
 /// Counts one link as pausing, until it is dropped.
 struct Pause<'a>(&'a Mutex<Account>);
 
-impl Toll {
+impl SharedRate {
     /// Lets through this many a second of whatever the caller counts.
     pub fn new(per_second: u32) -> Self {
         Self {
@@ -40,8 +40,8 @@ impl Toll {
         }
     }
 
-    /// Pays for `count` of them, and pauses if the toll's links are over its rate.
-    pub async fn pay(&self, count: usize) {
+    /// Counts `count` of them, and pauses if the links are over the rate.
+    pub async fn spend(&self, count: usize) {
         let (now, worth) = (Instant::now(), Duration::from_secs(count as u64) / self.per_second);
         let sharers = {
             let mut account = self.account.lock();

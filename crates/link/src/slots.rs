@@ -1,7 +1,7 @@
 //! A bound on open connections that cannot be used to lock others out.
 //!
-//! First come, first served would let a few machines fill the room and sit there. So when it is full, the address
-//! with the most seats gives up its quietest one to an address with fewer. Among equals, only an idle seat is taken.
+//! First come, first served would let a few machines take every slot and keep it. So when all are taken, the address
+//! with the most slots gives up its quietest one to an address with fewer. Among equals, only an idle slot is taken.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
@@ -18,10 +18,10 @@ const IDLE: Duration = Duration::from_secs(2);
 /// Room for a fixed number of connections. One address gets at most a quarter of it, except loopback, which
 /// is the operator's own proxy or a whole local network.
 #[derive(Debug, Clone)]
-pub struct Seats(Arc<Room>);
+pub struct Slots(Arc<Table>);
 
 #[derive(Debug)]
-struct Room {
+struct Table {
     capacity: usize,
     idle: Duration,
     opened: Instant,
@@ -32,23 +32,23 @@ struct Room {
 struct Taken {
     total: usize,
     newest: u64,
-    by_address: HashMap<IpAddr, BTreeMap<u64, Arc<Occupant>>>,
+    by_address: HashMap<IpAddr, BTreeMap<u64, Arc<Holder>>>,
 }
 
 #[derive(Debug)]
-struct Occupant {
-    /// In microseconds since the room was opened.
+struct Holder {
+    /// In microseconds since the table was made.
     used_at: AtomicU64,
-    unseated: CancellationToken,
+    evicted: CancellationToken,
 }
 
-/// One connection's place, given back when dropped. Its holder must hang up once it is [`Seat::lost`].
+/// One connection's place, given back when dropped. Its holder must hang up once it is [`Slot::lost`].
 #[derive(Debug)]
-pub struct Seat {
+pub struct Slot {
     address: IpAddr,
     number: u64,
-    occupant: Arc<Occupant>,
-    room: Arc<Room>,
+    holder: Arc<Holder>,
+    table: Arc<Table>,
 }
 
 /// Who is answerable for an address: for IPv6, the half that its holder is not free to change.
@@ -61,7 +61,7 @@ pub fn source(address: IpAddr) -> IpAddr {
     }
 }
 
-impl Seats {
+impl Slots {
     /// Room for `capacity` connections.
     pub fn new(capacity: usize) -> Self {
         Self::idle_after(capacity, IDLE)
@@ -69,67 +69,67 @@ impl Seats {
 
     /// Room in which a connection that has been quiet for `idle` gives way to any newcomer.
     pub fn idle_after(capacity: usize, idle: Duration) -> Self {
-        Self(Arc::new(Room { capacity, idle, opened: Instant::now(), taken: Mutex::default() }))
+        Self(Arc::new(Table { capacity, idle, opened: Instant::now(), taken: Mutex::default() }))
     }
 
     /// A place for a connection from `address`, unless nobody has to give way to it.
-    pub fn take(&self, address: IpAddr) -> Option<Seat> {
-        let (room, address) = (&self.0, source(address));
-        let share = if address.is_loopback() { room.capacity } else { room.capacity.div_ceil(4) };
-        let mut taken = room.taken.lock();
+    pub fn take(&self, address: IpAddr) -> Option<Slot> {
+        let (table, address) = (&self.0, source(address));
+        let share = if address.is_loopback() { table.capacity } else { table.capacity.div_ceil(4) };
+        let mut taken = table.taken.lock();
         let held = taken.by_address.get(&address).map_or(0, BTreeMap::len);
-        if held >= share || taken.total >= room.capacity {
+        if held >= share || taken.total >= table.capacity {
             let rivals = taken.by_address.iter().filter(|(rival, _)| held < share || **rival == address);
-            let (&fullest, seats) = rivals.max_by_key(|(_, seats)| seats.len())?;
+            let (&fullest, slots) = rivals.max_by_key(|(_, slots)| slots.len())?;
             let (used_at, number) =
-                seats.iter().map(|(&number, occupant)| (occupant.used_at.load(Relaxed), number)).min()?;
-            let is_idle = Duration::from_micros(room.now().saturating_sub(used_at)) >= room.idle;
-            if !is_idle && seats.len() <= held + 1 {
+                slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
+            let is_idle = Duration::from_micros(table.now().saturating_sub(used_at)) >= table.idle;
+            if !is_idle && slots.len() <= held + 1 {
                 return None;
             }
-            taken.vacate(fullest, number)?.unseated.cancel();
+            taken.vacate(fullest, number)?.evicted.cancel();
         }
-        let occupant = Arc::new(Occupant { used_at: room.now().into(), unseated: CancellationToken::new() });
+        let holder = Arc::new(Holder { used_at: table.now().into(), evicted: CancellationToken::new() });
         taken.total += 1;
         taken.newest += 1;
         let number = taken.newest;
-        taken.by_address.entry(address).or_default().insert(number, occupant.clone());
-        Some(Seat { address, number, occupant, room: room.clone() })
+        taken.by_address.entry(address).or_default().insert(number, holder.clone());
+        Some(Slot { address, number, holder, table: table.clone() })
     }
 }
 
-impl Room {
+impl Table {
     fn now(&self) -> u64 {
         self.opened.elapsed().as_micros() as u64
     }
 }
 
 impl Taken {
-    fn vacate(&mut self, address: IpAddr, number: u64) -> Option<Arc<Occupant>> {
-        let seats = self.by_address.get_mut(&address)?;
-        let occupant = seats.remove(&number)?;
-        if seats.is_empty() {
+    fn vacate(&mut self, address: IpAddr, number: u64) -> Option<Arc<Holder>> {
+        let slots = self.by_address.get_mut(&address)?;
+        let holder = slots.remove(&number)?;
+        if slots.is_empty() {
             self.by_address.remove(&address);
         }
         self.total -= 1;
-        Some(occupant)
+        Some(holder)
     }
 }
 
-impl Seat {
+impl Slot {
     /// Notes that the connection is in use.
     pub fn touch(&self) {
-        self.occupant.used_at.store(self.room.now(), Relaxed);
+        self.holder.used_at.store(self.table.now(), Relaxed);
     }
 
-    /// Waits until the seat has been given to another.
+    /// Waits until the slot has been given to another.
     pub fn lost(&self) -> impl Future<Output = ()> + use<> {
-        self.occupant.unseated.clone().cancelled_owned()
+        self.holder.evicted.clone().cancelled_owned()
     }
 }
 
-impl Drop for Seat {
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.room.taken.lock().vacate(self.address, self.number);
+        self.table.taken.lock().vacate(self.address, self.number);
     }
 }

@@ -20,7 +20,7 @@ const STALE_AFTER: Duration = Duration::from_secs(30);
 
 /// One value of `--from`.
 #[derive(Clone, Debug)]
-pub enum Origin {
+pub enum LogSource {
     /// Each validator, and the archives in turn where it is away or has pruned.
     Network,
     Validators,
@@ -29,7 +29,7 @@ pub enum Origin {
 }
 
 /// All its values, in the order in which they are asked.
-pub struct Origins(Vec<Origin>);
+pub struct LogSources(Vec<LogSource>);
 
 /// An export to audit, and why it is shorter than the validators' logs, where it is.
 pub struct Fetched {
@@ -38,7 +38,7 @@ pub struct Fetched {
     _scratch: Option<TempDir>,
 }
 
-impl FromStr for Origin {
+impl FromStr for LogSource {
     type Err = Infallible;
     fn from_str(text: &str) -> Result<Self, Infallible> {
         Ok(match (text, text.strip_prefix("archive-").and_then(|index| index.parse().ok())) {
@@ -51,8 +51,8 @@ impl FromStr for Origin {
     }
 }
 
-impl Origins {
-    pub fn new(given: &[Origin], otherwise: Origin) -> Self {
+impl LogSources {
+    pub fn new(given: &[LogSource], otherwise: LogSource) -> Self {
         Self(if given.is_empty() { vec![otherwise] } else { given.to_vec() })
     }
 
@@ -65,7 +65,7 @@ impl Origins {
         progress: &Progress,
     ) -> Result<Fetched> {
         let (folder, scratch) = match (&self.0[..], folder) {
-            ([Origin::Folder(own)], None) => {
+            ([LogSource::Folder(own)], None) => {
                 return Ok(Fetched { export: open(network, own)?, flaws: Vec::new(), _scratch: None });
             }
             (_, Some(folder)) => (folder.to_owned(), None),
@@ -75,7 +75,7 @@ impl Origins {
             }
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let sources = self.0.iter().map(|origin| origin.sources(network, runtime.handle()));
+        let sources = self.0.iter().map(|source| source.sources(network, runtime.handle()));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
@@ -83,7 +83,7 @@ impl Origins {
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
         let only_copies =
-            self.0.iter().all(|origin| matches!(origin, Origin::Archive(_) | Origin::Folder(_)));
+            self.0.iter().all(|source| matches!(source, LogSource::Archive(_) | LogSource::Folder(_)));
         for flaw in &flaws {
             // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged.
             if only_copies && flaw.evidence().is_none() {
@@ -91,7 +91,7 @@ impl Origins {
             }
             tracing::warn!("the cut stops short at {flaw}");
         }
-        if cut.is_none() && !self.0.iter().all(|origin| matches!(origin, Origin::Folder(_))) {
+        if cut.is_none() && !self.0.iter().all(|source| matches!(source, LogSource::Folder(_))) {
             warn_if_stale(export.cut().quorum_time(network), began);
         }
         Ok(Fetched { export, flaws, _scratch: scratch })
@@ -99,11 +99,11 @@ impl Origins {
 
     /// The archives that it reads from.
     pub fn archives(&self, network: &Network) -> Vec<ServiceInfo> {
-        self.0.iter().flat_map(|origin| origin.archives(network)).cloned().collect()
+        self.0.iter().flat_map(|source| source.archives(network)).cloned().collect()
     }
 }
 
-impl Origin {
+impl LogSource {
     fn archives<'a>(&self, network: &'a Network) -> &'a [ServiceInfo] {
         let all = &network.file().archives;
         match *self {

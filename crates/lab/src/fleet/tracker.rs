@@ -12,7 +12,7 @@ use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 use super::inquiries::{self, Inquiries};
 use super::news::Finality;
 use super::refills::Refills;
-use super::{Habits, News};
+use super::{FleetOptions, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
 use crate::report::Paid;
@@ -28,7 +28,7 @@ const NEXT_GATEWAYS_SHARE: f64 = 0.6;
 
 /// How a payment travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Way {
+pub enum Transport {
     /// With the rest, by this gateway first if one is named.
     Courier(Option<usize>),
     /// The same, for a payment that was sent before.
@@ -41,13 +41,13 @@ pub enum Way {
     Archives,
 }
 
-impl Way {
+impl Transport {
     fn honest(standalone: bool, gateway: usize) -> Self {
         if standalone { Self::Standalone(gateway) } else { Self::Courier(Some(gateway)) }
     }
 }
 
-struct Flight {
+struct Pending {
     signed: Signed,
     /// Copies sent or scheduled that have no outcome yet.
     copies: u8,
@@ -55,13 +55,13 @@ struct Flight {
     standalone: bool,
 }
 
-pub struct Ledger {
+pub struct Tracker {
     gateways: usize,
     preferred: Vec<usize>,
     turn: usize,
-    habits: Habits,
+    fleet_options: FleetOptions,
     standalone_owed: f64,
-    flights: HashMap<PaymentId, Flight>,
+    pending: HashMap<PaymentId, Pending>,
     /// Copies to send later, in time order, with their gateways.
     later: VecDeque<(Timestamp, PaymentId, usize)>,
     /// The second payments of double spends that are held back. Nobody waits for them.
@@ -71,26 +71,26 @@ pub struct Ledger {
     withdrawals: Vec<PaymentId>,
     sampler: Sampler,
     last_sent: Timestamp,
-    sends: Vec<(Payment, Way)>,
+    sends: Vec<(Payment, Transport)>,
     events: Vec<Event>,
     paid: Paid,
 }
 
-impl Ledger {
-    pub fn new(gateways: usize, preferred: Vec<usize>, habits: Habits) -> Self {
+impl Tracker {
+    pub fn new(gateways: usize, preferred: Vec<usize>, fleet_options: FleetOptions) -> Self {
         Self {
             gateways,
             preferred,
             turn: 0,
-            habits,
+            fleet_options,
             standalone_owed: 0.0,
-            flights: HashMap::default(),
+            pending: HashMap::default(),
             later: VecDeque::new(),
             rivals: VecDeque::new(),
             inquiries: Inquiries::default(),
             refills: Refills::default(),
             withdrawals: Vec::new(),
-            sampler: Sampler::new(habits.sample),
+            sampler: Sampler::new(fleet_options.sample),
             last_sent: Timestamp::ZERO,
             sends: Vec::new(),
             events: Vec::new(),
@@ -102,7 +102,7 @@ impl Ledger {
     pub fn handle_due(&mut self, now: Timestamp, signed: &Signed) {
         self.last_sent = now;
         self.paid.lateness.record(now.since(signed.due()));
-        if signed.rival && !self.habits.rival_after.is_zero() {
+        if signed.rival && !self.fleet_options.rival_after.is_zero() {
             self.rivals.push_back(*signed);
         } else {
             self.launch(now, signed);
@@ -112,25 +112,27 @@ impl Ledger {
     fn launch(&mut self, now: Timestamp, signed: &Signed) {
         let Signed { payment, id, kind, .. } = *signed;
         let named = signed.gateway.map(|gateway| gateway % self.gateways);
-        self.standalone_owed += self.habits.standalone_share;
+        self.standalone_owed += self.fleet_options.standalone_share;
         let standalone = kind.is_honest() && self.standalone_owed > 0.0;
         self.standalone_owed -= f64::from(standalone);
         let first = named.unwrap_or_else(|| self.own_gateway(signed));
         let second = (first + 1) % self.gateways;
-        let way = match kind {
-            Kind::Pay if !standalone && named.is_none() && !self.habits.uneven_gateways => Way::Courier(None),
-            Kind::Pay | Kind::Resend | Kind::Hedge => Way::honest(standalone, first),
-            Kind::DoubleSpend if signed.rival => Way::Cheat(second),
-            Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Way::Cheat(first),
+        let transport = match kind {
+            Kind::Pay if !standalone && named.is_none() && !self.fleet_options.uneven_gateways => {
+                Transport::Courier(None)
+            }
+            Kind::Pay | Kind::Resend | Kind::Hedge => Transport::honest(standalone, first),
+            Kind::DoubleSpend if signed.rival => Transport::Cheat(second),
+            Kind::DoubleSpend | Kind::Overdraft | Kind::Forged => Transport::Cheat(first),
         };
-        self.sends.push((payment, way));
+        self.sends.push((payment, transport));
         match kind {
-            Kind::Hedge => self.sends.push((payment, Way::honest(standalone, second))),
+            Kind::Hedge => self.sends.push((payment, Transport::honest(standalone, second))),
             Kind::Resend => self.later.push_back((now + RESEND_AFTER, id, second)),
             _ => {}
         }
         let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
-        self.flights.insert(id, Flight { signed: *signed, copies, confirmed: false, standalone });
+        self.pending.insert(id, Pending { signed: *signed, copies, confirmed: false, standalone });
         if kind.is_honest() && !standalone {
             self.inquiries.handle_sent(now, id);
         }
@@ -145,16 +147,16 @@ impl Ledger {
         if news.from_archives {
             return self.handle_finding(news);
         }
-        let Some(flight) = self.flights.get_mut(&id) else { return };
-        let (signed, standalone) = (flight.signed, flight.standalone);
+        let Some(entry) = self.pending.get_mut(&id) else { return };
+        let (signed, standalone) = (entry.signed, entry.standalone);
         let kind = signed.kind;
-        let is_first = news.confirmation.is_some() && !std::mem::replace(&mut flight.confirmed, true);
-        flight.copies -= 1;
-        if flight.copies == 0 && (flight.confirmed || !kind.is_honest()) {
-            self.flights.remove(&id);
-        } else if flight.copies == 0 {
+        let is_first = news.confirmation.is_some() && !std::mem::replace(&mut entry.confirmed, true);
+        entry.copies -= 1;
+        if entry.copies == 0 && (entry.confirmed || !kind.is_honest()) {
+            self.pending.remove(&id);
+        } else if entry.copies == 0 {
             // A refusal proves nothing, and the network still owes this payment a receipt.
-            flight.copies = 1;
+            entry.copies = 1;
             self.turn += 1;
             self.inquiries.handle_refused(id);
             self.later.push_back((at + RESEND_AFTER, id, self.turn % self.gateways));
@@ -172,20 +174,22 @@ impl Ledger {
     /// Validators refuse a payment until these holes of its payer's are filled. Returns what to send them.
     pub fn handle_holes(&mut self, now: Timestamp, id: PaymentId, holes: &[Range]) -> Vec<Payment> {
         let payments = self
-            .flights
+            .pending
             .get(&id)
-            .map_or(Vec::new(), |flight| self.refills.fill(now, flight.signed.payer, holes));
+            .map_or(Vec::new(), |entry| self.refills.fill(now, entry.signed.payer, holes));
         self.paid.tally.refills += payments.len() as u64;
         payments
     }
 
     /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
     fn handle_finding(&mut self, News { id, at, confirmation, .. }: News) {
-        let owed = self.flights.get(&id).filter(|flight| !flight.confirmed);
-        let again = owed.map(|flight| at + inquiries::pause(at.since(flight.signed.due())));
+        let owed = self.pending.get(&id).filter(|entry| !entry.confirmed);
+        let again = owed.map(|entry| at + inquiries::pause(at.since(entry.signed.due())));
         self.inquiries.handle_answered(id, again.filter(|_| confirmation.is_none()));
-        let Some((&Flight { signed, standalone, .. }, confirmation)) = owed.zip(confirmation) else { return };
-        self.flights.remove(&id);
+        let Some((&Pending { signed, standalone, .. }, confirmation)) = owed.zip(confirmation) else {
+            return;
+        };
+        self.pending.remove(&id);
         self.withdrawals.push(id);
         self.paid.tally.from_archives += 1;
         self.record_receipt(at, &signed, confirmation);
@@ -195,26 +199,27 @@ impl Ledger {
     /// Sends the copies and makes the inquiries whose time has come.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some((_, id, gateway)) = self.later.pop_front_if(|(at, ..)| *at <= now) {
-            if let Some(flight) = self.flights.get(&id) {
+            if let Some(entry) = self.pending.get(&id) {
                 self.sends.push((
-                    flight.signed.payment,
-                    if flight.standalone { Way::Standalone(gateway) } else { Way::Again(gateway) },
+                    entry.signed.payment,
+                    if entry.standalone { Transport::Standalone(gateway) } else { Transport::Again(gateway) },
                 ));
                 self.last_sent = now;
             }
         }
-        while let Some(rival) = self.rivals.pop_front_if(|rival| rival.due() + self.habits.rival_after <= now)
+        while let Some(rival) =
+            self.rivals.pop_front_if(|rival| rival.due() + self.fleet_options.rival_after <= now)
         {
             self.launch(now, &rival);
         }
-        let is_owed = |id: &PaymentId| self.flights.get(id).is_some_and(|flight| !flight.confirmed);
+        let is_owed = |id: &PaymentId| self.pending.get(id).is_some_and(|entry| !entry.confirmed);
         while let Some(id) = self.inquiries.poll(now, is_owed) {
-            self.sends.push((self.flights[&id].signed.payment, Way::Archives));
+            self.sends.push((self.pending[&id].signed.payment, Transport::Archives));
         }
     }
 
     /// What to send now.
-    pub fn poll_sends(&mut self) -> impl Iterator<Item = (Payment, Way)> {
+    pub fn poll_sends(&mut self) -> impl Iterator<Item = (Payment, Transport)> {
         self.sends.drain(..)
     }
 
@@ -236,7 +241,7 @@ impl Ledger {
     /// Whether nothing sent so far is worth waiting for.
     pub fn is_settled(&self, now: Timestamp) -> bool {
         let owed = self.paid.tally.honest > self.paid.tally.honest_confirmed || !self.later.is_empty();
-        self.flights.is_empty() || !owed && now > self.last_sent + GRACE
+        self.pending.is_empty() || !owed && now > self.last_sent + GRACE
     }
 
     pub fn progress(&self) -> String {
@@ -245,8 +250,8 @@ impl Ledger {
     }
 
     pub fn finish(mut self, start: Timestamp) -> Paid {
-        let unanswered_copy = |flight: &&Flight| flight.confirmed && flight.signed.kind.is_honest();
-        self.paid.tally.copies_unanswered = self.flights.values().filter(unanswered_copy).count() as u64;
+        let unanswered_copy = |entry: &&Pending| entry.confirmed && entry.signed.kind.is_honest();
+        self.paid.tally.copies_unanswered = self.pending.values().filter(unanswered_copy).count() as u64;
         Paid { start, end: self.paid.end.max(self.last_sent).max(start), ..self.paid }
     }
 
@@ -254,7 +259,7 @@ impl Ledger {
     fn own_gateway(&self, signed: &Signed) -> usize {
         let choice = crate::workload::scatter(signed.payer ^ signed.payment.terms.offset.0);
         let skewed = || (choice as f64 / u64::MAX as f64).log(NEXT_GATEWAYS_SHARE) as u64;
-        let choice = if self.habits.uneven_gateways { skewed() } else { choice };
+        let choice = if self.fleet_options.uneven_gateways { skewed() } else { choice };
         self.preferred[choice as usize % self.preferred.len()]
     }
 
