@@ -52,7 +52,7 @@ fn write_requests() {
         ToArchive::Heads,
         ToArchive::Records(first, Sequence(2)),
         ToArchive::Bodies(vec![bundle.root()]),
-        ToArchive::RecordsSince(first, Sample::EPOCH),
+        ToArchive::RecordsSince(first, sample::Sample::EPOCH),
         ToArchive::Receipts(bundle.ids().to_vec()),
     ];
     let greeted = |request| conversation(0, &[ToValidator::Greeting(greeting.clone().into()), request]);

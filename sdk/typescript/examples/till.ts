@@ -4,7 +4,7 @@
 //   npx tsx examples/till.ts net coffee-1
 
 import { readFileSync } from "node:fs";
-import { accountOf, Network, SecretKey, watchIncoming } from "@tallyline/sdk";
+import { accountOf, BankOperator, Network, SecretKey, watchIncoming } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
 const PRICE = 350n;
@@ -16,6 +16,8 @@ const network = Network.fromToml(readFileSync(`${devnet}/network.toml`, "utf8"))
 // A real till is told its merchant's account. It never needs the secret key.
 const { publicKey } = SecretKey.generate();
 const account = accountOf(1, publicKey);
+// On a real network this is the bank's business. It would pay back whatever came before.
+await new BankOperator(network, readFileSync(`${devnet}/keys/bank-1.token`, "utf8")).openAccount(account);
 console.log(`pay ${PRICE} to ${account}`);
 
 // A real till also saves each taking's mark with the sale, and starts `from` the last one.
