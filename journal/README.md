@@ -72,6 +72,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Storage](archive-storage.md): one journal, and an index that is a function of it.
 - [Latency](archive-latency.md): why statuses and tills waited, and what is still missed.
 - [Backlog](archive-backlog.md): why heavy hedging left an archive 37 payments short.
+- [Finding payments by reference](search-by-reference.md): why only confirmed payments are indexed, and what that costs.
 - [Packed receipts](packed-receipts.md): half the bytes, from the same seals.
 - [Stand-alone payments](stand-alone-payments.md): what a wallet on its own costs a gateway, and the size of its receipt.
 - [Bounded disputes](bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.

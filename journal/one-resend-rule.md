@@ -33,3 +33,14 @@ Nothing in it measures the network. Each of the two supplies only a way to read 
 
 Sending the next bundle as soon as the last is answered would drain a backlog faster. But validators give senders equal shares, so in an overload every
 reader would then take a gateway's share.
+
+## Tried
+
+The old mechanisms were removed in `8ae7654`. These are single runs of real processes with 11 validators and 20% mischief, on a machine whose load average was 50 to 70 on 32 cores,
+so they show that nothing is lost, and say little about speed. The old rule was not run beside them. In each, the lab found no violation.
+
+| A second | Trouble | Confirmed in each archive | Complete after the load |
+|---|---|---|---|
+| 20,000 | Six validators killed for 8 s | 640,755 | 24 ms |
+| 15,000 | The same; 80% retried or hedged; a rebound to 1.5 times; a quarter of the gateways and one of two archives killed | 432,686 | 1.8 s |
+| 10,000 | Two validators hiding their logs throughout; two more frozen for 4 s; half the gateways killed; fifteen times the load asked for 4 s, which the generator sent late | 695,592 | 1.4 s |
