@@ -7,6 +7,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [Money as ranges](spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
 - [What is signed](what-is-signed.md): the encoding, the hashes, and what the network id covers.
+- [Amendments](amendments.md): adding and suspending banks, without any verifier having to know.
 - [Addresses](addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
 - [Which Ed25519](ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
 - [Receipts](receipts.md): a signature on each stamp, against Merkle paths and BLS.

@@ -39,7 +39,8 @@ export const shortAddress = (address: string) => `${address.slice(0, 12)}…${ad
 export const words = (code: string) => code.replaceAll("_", " ");
 
 export function bankOf(network: Network, account: string): string {
-  return network.banks[parseAccount(account).bank]?.name ?? "unknown bank";
+  const { bank } = parseAccount(account);
+  return network.findBank(bank)?.name ?? `bank ${bank}`;
 }
 
 const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");

@@ -42,11 +42,17 @@ fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<Str
     fs::write(file, source)?;
     built?;
 
-    let mut seeds = std::process::Command::new(copy.join("target/sim/examples/seeds"));
-    let output = seeds.args(["--max-failures", "1", "--count", &SEEDS.to_string()]).output()?;
     let seed_of = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
-    let text = String::from_utf8(output.stdout)?;
-    Ok(text.lines().filter_map(|line| Some((seed_of(line)?, line.to_owned()))).min().map(|(_, line)| line))
+    for scenarios in [None, Some("--amendments")] {
+        let mut seeds = std::process::Command::new(copy.join("target/sim/examples/seeds"));
+        let output =
+            seeds.args(["--max-failures", "1", "--count", &SEEDS.to_string()]).args(scenarios).output()?;
+        let text = String::from_utf8(output.stdout)?;
+        if let Some((_, failure)) = text.lines().filter_map(|line| Some((seed_of(line)?, line))).min() {
+            return Ok(Some(failure.to_owned()));
+        }
+    }
+    Ok(None)
 }
 
 fn copy_source(copy: &Path) -> Result<()> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tallyline_link::{AccessList, Listener};
 use tallyline_protocol::{Network, SecretKey};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
@@ -40,7 +41,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let listener =
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
-    let node = Node { config, network, identity, listener, shutdown };
+    let amendments = Amendments::open(&network, &config.data);
+    let node = Node { config, network, amendments, identity, listener, shutdown };
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
@@ -49,7 +51,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
                 tracing::warn!(%error, "starting again with a new index");
             }
             Err(error) => return Err(error),
-            // Nothing else ends a run unasked and without an error.
+            // Nothing else ends a life unasked and without an error.
             Ok(()) => tracing::info!("starting again to go on salvaging"),
         }
         ended = node.run_once(Server::bind(node.config.http.clone()).await?).await;
@@ -60,6 +62,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 struct Node {
     config: Config,
     network: Arc<Network>,
+    amendments: Amendments,
     identity: SecretKey,
     listener: Listener,
     shutdown: Shutdown,
@@ -109,16 +112,19 @@ impl Node {
             let stop = stop.clone();
             move || writer.run(&inbox, &resends, &metrics, &stop)
         });
-        let serving = async { Ok(server.serve(http::routes(frontend.clone()), stop.clone()).await?) };
+        let serving = async {
+            Ok(server.serve(http::routes(frontend.clone(), self.amendments.clone()), stop.clone()).await?)
+        };
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
         };
-        let (followed, written, served, watched, _) = tokio::join!(
+        let (followed, written, served, watched, ..) = tokio::join!(
             then_stop(following, &stop),
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
             stop.until(links::serve(&self.listener, frontend.clone())),
+            stop.until(self.amendments.follow()),
         );
         written.and(followed).and(served).and(watched)
     }

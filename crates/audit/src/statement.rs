@@ -23,7 +23,7 @@ pub struct Statement {
     pub payments: u64,
     /// The hash of their ids, ascending.
     pub payments_digest: Digest,
-    /// By bank. The net positions sum to zero.
+    /// By bank, up to the last that is a founder or has dealings in it. The net positions sum to zero.
     pub positions: Vec<Position>,
     /// Its heads extend the predecessor's, or stay put.
     pub cut: Cut,
@@ -69,7 +69,12 @@ impl Statement {
 
         self.require(self.hash == self.content_hash(), "its hash is not that of its contents")?;
         self.require((self.number == 0) == self.previous.is_none(), "all but the first have a predecessor")?;
-        let is_by_bank = self.positions.iter().map(|it| it.bank).eq(network.banks().map(|(bank, _)| bank));
+        let is_by_bank = self.positions.iter().enumerate().all(|(index, it)| it.bank.as_usize() == index)
+            && self.positions.len() >= carried.0.len()
+            && self
+                .positions
+                .last()
+                .is_some_and(|it| network.is_founder(it.bank) || it.paid > 0 || it.received > 0);
         self.require(is_by_bank, "it does not have one position for each bank, in order")?;
         let is_net = |it: &Position| it.received.checked_signed_diff(it.paid) == Some(it.net);
         self.require(self.positions.iter().all(is_net), "a net position is not received less paid")?;
@@ -158,11 +163,22 @@ pub(crate) fn verify_receipt(network: &Network, receipt: &Receipt) -> Result<Pay
 
 impl Positions {
     pub fn new(network: &Network) -> Self {
-        Self(network.banks().map(|(bank, _)| Position { bank, paid: 0, received: 0, net: 0 }).collect())
+        let mut positions = Self(Vec::new());
+        positions.cover(network.file().banks.len());
+        positions
     }
 
-    /// The payment is valid, so its banks exist. No disk holds enough 64-bit amounts to overflow.
+    /// Added banks get their rows from the payments, so that a statement does not depend on who knows an amendment.
+    fn cover(&mut self, banks: usize) {
+        let added = (self.0.len()..banks).map(|bank| BankIndex(bank as u16));
+        self.0.extend(added.map(|bank| Position { bank, paid: 0, received: 0, net: 0 }));
+    }
+
+    /// No disk holds enough 64-bit amounts to overflow.
     pub fn add(&mut self, (payer, payee): (BankIndex, BankIndex), Amount(amount): Amount) {
+        if payer != payee {
+            self.cover(payer.max(payee).as_usize() + 1);
+        }
         if let Ok([debtor, creditor]) = self.0.get_disjoint_mut([payer.as_usize(), payee.as_usize()]) {
             debtor.paid += u128::from(amount);
             debtor.net -= i128::from(amount);
@@ -172,6 +188,7 @@ impl Positions {
     }
 
     pub fn absorb(&mut self, other: &Self) {
+        self.cover(other.0.len());
         for (sum, part) in self.0.iter_mut().zip(&other.0) {
             sum.paid += part.paid;
             sum.received += part.received;

@@ -46,7 +46,7 @@ impl Bank {
         let network = Arc::new(load_network(&config.network)?);
         let key = NodeKeys::load(&config.keys)?.signing;
         let (index, _) = (network.banks().find(|(_, bank)| bank.key == key.public())).ok_or_else(|| {
-            ConfigError::new(&config.keys, "no bank of the network file has this signing key")
+            ConfigError::new(&config.keys, "no bank of the network file has this signing key; if one was added, run `tallyline amendment fetch`")
         })?;
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;

@@ -45,6 +45,9 @@ pub enum ToWitness {
     Copy(Range<Sequence>),
     /// Entries that the witness said were damaged on its disk.
     Mend(Vec<Entry>),
+    /// Opens a link that is only about amendments. The two ends exchange those in effect. Then, as often as the validator
+    /// likes, it sends a bare [`Drafts`](tallyline_protocol::Drafts), and the witness answers with that merged into its own.
+    Amendments,
 }
 
 /// What every acknowledgement says about the witness.

@@ -78,6 +78,7 @@ pub(crate) fn assemble(
     };
     let quorum = Quorum::most_tolerant(plan.validators)?;
     Network::new(NetworkFile {
+        amendments: Vec::new(),
         name: "devnet".to_owned(),
         byzantine: quorum.byzantine(),
         omission: quorum.omission(),

@@ -65,7 +65,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`invalid_payment`, with a `reason`; or `malformed`.",
             body = Problem, content_type = "application/problem+json"),
-        (status = 503, description = "`busy`, with `retry_after_ms`; `no_quorum`; or `early`: send the same payment again.",
+        (status = 503, description = "`busy`, with `retry_after_ms`; `no_quorum`; `early`; or `bank_refused`, with a `reason`: send the same payment again.",
             body = Problem, content_type = "application/problem+json"),
         (status = "4XX", description = "`malformed_payment`, `malformed`, `too_large` or `rate_limited`.",
             body = Problem, content_type = "application/problem+json"),
@@ -157,6 +157,9 @@ fn problem(failure: &Failure) -> Problem {
         }
         Failure::NoQuorum => problem(StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
         Failure::Early => problem(StatusCode::SERVICE_UNAVAILABLE, "early"),
+        Failure::Bank(reason) => {
+            problem(StatusCode::SERVICE_UNAVAILABLE, "bank_refused").with("reason", reason)
+        }
         Failure::Overlaps => problem(StatusCode::CONFLICT, "overlaps"),
         Failure::TooManyHoles(holes) => {
             let holes: Vec<_> =

@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub use config::Config;
 use tallyline_link::Listener;
 use tallyline_relay::Relay;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, load_network};
@@ -54,11 +55,13 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let monitor = Monitor::new();
     let metrics = Metrics::new(&monitor);
-    let relay = Relay::start_measured(network.clone(), Some(identity), move |it| metrics.take(it));
+    let amendments = Amendments::new(network.clone());
+    let relay = Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it));
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
     tokio::select! {
         served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
+        never = amendments.follow() => match never {},
         () = links::serve(listener, &relay, &monitor) => Ok(()),
     }
 }

@@ -35,7 +35,7 @@ fn steps(network: &Network, batch: &[Payment]) -> [Duration; 3] {
     let pack = |payments: &[Payment]| Arc::new(Bundle::new(network, payments.to_vec()));
     let bundles: Vec<_> = batch.chunks(BUNDLE_PAYMENTS).map(pack).collect();
     let claims = batch.iter().flat_map(|payment| payment.claims(network, payment.id(network)));
-    let payers: Vec<_> = claims.map(|[payer, _bank]| payer).collect();
+    let payers: Vec<_> = claims.filter_map(|mut claims| claims.next()).collect();
     [
         time(|| bundles.iter().all(|bundle| Bundle::decode(network, bundle.body().clone()).is_ok())),
         time(|| Bundle::verify_each(network, bundles.clone()).iter().all(Result::is_ok)),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::BankRefusal;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::merkle::Tree;
 use crate::network::Network;
@@ -40,7 +41,10 @@ pub struct Bundle {
 
 /// A bundle whose payments are all valid and all different.
 #[derive(Clone, Debug)]
-pub struct ValidBundle(Arc<Bundle>);
+pub struct ValidBundle {
+    bundle: Arc<Bundle>,
+    bank_refusals: Vec<(usize, BankRefusal)>,
+}
 
 /// Why a bundle is refused whole. Its sender is at fault, and retrying cannot help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -163,32 +167,36 @@ impl Bundle {
         let all_hold = Claim::all_hold(&claims);
         let verdicts = bundles.into_iter().zip(spans).map(|(bundle, span)| {
             let (span, owners) = span?;
-            match (!all_hold).then(|| first_failure(&claims[span])).flatten() {
-                None => Ok(ValidBundle(bundle)),
-                Some(failed) => {
-                    let reason = [Invalid::ForgedPayment, Invalid::ForgedAllowance][failed % 2];
-                    Err(BundleError::Invalid { index: owners[failed / 2], reason })
-                }
+            let claims = &claims[span];
+            match (!all_hold).then(|| first_failure(claims)).flatten() {
+                None => Ok(ValidBundle {
+                    bank_refusals: Payment::bank_refusals(network, &bundle.payments),
+                    bundle,
+                }),
+                Some(failed) => Err(BundleError::Invalid {
+                    index: owners[failed],
+                    reason: Invalid::forged(&claims[failed]),
+                }),
             }
         });
         verdicts.collect()
     }
 
-    /// Appends two claims for each payment that is not known, and returns those payments' positions.
+    /// Appends the claims of each payment that is not known, and returns the payment's position for each.
     fn append_claims(
         &self,
         network: &Network,
         claims: &mut Vec<Claim>,
         is_known: impl Fn(usize) -> bool,
     ) -> Result<Vec<u16>, BundleError> {
-        let mut owners = Vec::with_capacity(self.ids.len());
+        let (start, mut owners) = (claims.len(), Vec::with_capacity(2 * self.ids.len()));
         let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
         for (index, (payment, id)) in (0..).zip(self.payments.iter().zip(&self.ids)) {
             if !is_known(usize::from(index)) {
                 claims.extend(
                     payment.claims(network, *id).map_err(|reason| BundleError::Invalid { index, reason })?,
                 );
-                owners.push(index);
+                owners.resize(claims.len() - start, index);
             }
             if !seen.insert(id) {
                 return Err(BundleError::Repeated { index });
@@ -211,9 +219,17 @@ fn first_failure(claims: &[Claim]) -> Option<usize> {
     Some(start)
 }
 
+impl ValidBundle {
+    /// Why the payment at `index` must not be stamped, going by the amendments known when the bundle was checked.
+    pub fn bank_refusal(&self, index: usize) -> Option<BankRefusal> {
+        let found = self.bank_refusals.binary_search_by_key(&index, |&(index, _)| index);
+        found.ok().map(|position| self.bank_refusals[position].1)
+    }
+}
+
 impl std::ops::Deref for ValidBundle {
     type Target = Bundle;
     fn deref(&self) -> &Bundle {
-        &self.0
+        &self.bundle
     }
 }

@@ -49,6 +49,7 @@ pub enum Domain {
     Audit,
     Statement,
     Loss,
+    Amendment,
 }
 
 impl Domain {
@@ -68,6 +69,7 @@ impl Domain {
             Self::Audit => b"tl/audit",
             Self::Statement => b"tl/statement",
             Self::Loss => b"tl/loss",
+            Self::Amendment => b"tl/amendment",
         }
     }
 

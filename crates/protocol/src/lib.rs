@@ -15,11 +15,13 @@
 //! type, which only verification can make.
 
 mod account;
+mod amendment;
 mod batch;
 mod bounds;
 mod bundle;
 mod currency;
 mod death;
+mod drafts;
 mod evidence;
 mod extract;
 mod fate;
@@ -47,11 +49,13 @@ mod vote;
 pub mod wire;
 
 pub use account::{Account, AddressError};
+pub use amendment::{Amendment, AmendmentError, BankRefusal, Consent, SignedAmendment};
 pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, ValidBundle};
 pub use currency::Currency;
 pub use death::{Death, DeathProof};
+pub use drafts::{DraftError, Drafts};
 pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
 pub use extract::Extract;
 pub use fate::{CastVote, Fate, FirstVotes, Obstacle, Opposition};
@@ -59,7 +63,7 @@ pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
 pub use lost::{LossNotice, LostBody};
-pub use network::{BankInfo, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
+pub use network::{BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
 pub use packed::{PackedReceipt, PackedVote};
 pub use payback::PayBack;
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};

@@ -2,20 +2,22 @@
 //!
 //! The network id covers what signatures depend on: the name, β, γ, and the validators' and banks' signing
 //! keys in order. The currency, addresses, link keys, gateways and archives stay outside it, so that they can change
-//! without making every past receipt foreign.
+//! without making every past receipt foreign. So do amendments, which carry a quorum's signatures instead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
-use crate::signature::PublicKey;
+use crate::signature::{Claim, PublicKey};
 use crate::units::{BankIndex, ValidatorIndex};
 
 pub(crate) const MAX_VALIDATORS: usize = 1024;
-const MAX_BANKS: usize = 16_384;
+/// Every bank's index is below this.
+pub const MAX_BANKS: usize = 16_384;
 
 /// A network file as written, before it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub struct NetworkFile {
     pub currency: Currency,
     /// The validators, in index order.
     pub validators: Vec<ValidatorInfo>,
-    /// The banks, in index order.
+    /// The founding banks, in index order.
     pub banks: Vec<BankInfo>,
     /// Well-known gateways. They are not trusted, but validators serve them before strangers.
     #[serde(default)]
@@ -40,6 +42,9 @@ pub struct NetworkFile {
     /// Well-known archives. They are not trusted either.
     #[serde(default)]
     pub archives: Vec<ServiceInfo>,
+    /// The newest amendment that is known for each bank that has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub amendments: Vec<SignedAmendment>,
 }
 
 /// A validator's public part.
@@ -107,6 +112,9 @@ pub enum NetworkError {
     /// People could not be shown an amount.
     #[error("a currency has a code of three capital letters, and at most 18 decimals")]
     Currency,
+    /// An amendment in it is false, or lacks a quorum.
+    #[error(transparent)]
+    Amendment(#[from] AmendmentError),
 }
 
 /// A checked network file.
@@ -115,11 +123,13 @@ pub struct Network {
     file: NetworkFile,
     id: NetworkId,
     quorum: Quorum,
+    /// The banks that amendments have added.
+    added: BTreeMap<BankIndex, BankInfo>,
 }
 
 impl Network {
     /// Checks the fault limits and the keys, and computes the id.
-    pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
+    pub fn new(mut file: NetworkFile) -> Result<Self, NetworkError> {
         if file.validators.len() > MAX_VALIDATORS || !(1..=MAX_BANKS).contains(&file.banks.len()) {
             return Err(NetworkError::Size);
         }
@@ -143,7 +153,12 @@ impl Network {
         }
         let membership = (&file.name, file.byzantine, file.omission, &validator_keys, &bank_keys);
         let id = NetworkId(Domain::Network.hash(&membership).0);
-        Ok(Self { file, id, quorum })
+        let amendments = std::mem::take(&mut file.amendments);
+        let mut network = Self { file, id, quorum, added: BTreeMap::new() };
+        for amendment in &amendments {
+            network.amend(amendment)?;
+        }
+        Ok(network)
     }
 
     /// Parses and checks a network file.
@@ -191,13 +206,117 @@ impl Network {
         (0..).map(ValidatorIndex).zip(&self.file.validators)
     }
 
-    /// One bank, if the index is in range.
+    /// One bank, if it founded the network or is known to have been added.
     pub fn bank(&self, index: BankIndex) -> Option<&BankInfo> {
-        self.file.banks.get(index.as_usize())
+        self.file.banks.get(index.as_usize()).or_else(|| self.added.get(&index))
     }
 
-    /// Every bank, with its index.
+    /// Every bank that is known, with its index, in order. An index between two of them may be unused.
     pub fn banks(&self) -> impl Iterator<Item = (BankIndex, &BankInfo)> {
-        (0..).map(BankIndex).zip(&self.file.banks)
+        let added = self.added.iter().map(|(&index, info)| (index, info));
+        (0..).map(BankIndex).zip(&self.file.banks).chain(added)
+    }
+
+    /// Whether a bank's key is part of the network id, so that everyone knows it.
+    pub fn is_founder(&self, bank: BankIndex) -> bool {
+        bank.as_usize() < self.file.banks.len()
+    }
+
+    /// Every member's keys.
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
+        let services = self.file.gateways.iter().chain(&self.file.archives).map(|it| it.link_key);
+        validators.chain(services).chain(self.banks().map(|(_, bank)| bank.key))
+    }
+}
+
+/// Amendments.
+impl Network {
+    /// The newest amendment that is known for a bank.
+    pub fn amendment(&self, bank: BankIndex) -> Option<&SignedAmendment> {
+        self.position_of(bank).ok().map(|position| &self.file.amendments[position])
+    }
+
+    /// That amendment's version, or 0.
+    pub fn version_of(&self, bank: BankIndex) -> u32 {
+        self.amendment(bank).map_or(0, |signed| signed.amendment.version)
+    }
+
+    /// Whether that amendment suspends the bank.
+    pub fn is_suspended(&self, bank: BankIndex) -> bool {
+        self.amendment(bank).is_some_and(|signed| signed.amendment.suspended)
+    }
+
+    /// Whether validators stamp payments from the first bank's accounts to the second's, as far as is known here.
+    pub fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
+        if self.bank(payer).is_none() || self.bank(payee).is_none() {
+            Err(BankRefusal::UnknownBank)
+        } else if payer != payee && self.is_suspended(payer) {
+            Err(BankRefusal::Suspended)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that an amendment has a quorum's signatures, and returns whether it is newer than what is known.
+    pub fn is_superseded_by(&self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
+        self.check_signatures(signed)?;
+        let (has, needs) = (signed.signatures.len() as u16, self.quorum.size() as u16);
+        if has < needs {
+            return Err(AmendmentError::TooFewSignatures { has, needs });
+        }
+        Ok(signed.amendment.version > self.version_of(signed.amendment.bank))
+    }
+
+    /// Checks an amendment and takes it in. Returns whether it was newer than what was known.
+    pub fn amend(&mut self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
+        if !self.is_superseded_by(signed)? {
+            return Ok(false);
+        }
+        let Amendment { bank, key, name, http, .. } = signed.amendment.clone();
+        match self.position_of(bank) {
+            Ok(position) => self.file.amendments[position] = signed.clone(),
+            Err(position) => self.file.amendments.insert(position, signed.clone()),
+        }
+        if !self.is_founder(bank) {
+            self.added.insert(bank, BankInfo { name, key, http });
+        }
+        Ok(true)
+    }
+
+    /// Checks an amendment and whatever signatures it has so far.
+    pub fn check_signatures(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
+        self.check_amendment(&signed.amendment)?;
+        let (digest, mut seen, mut claims) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
+        for consent in &signed.signatures {
+            let (validator, signature) = (consent.validator, consent.signature);
+            let key = self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?.key;
+            if !seen.insert(validator) {
+                return Err(AmendmentError::RepeatedValidator(validator));
+            }
+            claims.push(Claim { key, domain: Domain::Amendment, digest, signature });
+        }
+        let bad = Claim::failures(&claims).first().map(|&position| signed.signatures[position].validator);
+        bad.map_or(Ok(()), |validator| Err(AmendmentError::BadSignature(validator)))
+    }
+
+    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), AmendmentError> {
+        let Amendment { network, bank, version, key, name, http, .. } = amendment;
+        let longest = name.len().max(http.as_ref().map_or(0, String::len));
+        if *network != self.id {
+            Err(AmendmentError::WrongNetwork)
+        } else if *version == 0 || bank.as_usize() >= MAX_BANKS || longest > Amendment::MAX_TEXT_BYTES {
+            Err(AmendmentError::Malformed)
+        } else if key.has_small_order() {
+            Err(AmendmentError::WeakKey)
+        } else if self.bank(*bank).is_some_and(|known| known.key != *key) {
+            Err(AmendmentError::AnotherKey(*bank))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn position_of(&self, bank: BankIndex) -> Result<usize, usize> {
+        self.file.amendments.binary_search_by_key(&bank, |signed| signed.amendment.bank)
     }
 }

@@ -1,4 +1,7 @@
 //! Payments and allowances. Validity needs no state, so everyone agrees on it for ever.
+//!
+//! That is why it leaves out the allowance's signature if the bank was added by an amendment, which a verifier may
+//! not have. Validators check that before they stamp, in [`Payment::bank_refusals`], so a quorum vouches for it.
 
 use std::fmt;
 use std::time::Duration;
@@ -6,8 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::account::Account;
+use crate::amendment::BankRefusal;
 use crate::hash::{Digest, Domain, PaymentId};
-use crate::network::Network;
+use crate::network::{MAX_BANKS, Network};
 use crate::range::Range;
 use crate::signature::{Claim, SecretKey, Signature};
 use crate::units::{Amount, Offset, Timestamp};
@@ -91,6 +95,13 @@ pub enum Invalid {
     ForgedAllowance,
 }
 
+impl Invalid {
+    /// What it means that one of a payment's [claims](Payment::claims) does not hold.
+    pub(crate) fn forged(claim: &Claim) -> Self {
+        if claim.domain == Domain::Payment { Self::ForgedPayment } else { Self::ForgedAllowance }
+    }
+}
+
 impl Allowance {
     /// Signs an allowance with the key of `account`'s bank.
     pub fn issue(network: &Network, bank: &SecretKey, account: &Account, limit: Offset) -> Self {
@@ -140,7 +151,7 @@ impl Terms {
         let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
         require(self.network == network.tag(), Invalid::WrongNetwork)?;
         for account in [&self.payer, &self.payee] {
-            require(network.bank(account.bank).is_some(), Invalid::UnknownBank)?;
+            require(account.bank.as_usize() < MAX_BANKS, Invalid::UnknownBank)?;
             require(!account.key.has_small_order(), Invalid::WeakKey)?;
         }
         require(self.amount.0 > 0, Invalid::ZeroAmount)?;
@@ -156,13 +167,40 @@ impl Payment {
         self.terms.id(network)
     }
 
-    /// Checks the terms, and returns the payer's and the bank's signatures for checking in a batch.
+    /// Checks the terms, and returns the payer's signature and then a founding bank's, for checking in a batch.
     /// `id` must be this payment's.
-    pub fn claims(&self, network: &Network, id: PaymentId) -> Result<[Claim; 2], Invalid> {
+    pub fn claims(
+        &self,
+        network: &Network,
+        id: PaymentId,
+    ) -> Result<impl Iterator<Item = Claim> + use<>, Invalid> {
+        let Terms { payer, allowance, .. } = &self.terms;
         self.terms.check(network)?;
-        let key = self.terms.payer.key;
-        let payer = Claim { key, domain: Domain::Payment, digest: Digest(id.0), signature: self.signature };
-        Ok([payer, self.terms.allowance.claim(network, &self.terms.payer)?])
+        let own = Claim {
+            key: payer.key,
+            domain: Domain::Payment,
+            digest: Digest(id.0),
+            signature: self.signature,
+        };
+        let banks = network.is_founder(payer.bank).then(|| allowance.claim(network, payer)).transpose()?;
+        Ok([own].into_iter().chain(banks))
+    }
+
+    /// Which of these payments a validator that knows `network` refuses because of their banks, by position.
+    pub fn bank_refusals(network: &Network, payments: &[Self]) -> Vec<(usize, BankRefusal)> {
+        let (mut refusals, mut claims, mut owners) = (Vec::new(), Vec::new(), Vec::new());
+        for (position, Self { terms, .. }) in payments.iter().enumerate() {
+            if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
+                refusals.push((position, refusal));
+            } else if !network.is_founder(terms.payer.bank) {
+                claims.push(terms.allowance.claim(network, &terms.payer).expect("the bank is known"));
+                owners.push(position);
+            }
+        }
+        let forged = Claim::failures(&claims).into_iter().map(|failed| owners[failed]);
+        refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
+        refusals.sort_unstable_by_key(|&(position, _)| position);
+        refusals
     }
 
     /// Checks every rule of validity.
@@ -176,16 +214,15 @@ impl Payment {
         let mut verdicts = Vec::with_capacity(payments.len());
         for (position, payment) in payments.iter().enumerate() {
             let id = payment.id(network);
-            verdicts.push(payment.claims(network, id).map(|pair| {
-                claims.extend(pair);
-                owners.push(position);
+            verdicts.push(payment.claims(network, id).map(|own| {
+                claims.extend(own);
+                owners.resize(claims.len(), position);
                 id
             }));
         }
         // In reverse, so that where both signatures fail the payer's is the one reported.
         for failed in Claim::failures(&claims).into_iter().rev() {
-            verdicts[owners[failed / 2]] =
-                Err([Invalid::ForgedPayment, Invalid::ForgedAllowance][failed % 2]);
+            verdicts[owners[failed]] = Err(Invalid::forged(&claims[failed]));
         }
         verdicts
     }

@@ -2,9 +2,10 @@
 //! Anyone who knows the seed can sign for everyone, so it must never hold real money.
 
 use crate::{
-    Account, Allowance, Amount, BankIndex, BankInfo, Bundle, Currency, Domain, Endorsement, Network,
-    NetworkFile, Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader, SecretKey,
-    Sequence, ServiceInfo, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorInfo, Vote,
+    Account, Allowance, Amendment, Amount, BankIndex, BankInfo, Bundle, Currency, Domain, Endorsement,
+    Network, NetworkFile, Offset, Part, Payment, Quorum, Receipt, Record, Reference, SealHash, SealHeader,
+    SecretKey, Sequence, ServiceInfo, SignedAmendment, Stamp, Terms, Timestamp, ValidatorIndex,
+    ValidatorInfo, Vote,
 };
 
 /// A network and all its signing keys.
@@ -66,6 +67,7 @@ impl Sample {
             banks: (0..).zip(&banks).map(bank).collect(),
             gateways: Vec::new(),
             archives: Vec::new(),
+            amendments: Vec::new(),
         };
         Self { network: Network::new(file).expect("sample keys differ"), validators, banks, seed }
     }
@@ -90,6 +92,35 @@ impl Sample {
             http: format!("http://{role}-{index}.invalid"),
         };
         (0..count).map(service).collect()
+    }
+
+    /// The key of the bank at any index, founding or not.
+    pub fn bank_key(&self, bank: BankIndex) -> SecretKey {
+        key(self.seed, "bank", bank.0.into())
+    }
+
+    /// An amendment about that bank.
+    pub fn amendment(&self, bank: BankIndex, version: u32, suspended: bool) -> Amendment {
+        let (network, key, name) = (self.network.id(), self.bank_key(bank).public(), format!("bank-{bank}"));
+        Amendment { network, bank, version, suspended, key, name, http: None }
+    }
+
+    /// An amendment with a quorum's signatures.
+    pub fn signed(&self, amendment: Amendment) -> SignedAmendment {
+        let signers = (0..).map(ValidatorIndex).zip(&self.validators).take(self.network.quorum().size());
+        SignedAmendment {
+            signatures: signers.map(|(index, key)| amendment.sign(index, key)).collect(),
+            amendment,
+        }
+    }
+
+    /// A payment like [`Self::payment`], but between accounts at any two banks.
+    pub fn payment_between(&self, banks: [BankIndex; 2], payer: u64, offset: u64, amount: u64) -> Payment {
+        let mut terms = self.terms(payer, payer + 1, offset, amount);
+        [terms.payer.bank, terms.payee.bank] = banks;
+        terms.allowance =
+            Allowance::issue(&self.network, &self.bank_key(banks[0]), &terms.payer, Self::LIMIT);
+        terms.sign(&self.network, &self.wallet(payer))
     }
 
     /// The secret key of a numbered wallet.

@@ -20,7 +20,7 @@ fn each_broken_rule_has_its_own_error() {
     assert_eq!(verdict(&|terms| terms.amount = Amount(0)), Some(Invalid::ZeroAmount));
     assert_eq!(verdict(&|terms| terms.amount = Amount(u64::MAX - 99)), Some(Invalid::Overflow));
     assert_eq!(verdict(&|terms| terms.network[0] ^= 1), Some(Invalid::WrongNetwork));
-    assert_eq!(verdict(&|terms| terms.payee.bank = BankIndex(3)), Some(Invalid::UnknownBank));
+    assert_eq!(verdict(&|terms| terms.payee.bank = BankIndex(16_384)), Some(Invalid::UnknownBank));
     assert_eq!(verdict(&|terms| terms.payer.key = PublicKey([0; 32])), Some(Invalid::WeakKey));
     assert_eq!(verdict(&|terms| terms.allowance.limit.0 += 1), Some(Invalid::ForgedAllowance));
     assert_eq!(verdict(&|terms| terms.payer.bank = BankIndex(2)), Some(Invalid::ForgedAllowance));

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use tallyline_protocol::wire::{self, Failure, ToValidator};
+use tallyline_protocol::wire::{self, Attempt, Failure, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, Timestamp, ValidatorIndex,
+    BankRefusal, Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, Timestamp, ValidatorIndex,
 };
 
 use crate::flight::{Ballot, FlightId, Key};
@@ -111,7 +111,19 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
     let mut packed = Packed { bundle: None, failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
     let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());
     let mut valid = Vec::with_capacity(batch.len());
-    for (waiting, verdict) in batch.iter().zip(Payment::verify_each(network, &payments)) {
+    let mut verdicts: Vec<_> =
+        Payment::verify_each(network, &payments).into_iter().map(|it| it.map_err(Failure::Invalid)).collect();
+    // Other refusals are left to the validators, which may know a later amendment, or have voted already.
+    for (position, refusal) in Payment::bank_refusals(network, &payments) {
+        let failure = match refusal {
+            BankRefusal::ForgedAllowance => Failure::Invalid(Invalid::ForgedAllowance),
+            // A suspended bank's wallets retry until it is resumed, and must not keep every validator busy meanwhile.
+            BankRefusal::Suspended if batch[position].attempt == Attempt::Backlog => Failure::Bank(refusal),
+            BankRefusal::Suspended | BankRefusal::UnknownBank => continue,
+        };
+        verdicts[position] = verdicts[position].clone().and(Err(failure));
+    }
+    for (waiting, verdict) in batch.iter().zip(verdicts) {
         let conduct = packed.conduct.entry(waiting.origin).or_default();
         let key = (waiting.id, waiting.payment.signature);
         match verdict {
@@ -121,9 +133,12 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
             Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
-            Err(reason) => {
-                conduct.1 += usize::from(matches!(reason, Invalid::ForgedPayment | Invalid::ForgedAllowance));
-                packed.failed.push((key, Failure::Invalid(reason)));
+            Err(failure) => {
+                conduct.1 += usize::from(matches!(
+                    failure,
+                    Failure::Invalid(Invalid::ForgedPayment | Invalid::ForgedAllowance)
+                ));
+                packed.failed.push((key, failure));
             }
         }
     }
@@ -153,4 +168,36 @@ fn check(
     liars.extend(Claim::failures(&claims).into_iter().map(|failed| voters[failed]));
     good.extend(ballots.into_iter().filter(|ballot| !liars.contains(&ballot.vote.validator)));
     liars
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::BankIndex;
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators() {
+        let (sample, [suspended, other]) = (Sample::new(1, 6), [0, 1].map(BankIndex));
+        let mut network = sample.network.clone();
+        network.amend(&sample.signed(sample.amendment(suspended, 1, true))).unwrap();
+        let cases = [
+            ([suspended, other], Attempt::Backlog),
+            ([suspended, other], Attempt::First),
+            ([suspended, other], Attempt::Retry),
+            ([suspended, suspended], Attempt::Backlog),
+            ([other, suspended], Attempt::Backlog),
+            ([BankIndex(99), other], Attempt::Backlog),
+        ];
+        let waiting = |(payer, (banks, attempt))| {
+            let payment = sample.payment_between(banks, payer, 0, 1);
+            Waiting { id: payment.id(&network), payment, origin: Origin(0), attempt, since: Sample::EPOCH }
+        };
+        let batch: Vec<_> = (0..).zip(cases).map(waiting).collect();
+        let packed = pack(&network, &batch, Sample::EPOCH);
+        let refused = (batch[0].id, batch[0].payment.signature);
+        assert_eq!(packed.failed, [(refused, Failure::Bank(BankRefusal::Suspended))]);
+        assert_eq!(packed.bundle.unwrap().0.payments().len(), cases.len() - 1);
+    }
 }

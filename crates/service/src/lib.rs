@@ -2,6 +2,7 @@
 //!
 //! Nothing here makes a decision of the protocol's.
 
+pub mod amendments;
 pub mod api;
 mod clock;
 pub mod config;

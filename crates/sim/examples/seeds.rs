@@ -26,20 +26,24 @@ struct Arguments {
     /// Start no more seeds once this many have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: u64,
+    /// Also add, suspend and resume banks.
+    #[arg(long)]
+    amendments: bool,
     /// Print every fault, message and report.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, count, validators, threads, max_failures, trace } = Arguments::parse();
+    let Arguments { first, count, validators, threads, max_failures, amendments, trace } = Arguments::parse();
     let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
     let take =
         || (failed.load(Ordering::Relaxed) < max_failures).then(|| next.fetch_add(1, Ordering::Relaxed));
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
-            match tallyline_sim::run(Scenario::new(seed, validators), trace) {
+            let scenario = Scenario::new(seed, validators);
+            match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {
                     passed.fetch_add(1, Ordering::Relaxed);
                     let mut counts = counts.lock().expect("nothing panics while counting");

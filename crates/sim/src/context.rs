@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Timestamp, ValidatorIndex, wire};
+use tallyline_protocol::{Network, Timestamp, ValidatorIndex, wire};
 use tallyline_store::MemoryDisk;
 use tallyline_validator::rules::Stamper;
 
@@ -35,6 +35,11 @@ impl<'a> Context<'a> {
 
     pub fn dice(&mut self) -> &mut Dice {
         &mut self.world.dice
+    }
+
+    /// The network, with the amendments that this machine has heard of.
+    pub fn amended(&self) -> &Network {
+        self.scenario.amending.known_to(self.me.address, self.now).unwrap_or(&self.scenario.network)
     }
 
     pub fn judge(&mut self) -> &mut Judge {

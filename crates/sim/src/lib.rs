@@ -13,6 +13,7 @@
 //! A [`load::Load`] puts the same nodes on machines with finite processors and links, and measures what payers see:
 //! `cargo run --release -p tallyline-sim --example load -- outage`.
 
+mod amending;
 mod context;
 mod dice;
 mod fault;

@@ -11,6 +11,7 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Network, Payment, ValidatorIndex};
 use tallyline_validator::rules::Pace;
 
+use crate::amending::Amending;
 use crate::dice::{Dice, ms};
 use crate::fault::{self, Fault};
 use crate::host::Address;
@@ -30,6 +31,7 @@ pub struct Scenario {
     pub(crate) network: Arc<Network>,
     pub(crate) payments: Vec<Planned>,
     pub(crate) faults: Vec<(Duration, Fault)>,
+    pub(crate) amending: Amending,
     pub(crate) dice: Dice,
     /// If set, fleets make the payments, and machines are finite.
     pub(crate) load: Option<Load>,
@@ -73,8 +75,17 @@ impl Scenario {
             setting,
             sample,
             dice,
+            amending: Amending::default(),
             load: None,
         }
+    }
+
+    /// The same, while banks are added, suspended and resumed.
+    pub fn with_amendments(mut self) -> Self {
+        let (amending, payments) = Amending::plan(&mut self.dice, &self.sample, &self.setting);
+        self.payments.extend(payments);
+        self.payments.sort_by_key(|planned| planned.due);
+        Self { amending, ..self }
     }
 
     pub(crate) fn under(load: Load) -> Self {
@@ -86,6 +97,7 @@ impl Scenario {
             payments: Vec::new(),
             faults: load.faults(),
             dice: Dice::new(load.seed),
+            amending: Amending::default(),
             load: Some(load),
         }
     }

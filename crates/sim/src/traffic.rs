@@ -19,6 +19,10 @@ pub(crate) enum Kind {
     Honest,
     /// It must be confirmed too, but may have to wait until its payer has filled holes.
     Riddled,
+    /// It must be confirmed too, but may have to wait until a bank is added or resumed.
+    Amended,
+    /// Valid, but no honest validator may stamp it, because of its banks.
+    Refused,
     /// Valid, but it may overlap another, lie under a floor, or be dated too far ahead.
     Doubtful,
     Invalid,
@@ -26,7 +30,7 @@ pub(crate) enum Kind {
 
 impl Kind {
     pub fn must_confirm(self) -> bool {
-        matches!(self, Self::Honest | Self::Riddled)
+        matches!(self, Self::Honest | Self::Riddled | Self::Amended)
     }
 }
 

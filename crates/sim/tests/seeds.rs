@@ -44,6 +44,16 @@ fn a_network_of_150_keeps_every_promise() {
 }
 
 #[test]
+fn promises_hold_while_banks_join_and_are_suspended() {
+    let amended = |seed| {
+        run(Scenario::new(seed, None).with_amendments(), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, with amendments, breaks {violation}"))
+    };
+    let met: BTreeSet<_> = (0..100).flat_map(|seed| amended(seed).counts.into_keys()).collect();
+    assert!(met.contains("drafts that found no quorum"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 200..230 {
         assert_eq!(keeps_every_promise(seed, None), keeps_every_promise(seed, None));

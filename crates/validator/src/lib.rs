@@ -14,4 +14,4 @@ pub mod rules;
 mod server;
 
 pub use config::{Config, Tuning, WitnessAddress};
-pub use server::{Environment, Error, create_log, run, run_in};
+pub use server::{Environment, Error, SigningError, create_log, run, run_in, sign_amendment};

@@ -34,6 +34,8 @@ pub enum Error {
     Bank(#[source] CallError),
     #[error("the network file gives no address for the account's bank")]
     NoBank,
+    #[error("{0}, so nothing was signed")]
+    BankRefused(tallyline_protocol::BankRefusal),
     #[error("no archive answered: {0}")]
     Archive(#[source] CallError),
     #[error("the network file lists no archive")]

@@ -4,14 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Allowance, Network, Offset, Payment, PaymentId, ProofFile, Receipt, ServiceInfo, Terms,
-    Timestamp, wire,
+    Account, Allowance, BankIndex, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt,
+    ServiceInfo, Terms, Timestamp, wire,
 };
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{self, Direction, HistoryQuery, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
@@ -63,6 +64,7 @@ pub enum Finding {
 #[derive(Debug)]
 pub struct Inquirer {
     network: Arc<Network>,
+    amendments: Amendments,
     /// Made at first use: it reads the system's certificates, and most payments need no inquiry.
     http: OnceCell<reqwest::Client>,
 }
@@ -70,7 +72,23 @@ pub struct Inquirer {
 impl Inquirer {
     /// Connects to nothing until it is asked something.
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, http: OnceCell::new() }
+        Self { amendments: Amendments::new(network.clone()), network, http: OnceCell::new() }
+    }
+
+    /// Whether validators stamp payments from one bank to another. The archives are asked only before saying no.
+    pub async fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
+        let mut known = self.amendments.watch();
+        tokio::select! {
+            biased;
+            () = known.wait_for(|network| network.clears(payer, payee).is_ok()).map(drop) => {}
+            () = self.learn_amendments() => {}
+        }
+        self.amendments.network().clears(payer, payee)
+    }
+
+    /// Learns the amendments that the archives hold.
+    pub async fn learn_amendments(&self) {
+        self.amendments.catch_up().await;
     }
 
     /// The account's current allowance.

@@ -5,6 +5,7 @@
 //! back to a validator that has lost it.
 
 mod config;
+mod door;
 mod requests;
 mod server;
 mod witness;

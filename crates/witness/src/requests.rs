@@ -10,8 +10,9 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn new(receiver: Receiver) -> Self {
-        Self { receiver, read_ahead: None }
+    /// For a link whose first message has been read.
+    pub fn after(first: ToWitness, receiver: Receiver) -> Self {
+        Self { receiver, read_ahead: Some(Ok(first)) }
     }
 
     /// Cancel-safe.

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES};
-use tallyline_link::{AccessList, Link, Listener, Receiver, Sender};
+use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::config::Config;
+use crate::door::Door;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
 
@@ -41,11 +43,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
+    let amendments = Amendments::open(&network, &config.data);
     let witness = Witness::new(open(&config, network, index)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
     let mut server = Server {
-        listener: Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
+        door: Door::open(
+            Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
+            amendments,
+            config.data.clone(),
+        ),
         witness,
         pruning: JoinSet::new(),
         next_sequence: monitor
@@ -70,7 +77,7 @@ fn open(config: &Config, network: Network, index: ValidatorIndex) -> Result<Chai
 }
 
 struct Server {
-    listener: Listener,
+    door: Door,
     witness: Witness,
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
@@ -81,15 +88,14 @@ struct Server {
 impl Server {
     /// Serves one link at a time. A new one from the validator replaces the old, which may be dead unnoticed.
     async fn serve(&mut self) -> Result<(), Error> {
-        let mut link = self.listener.accept().await;
+        let mut link = self.door.accept().await;
         for session in (0..).map(Session) {
             self.connected.set(1);
-            let (receiver, sender) = link.split();
-            let successor = self.serve_link(session, receiver, sender).await?;
+            let successor = self.serve_link(session, link).await?;
             self.connected.set(0);
             link = match successor {
                 Some(link) => link,
-                None => self.listener.accept().await,
+                None => self.door.accept().await,
             };
         }
         Ok(())
@@ -98,13 +104,11 @@ impl Server {
     async fn serve_link(
         &mut self,
         session: Session,
-        receiver: Receiver,
-        mut sender: Sender,
-    ) -> Result<Option<Link>, Error> {
-        let mut requests = Requests::new(receiver);
+        (mut requests, mut sender): (Requests, Sender),
+    ) -> Result<Option<(Requests, Sender)>, Error> {
         loop {
             let request = tokio::select! {
-                successor = self.listener.accept() => return Ok(Some(successor)),
+                successor = self.door.accept() => return Ok(Some(successor)),
                 request = requests.next() => request,
             };
             let Ok(request) = request.inspect_err(|error| tracing::warn!(%error, "lost the validator"))
@@ -115,7 +119,7 @@ impl Server {
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
             tokio::select! {
-                successor = self.listener.accept() => return Ok(Some(successor)),
+                successor = self.door.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
             }
             self.next_sequence.set(self.witness.chain().extent().next.0 as i64);

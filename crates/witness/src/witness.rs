@@ -67,6 +67,7 @@ impl Witness {
                 mended => mended.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
             },
             ToWitness::Discard { from, term } => self.discard(from, term, now),
+            ToWitness::Amendments => Ok(FromWitness::OutOfStep),
         }
     }
 

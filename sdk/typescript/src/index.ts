@@ -1,5 +1,6 @@
 // `protocol/` verifies and does no I/O. `client/` talks to servers, and keeps its state in a `journal/`.
 
+export { fetchAmendments } from "./client/amendments.js";
 export { BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64 } from "./client/http.js";
@@ -11,6 +12,7 @@ export { Wallet, type WalletOptions } from "./client/wallet.js";
 export { TallylineError, TimedOut } from "./error.js";
 export { BrowserJournal } from "./journal/browser.js";
 export type { Journal } from "./journal/journal.js";
+export { type Amendment, type SignedAmendment, verifyAmendment } from "./protocol/amendment.js";
 export { order, Quorum, type Sway, type Votes } from "./protocol/bounds.js";
 export { decode, encode, type Hex } from "./protocol/codec.js";
 export { type Currency, Network, type NetworkFile } from "./protocol/network.js";

@@ -42,7 +42,8 @@ const error = variants({
   Repeated: { index: u16 },
   Invalid: { index: u16, reason },
 });
-const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes } });
+const Bank = { reason: variants({ unknown_bank: {}, suspended: {}, forged_allowance: {} }) };
+const refusal = variants({ Overlaps: {}, Early: {}, TooManyHoles: { holes }, Bank });
 const failure = variants({
   Invalid: { reason },
   Busy: { retryAfterMs: u16 },
@@ -50,6 +51,7 @@ const failure = variants({
   Overlaps: {},
   Early: {},
   TooManyHoles: { holes },
+  Bank,
 });
 
 const types: Record<string, Codec<unknown>> = {

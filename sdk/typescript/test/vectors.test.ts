@@ -16,12 +16,13 @@ import {
   SecretKey,
   signPayment,
   type Verdict,
+  verifyAmendment,
   verifyPayment,
   verifyProof,
 } from "@tallyline/sdk";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
 import { signatureHolds } from "../src/protocol/signature.js";
-import { cases, network, outcome } from "./vectors.js";
+import { cases, network, outcome, read } from "./vectors.js";
 
 const number = (time: bigint | null) => (time === null ? null : Number(time));
 
@@ -71,6 +72,28 @@ test("addresses", () => {
       name,
     );
     if (!expect.error) equal(accountOf(expect.bank, expect.key), address, name);
+  }
+});
+
+test("amendments", () => {
+  for (const { name, signed, expect } of cases("amendments.jsonl")) {
+    const amended = Network.fromToml(read("network.toml"));
+    const taken = outcome(() => {
+      amended.amend(signed);
+      equal(amended.bank(signed.amendment.bank).key, signed.amendment.key);
+      equal(
+        amended.refusal(signed.amendment.bank, 0)?.code,
+        signed.amendment.suspended ? "suspended" : undefined,
+      );
+      return { digest: verifyAmendment(amended, signed), id: amended.id };
+    });
+    deepEqual(taken, expect, name);
+  }
+  for (const junk of [null, {}, { amendment: { network: network.id }, signatures: [null] }]) {
+    deepEqual(
+      outcome(() => network.amend(junk as never)),
+      { error: "malformed" },
+    );
   }
 });
 

@@ -1,10 +1,19 @@
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
-import { type Account, accountOf, call, fromBase64, type Journal, verifyFate } from "@tallyline/sdk";
+import {
+  type Account,
+  accountOf,
+  call,
+  fromBase64,
+  type Journal,
+  Network,
+  SecretKey,
+  verifyFate,
+} from "@tallyline/sdk";
 import { post } from "../src/client/http.js";
 import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
@@ -20,6 +29,24 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   after(() => devnet.stop());
   const gateway = (index: number) => devnet.node("gateway", index).http;
   const bill = (amount: bigint, reference = "") => ({ payee, amount, reference });
+
+  test("learns of an added bank by itself, and signs nothing for one that is not", async () => {
+    const run = (line: string) =>
+      execFileSync(TALLYLINE, line.split(" "), { cwd: devnet.dir, stdio: "ignore" });
+    const wallet = await devnet.wallet(await devnet.customer());
+    const toWest = { payee: accountOf(2, SecretKey.generate().publicKey), amount: 5n };
+    await rejects(wallet.pay(toWest), { code: "unknown_bank" });
+    equal(wallet.payments.length, 0);
+
+    run("member init --dir west --name west --bank localhost");
+    run("amendment propose --network network.toml --add west/public.toml --out draft");
+    for (const index of [0, 1, 2, 3, 4]) run(`amendment sign --config config/validator-${index}.toml draft`);
+    run("amendment publish --network network.toml draft");
+    const { id, proof } = await wallet.pay(toWest);
+    const stale = Network.fromToml(readFileSync(`${devnet.dir}/network.toml`, "utf8"));
+    equal(stale.findBank(2), undefined);
+    equal(verifyFate(stale, id, proof).verdict, "confirmed");
+  });
 
   test("pays beyond 2^53, and the Rust program and an archive agree", async () => {
     const wallet = await devnet.wallet(await devnet.customer(2n ** 60n));

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, BundleRoot, Evidence, LossNotice, Network, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
+    Body, BundleRoot, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Receipt, Record, Vote,
 };
 
 use crate::address::{Address, Bitmap, Location};
@@ -61,12 +61,12 @@ impl Outcome {
         Self { bundle, ..Self::default() }
     }
 
-    /// Whether all that it announces is among its bundle's `payments`, and between banks of the network.
-    pub fn fits(&self, payments: &[Payment], network: &Network) -> bool {
+    /// Whether all that it announces is among its bundle's `payments`, and between banks that can exist.
+    pub fn fits(&self, payments: &[Payment]) -> bool {
         let is_known = |payment: &Payment| {
             [payment.terms.payer, payment.terms.payee]
                 .iter()
-                .all(|account| network.bank(account.bank).is_some())
+                .all(|account| account.bank.as_usize() < MAX_BANKS)
         };
         self.confirmed
             .iter()

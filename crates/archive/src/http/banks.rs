@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, Position, Positions};
 
 use super::{Answer, parse, parse_cursor};
@@ -24,9 +25,11 @@ const POLL: Duration = Duration::from_millis(50);
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn feed(
     State(frontend): State<Frontend>,
+    Extension(amendments): Extension<Amendments>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
+    let bank = known_bank(&amendments, bank)?;
     long_poll(&frontend, Pool::Feeds, bank, query, |context, bank, cursor| context.feed(bank, cursor)).await
 }
 
@@ -36,26 +39,30 @@ pub(super) async fn feed(
     responses((status = 200, body = FeedPage), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn exceptions(
     State(frontend): State<Frontend>,
+    Extension(amendments): Extension<Amendments>,
     Path(bank): Path<u16>,
     Query(query): Query<FeedQuery>,
 ) -> Answer<Response> {
+    let bank = known_bank(&amendments, bank)?;
     long_poll(&frontend, Pool::Exceptions, bank, query, |context, bank, cursor| {
         context.exceptions(bank, cursor)
     })
     .await
 }
 
+fn known_bank(amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
+    let unknown = || Problem::not_found("unknown_bank", format!("bank {bank} is not in the network"));
+    amendments.network().bank(BankIndex(bank)).map(|_| BankIndex(bank)).ok_or_else(unknown)
+}
+
 async fn long_poll(
     frontend: &Frontend,
     pool: Pool,
-    bank: u16,
+    bank: BankIndex,
     query: FeedQuery,
     read: fn(&mut QueryContext, BankIndex, Cursor) -> Result<(FeedPage, bool)>,
 ) -> Answer<Response> {
-    let (bank, mut cursor) = (BankIndex(bank), parse_cursor(query.cursor.as_deref())?);
-    if frontend.store.network.bank(bank).is_none() {
-        return Err(Problem::not_found("unknown_bank", format!("bank {bank} is not in the network")));
-    }
+    let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
     loop {
@@ -79,12 +86,15 @@ async fn long_poll(
 /// Each bank's running totals.
 #[utoipa::path(get, path = "/v1/positions",
     responses((status = 200, body = Positions), (status = "default", body = Problem, content_type = "application/problem+json")))]
-pub(super) async fn positions(State(frontend): State<Frontend>) -> Answer<Json<Positions>> {
+pub(super) async fn positions(
+    State(frontend): State<Frontend>,
+    Extension(amendments): Extension<Amendments>,
+) -> Answer<Json<Positions>> {
     frontend.require_ready()?;
-    let (network, summary) = (&frontend.store.network, frontend.store.summary.read());
-    let banks = network.banks().zip(&summary.banks).map(|((bank, info), totals)| Position {
+    let (network, summary) = (amendments.network(), frontend.store.summary.read());
+    let banks = (0..).map(BankIndex).zip(&summary.banks).map(|(bank, totals)| Position {
         bank,
-        name: info.name.clone(),
+        name: network.bank(bank).map_or_else(|| format!("bank {bank}"), |info| info.name.clone()),
         paid: totals.paid,
         received: totals.received,
         net: totals.received.cast_signed() - totals.paid.cast_signed(),

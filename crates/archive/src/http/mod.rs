@@ -1,6 +1,7 @@
 //! The public API. Its JSON is in `tallyline_service::api::archive`.
 
 mod accounts;
+mod amendments;
 mod banks;
 mod logs;
 mod payments;
@@ -11,7 +12,8 @@ use std::str::FromStr;
 use axum::extract::State;
 use axum::response::Html;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Status;
 use tallyline_service::api::gateway::NetworkDescription;
 use tallyline_service::{Clock, Problem, SystemClock};
@@ -48,6 +50,9 @@ type Answer<T> = Result<T, Problem>;
         banks::feed,
         banks::exceptions,
         banks::positions,
+        amendments::list,
+        amendments::newest,
+        amendments::publish,
         logs::bundle,
         logs::log,
         logs::evidence,
@@ -55,7 +60,7 @@ type Answer<T> = Result<T, Problem>;
 )]
 struct Api;
 
-pub(crate) fn routes(frontend: Frontend) -> Router {
+pub(crate) fn routes(frontend: Frontend, amendments: Amendments) -> Router {
     let monitor = frontend.metrics.monitor.router();
     Router::new()
         .route("/", get(async || Html(EXPLORER)))
@@ -73,10 +78,13 @@ pub(crate) fn routes(frontend: Frontend) -> Router {
         .route("/v1/banks/{bank}/feed", get(banks::feed))
         .route("/v1/banks/{bank}/exceptions", get(banks::exceptions))
         .route("/v1/positions", get(banks::positions))
+        .route("/v1/amendments", get(amendments::list).post(amendments::publish))
+        .route("/v1/amendments/{bank}", get(amendments::newest))
         .route("/v1/bundles/{root}", get(logs::bundle))
         .route("/v1/validators/{index}/log", get(logs::log))
         .route("/v1/evidence", get(logs::evidence))
         .with_state(frontend)
+        .layer(Extension(amendments))
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi()))
 }
@@ -91,8 +99,8 @@ async fn status(State(frontend): State<Frontend>) -> Json<Status> {
 /// The network file. A client that has no copy of its own is trusting this archive.
 #[utoipa::path(get, path = "/v1/network",
     responses((status = 200, body = NetworkDescription), (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn network(State(frontend): State<Frontend>) -> Json<NetworkDescription> {
-    Json(NetworkDescription::from(&*frontend.store.network))
+async fn network(Extension(amendments): Extension<Amendments>) -> Json<NetworkDescription> {
+    Json(NetworkDescription::from(&*amendments.network()))
 }
 
 fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Answer<T> {

@@ -174,7 +174,7 @@ impl Indexer {
             Entry::Receipt(receipt) => self.apply_receipt(address, receipt),
             Entry::Outcome(outcome) => {
                 let contents = self.store.contents(outcome.bundle)?;
-                if !outcome.fits(contents.payments(), &self.store.network) {
+                if !outcome.fits(contents.payments()) {
                     return Err(Error::DamagedJournal(address.0));
                 }
                 paid = self.store.index.add_outcome(address, outcome, contents.payments())?;

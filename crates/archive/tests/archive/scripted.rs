@@ -156,7 +156,7 @@ impl Log {
             (ToValidator::Archived(next), state) => state.archived = state.archived.max(next.0),
             (ToValidator::Submit(root, _), state) => state.submitted.push(root),
             // An archive that does not name the record it needs gets none.
-            (ToValidator::Follow(_) | ToValidator::Describe, _) => {}
+            (ToValidator::Follow(_) | ToValidator::Describe | ToValidator::Amend(_), _) => {}
         }
         for message in messages {
             answers.feed(&wire::encode(&message)).await?;

@@ -1,5 +1,6 @@
 //! The subcommands. Each file has its `Args`, and a `run` that takes them.
 
+mod amendment;
 mod audit;
 mod demo;
 mod devnet;
@@ -51,6 +52,9 @@ pub enum Command {
     /// Assemble or inspect a network file
     #[command(subcommand, after_help = network::EXAMPLES)]
     Network(network::Args),
+    /// Add, suspend or resume a bank while the network runs
+    #[command(after_help = amendment::EXAMPLES)]
+    Amendment(amendment::Args),
     /// Run a validator, which stamps payments and seals its log
     Validator(node::LogArgs),
     /// Run a witness, which guards one validator's log from another machine
@@ -79,6 +83,7 @@ impl Command {
             Self::Status(args) => block_on(1, status::run(args)),
             Self::Member(args) => member::run(args),
             Self::Network(args) => network::run(args),
+            Self::Amendment(args) => block_on(1, amendment::run(args)),
             Self::Validator(args) => node::validator(args),
             Self::Witness(args) => node::witness(args),
             Self::Gateway(args) => node::gateway(args),

@@ -100,6 +100,7 @@ fn assemble(args: &Assemble) -> Result<Network> {
         banks,
         gateways,
         archives,
+        amendments: Vec::new(),
     })?)
 }
 
@@ -120,7 +121,7 @@ fn join(paths: &[PathBuf]) -> Result<Part> {
     Ok(all)
 }
 
-fn show(path: &Path, json: bool) -> Result<()> {
+pub fn show(path: &Path, json: bool) -> Result<()> {
     let network = load_network(path)?;
     let (file, id, quorum) = (network.file(), network.id(), network.quorum().size());
     if json {
@@ -136,7 +137,8 @@ fn show(path: &Path, json: bool) -> Result<()> {
         println!("  validator {index:<4} {}  {}", validator.key, validator.name);
     }
     for (index, bank) in network.banks() {
-        println!("  bank      {index:<4} {}  {}", bank.key, bank.name);
+        let state = if network.is_suspended(index) { " (suspended)" } else { "" };
+        println!("  bank      {index:<4} {}  {}{state}", bank.key, bank.name);
     }
     Ok(())
 }

@@ -90,6 +90,11 @@ impl Paying {
             never = warn_of_a_long_wait(id) => match never {},
             paid = wallet.receipt_within(id, self.sending.patience()) => paid,
         };
+        if let Err(Error::TimedOut { id, .. }) = paid
+            && let Some(refusal) = wallet.bank_refusal(id).await
+        {
+            eprintln!("Validators refuse it for now: {refusal}.");
+        }
         if let (true, Err(Error::TimedOut { id, state })) = (self.json, &paid) {
             println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
         }

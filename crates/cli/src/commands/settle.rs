@@ -74,9 +74,9 @@ pub fn run(args: Args) -> Result<()> {
         file.display()
     );
     let columns = [("bank", Left), ("paid", Right), ("received", Right), ("net", Right)];
-    let rows = positions.iter().zip(network.banks()).map(|(position, (_, bank))| {
+    let rows = positions.iter().map(|position| {
         [
-            bank.name.clone(),
+            network.bank(position.bank).map_or(format!("bank {}", position.bank), |bank| bank.name.clone()),
             position.paid.to_string(),
             position.received.to_string(),
             format!("{:+}", position.net),

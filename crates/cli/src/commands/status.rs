@@ -4,6 +4,7 @@
 //! once it has signed a new seal. Versions, witnesses and the other rows are each node's own word.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,7 @@ use tallyline_devnet::Probe;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
 use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
 
@@ -59,13 +61,15 @@ struct Witness {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (network, probe) = (&load_network(&args.network)?, &Probe::new());
+    let amendments = Amendments::new(Arc::new(load_network(&args.network)?));
+    amendments.catch_up().await;
+    let (network, probe) = (&*amendments.network(), &Probe::new());
     let file = network.file();
     let services = |role, all: &'_ [ServiceInfo]| {
         join_all(all.iter().cloned().enumerate().map(move |(index, info)| service(probe, role, index, info)))
     };
-    let banks = file.banks.iter().enumerate().filter_map(|(index, bank)| {
-        Some(own_word(probe, Row::new("bank", index, &bank.name), bank.http.as_ref()?))
+    let banks = network.banks().filter_map(|(index, bank)| {
+        Some(own_word(probe, Row::new("bank", index.as_usize(), &bank.name), bank.http.as_ref()?))
     });
     let rows: [Vec<Row>; 4] = tokio::join!(
         join_all(network.validators().map(|(index, info)| validator(network, probe, index, info))),
@@ -85,16 +89,21 @@ pub async fn run(args: Args) -> Result<()> {
     ];
     let obstacles: Vec<_> = obstacles.into_iter().filter_map(|(holds, why)| holds.then_some(why)).collect();
 
+    let suspended: Vec<_> =
+        network.banks().map(|(bank, _)| bank).filter(|&bank| network.is_suspended(bank)).collect();
     let rows: Vec<_> = rows.into_iter().flatten().collect();
     if args.json {
         let status = json!({
             "network": network.id(), "can_pay": obstacles.is_empty(), "obstacles": obstacles,
-            "sealing": sealing, "quorum": quorum, "nodes": rows,
+            "sealing": sealing, "quorum": quorum, "suspended": suspended, "nodes": rows,
         });
         println!("{status}");
     } else {
         print_table(&rows);
         println!("\n{sealing} of {validators} validators are sealing; a payment needs {quorum}.");
+        suspended
+            .iter()
+            .for_each(|bank| println!("Bank {bank} is suspended, so its accounts cannot pay other banks'."));
         if archives == 0 {
             println!("No archive is ready, so tills hear of no payments, and banks credit none.");
         }

@@ -142,7 +142,14 @@ pub async fn run(args: Args) -> Result<()> {
 
 fn create(common: &Common, bank: BankIndex) -> Result<()> {
     let network = common.place.network()?;
-    let name = &network.bank(bank).ok_or_else(|| Usage(format!("the network has no bank {bank}")))?.name;
+    let name = &network
+        .bank(bank)
+        .ok_or_else(|| {
+            Usage(format!(
+                "the network file has no bank {bank}; if it was added, run `tallyline amendment fetch`"
+            ))
+        })?
+        .name;
     let account = Wallet::create(common.place.folder(), bank, &SecretKey::generate())?.to_string();
     common.print(json!({"account": account}), format!("{account}\nAsk {name} to open this account."));
     Ok(())

@@ -85,7 +85,7 @@ fn separate_banks_form_a_network_from_public_parts() {
 
 /// Opens an account and makes a deposit, as the bank's operator.
 #[tokio::main(flavor = "current_thread")]
-async fn fund(bank: &str, token: &str, account: &str) {
+pub async fn fund(bank: &str, token: &str, account: &str) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let put = |path| client.put(format!("{bank}/v1/accounts/{account}{path}")).bearer_auth(token);
     for request in [put(""), put("/deposits/wire-17").json(&serde_json::json!({"amount": "5000"}))] {

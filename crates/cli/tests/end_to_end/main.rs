@@ -2,6 +2,7 @@
 //!
 //! These tests check answers and never speeds, so they pass on a slow machine. `tallyline-lab` measures speed.
 
+mod amending;
 mod amnesia;
 mod auditing;
 mod bad_input;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Retry;
+use crate::amendment::BankRefusal;
 use crate::batch::ReceiptBatch;
 use crate::hash::PaymentId;
 use crate::payment::{Invalid, Payment};
@@ -64,6 +65,8 @@ pub enum Failure {
     Early,
     #[error("the account has too many holes; re-send the payments in them, then retry")]
     TooManyHoles(Vec<Range>),
+    #[error("validators refuse it for now: {0}")]
+    Bank(BankRefusal),
 }
 
 impl Failure {
@@ -71,7 +74,9 @@ impl Failure {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Invalid(_) | Self::Overlaps => Retry::No,
-            Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) => Retry::Later,
+            Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) | Self::Bank(_) => {
+                Retry::Later
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::{BankRefusal, SignedAmendment};
 use crate::bundle::{Body, BundleError};
 use crate::hash::{BundleRoot, NetworkId};
 use crate::lost::LossNotice;
@@ -66,6 +67,9 @@ pub enum ToValidator {
     Archived(Sequence),
     /// Asks for a bare [`Description`]. It is allowed only once, before the greeting, and is answered at once.
     Describe,
+    /// Brings an amendment, in place of `Describe`. The answer is a bare `Result<u32, String>`: the bank's newest
+    /// version, once that is on the validator's disk and its witness's, or else why not.
+    Amend(Box<SignedAmendment>),
 }
 
 /// What a validator says of itself, for operators. Nothing in it is signed.
@@ -127,4 +131,6 @@ pub enum Refusal {
     Early,
     #[error("the account has too many holes; re-send the payments in them, then retry")]
     TooManyHoles(Vec<Range>),
+    #[error("{0}")]
+    Bank(BankRefusal),
 }

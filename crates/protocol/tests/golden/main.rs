@@ -2,6 +2,7 @@
 //! files cannot bless a wrong one.
 
 mod addresses;
+mod amendments;
 #[path = "../crafted/mod.rs"]
 mod crafted;
 mod evidence;

@@ -8,8 +8,8 @@ use tallyline_protocol::wire::{
     ToArchive, ToGateway, ToValidator,
 };
 use tallyline_protocol::{
-    BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, LossNotice, LostBody, Offset, Range,
-    ReceiptBatch, Record, Sequence, ValidatorIndex,
+    BankRefusal, BatchEntry, BatchPlace, Bundle, BundleError, Certificate, Invalid, LossNotice, LostBody,
+    Offset, Range, ReceiptBatch, Record, Sequence, ValidatorIndex,
 };
 
 use crate::{SAMPLE, at, bundle_with, encoded, network, pin, stamp};
@@ -60,7 +60,12 @@ fn from_validator(bundle: &Bundle, record: &Record) -> Vec<Value> {
         bundle: root,
         vote: Some(SAMPLE.vote(3, 300, at(20), &stamp(bundle, &[0]))),
         earlier: vec![(root, record.vote(0))],
-        refusals: vec![(1, Refusal::Overlaps), (2, Refusal::Early), (200, Refusal::TooManyHoles(vec![HOLE]))],
+        refusals: vec![
+            (1, Refusal::Overlaps),
+            (2, Refusal::Early),
+            (3, Refusal::Bank(BankRefusal::Suspended)),
+            (200, Refusal::TooManyHoles(vec![HOLE])),
+        ],
     };
     let bad = |error| FromValidator::Rejected(root, error);
     cases(&[
@@ -91,6 +96,7 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
         Failure::NoQuorum,
         Failure::Overlaps,
         Failure::Early,
+        Failure::Bank(BankRefusal::UnknownBank),
         Failure::TooManyHoles(vec![HOLE]),
     ];
     let failed = invalid.chain(others).map(|failure| (id, failure)).collect();

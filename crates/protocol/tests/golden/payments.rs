@@ -58,7 +58,13 @@ fn payments() {
         signed("the last of the allowance", "valid", |terms| terms.offset = Offset(Sample::LIMIT.0 - 250)),
         signed("the end of the line", "valid", to_the_end_of_the_line),
         signed("another network", "wrong_network", |terms| terms.network[3] ^= 1),
-        signed("the payee's bank is unknown", "unknown_bank", |terms| terms.payee.bank = BankIndex(3)),
+        signed("the payee's bank can never be added", "unknown_bank", |terms| {
+            terms.payee.bank = BankIndex(16_384)
+        }),
+        signed("the payee's bank may have been added", "valid", |terms| terms.payee.bank = BankIndex(3)),
+        signed("an added bank's allowance is for validators to check", "valid", |terms| {
+            terms.payer.bank = BankIndex(3)
+        }),
         signed("the payee's key is weak", "weak_key", |terms| terms.payee.key = PublicKey([0; 32])),
         signed("nothing paid", "zero_amount", |terms| terms.amount = Amount(0)),
         signed("one past the end of the line", "overflow", |terms| terms.offset = Offset(u64::MAX - 249)),

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tallyline_protocol::merkle::Tree;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Claim, Digest, Domain, Network, NetworkFile, PublicKey, Signature};
+use tallyline_protocol::{BankIndex, Claim, Digest, Domain, Network, NetworkFile, PublicKey, Signature};
 
 use crate::{code, crafted, encoded, network, pin, pinned};
 
@@ -34,6 +34,11 @@ fn networks() {
         case("no bank", "size", |file| file.banks.clear()),
         case("a bank with a link's key", "repeated_key", |file| {
             file.banks[0].key = file.validators[1].link_key
+        }),
+        case("amendments keep the id", "ok", |file| {
+            let sample = Sample::new(2, 6);
+            file.amendments =
+                [0, 4].map(|bank| sample.signed(sample.amendment(BankIndex(bank), 1, true))).into()
         }),
         case("a weak key", "weak_key", |file| file.validators[2].key = PublicKey([0; 32])),
     ];

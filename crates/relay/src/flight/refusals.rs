@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_protocol::wire::{Failure, Refusal};
-use tallyline_protocol::{Quorum, Range};
+use tallyline_protocol::{BankRefusal, Quorum, Range};
 
 use super::positions::Positions;
 
@@ -19,6 +19,7 @@ const MAX_HOLES: usize = 512;
 struct Reasons {
     overlaps: usize,
     early: usize,
+    banks: BTreeMap<BankRefusal, usize>,
     too_many_holes: usize,
     holes: BTreeSet<Range>,
 }
@@ -38,6 +39,7 @@ impl Refusals {
             match refusal {
                 Refusal::Overlaps => reasons.overlaps += 1,
                 Refusal::Early => reasons.early += 1,
+                Refusal::Bank(reason) => *reasons.banks.entry(reason).or_default() += 1,
                 Refusal::TooManyHoles(holes) => {
                     reasons.too_many_holes += 1;
                     let room = HOLES_FROM_ONE_VALIDATOR.min(MAX_HOLES - reasons.holes.len());
@@ -62,7 +64,10 @@ impl Refusals {
     ) -> Vec<(usize, Failure)> {
         let spare = quorum.validators() - quorum.size();
         let verdict = |reasons: &Reasons| {
-            let refused = reasons.overlaps + reasons.early + reasons.too_many_holes;
+            let refused = reasons.overlaps
+                + reasons.early
+                + reasons.too_many_holes
+                + reasons.banks.values().sum::<usize>();
             if reasons.overlaps > spare {
                 Some(Failure::Overlaps)
             } else if answers < quorum.size() {
@@ -72,7 +77,13 @@ impl Refusals {
                 // The wallet can mend holes now, and need not wait for anyone to come back.
                 Some(Failure::TooManyHoles(reasons.holes.iter().copied().collect()))
             } else {
-                (refused > spare).then_some(Failure::Early)
+                let commonest = reasons
+                    .banks
+                    .iter()
+                    .filter(|&(_, &count)| count > reasons.early)
+                    .max_by_key(|&(_, count)| count);
+                (refused > spare)
+                    .then(|| commonest.map_or(Failure::Early, |(&reason, _)| Failure::Bank(reason)))
             }
         };
         (self.0.iter().filter(|&(&position, _)| open.contains(position)))

@@ -21,7 +21,7 @@ const TURN: usize = 64;
 const START: Timestamp = Timestamp(1 << 32);
 
 pub(super) struct Driver {
-    network: Arc<Network>,
+    network: watch::Receiver<Arc<Network>>,
     dispatcher: Dispatcher,
     sessions: Sessions,
     connected: watch::Sender<usize>,
@@ -34,13 +34,13 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn new(
-        network: Arc<Network>,
+        network: watch::Receiver<Arc<Network>>,
         dispatcher: Dispatcher,
         sessions: Sessions,
         connected: watch::Sender<usize>,
         measured: Box<dyn FnMut(Measure) + Send>,
     ) -> Self {
-        let outboxes = vec![None; network.quorum().validators()];
+        let outboxes = vec![None; network.borrow().quorum().validators()];
         Self {
             network,
             dispatcher,
@@ -56,9 +56,10 @@ impl Driver {
     pub async fn run(mut self, identity: Option<SecretKey>, mut submitted: mpsc::Receiver<Submission>) {
         let (report, mut reported) = mpsc::channel(QUEUED_EVENTS);
         let mut links = JoinSet::new();
-        for (validator, _) in self.network.validators() {
+        let network = self.network.borrow().clone();
+        for (validator, _) in network.validators() {
             links.spawn(
-                ValidatorLink::new(self.network.clone(), validator, identity.clone(), report.clone()).run(),
+                ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone()).run(),
             );
         }
         let (mut events, mut submissions) = (Vec::new(), Vec::new());
@@ -108,7 +109,7 @@ impl Driver {
 
     fn carry_out(&mut self) {
         while let Some(job) = self.dispatcher.poll_job(self.now()) {
-            let network = self.network.clone();
+            let network = self.network.borrow().clone();
             self.jobs.spawn_blocking(move || job.run(&network));
         }
         while let Some(output) = self.dispatcher.poll_output() {

@@ -34,20 +34,21 @@ pub struct Relay {
 impl Relay {
     /// Starts connecting to every validator, as `identity` if given. Needs a Tokio runtime.
     pub fn start(network: Arc<Network>, identity: Option<SecretKey>) -> Self {
-        Self::start_measured(network, identity, |_| {})
+        Self::start_measured(watch::channel(network).1, identity, |_| {})
     }
 
-    /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick.
+    /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick. It follows the network's amendments.
     pub fn start_measured(
-        network: Arc<Network>,
+        amended: watch::Receiver<Arc<Network>>,
         identity: Option<SecretKey>,
         measured: impl FnMut(Measure) + Send + 'static,
     ) -> Self {
+        let network = amended.borrow().clone();
         let (submissions, submitted) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (count, connected) = watch::channel(0);
         let sessions = session::Sessions::default();
         let dispatcher = Dispatcher::new(network.clone());
-        let driver = Driver::new(network.clone(), dispatcher, sessions.clone(), count, Box::new(measured));
+        let driver = Driver::new(amended, dispatcher, sessions.clone(), count, Box::new(measured));
         tokio::spawn(driver.run(identity, submitted));
         Self { network, submissions, sessions, connected }
     }

@@ -4,6 +4,7 @@
 //! more than whether this run's readers happened to agree. It asks whether *any* reader, shown the worst that
 //! the liars could arrange, could contradict what was reported. Its arithmetic is its own.
 
+mod amendments;
 mod audit;
 mod liveness;
 mod logs;

@@ -136,6 +136,7 @@ impl Judge {
                 format!("{by:?} has {id:?} as {report:?}, but it can be confirmed in {reach:?}")
             });
         }
+        self.check_amendments();
         self.check_latency();
     }
 

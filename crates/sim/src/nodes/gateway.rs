@@ -88,7 +88,7 @@ impl Node for Gateway {
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
         let now = context.steady();
         for (_, job) in self.jobs.extract_if(.., |(due, _)| *due <= context.now) {
-            self.relay.handle_done(now, job.run(&context.scenario.network));
+            self.relay.handle_done(now, job.run(context.amended()));
         }
         self.relay.handle_timeout(now);
         while let Some(job) = self.relay.poll_job(now) {

@@ -160,7 +160,7 @@ impl Node for Liar {
             ToValidator::GetBodies(wanted) => {
                 wanted.into_iter().for_each(|stamp| self.send_body(context, link, stamp))
             }
-            ToValidator::Archived(_) | ToValidator::Describe => {}
+            ToValidator::Archived(_) | ToValidator::Describe | ToValidator::Amend(_) => {}
         }
         Ok(())
     }

@@ -255,7 +255,7 @@ impl Validator {
                 }
             }
             ToValidator::Archived(next) => self.archived = next,
-            ToValidator::Describe => {}
+            ToValidator::Describe | ToValidator::Amend(_) => {}
         }
         Ok(())
     }
@@ -359,7 +359,7 @@ impl Validator {
     fn check(&mut self, context: &mut Context, batch: Vec<Submission>) {
         let now = context.now;
         if !context.is_under_load() {
-            let verdicts = check_batch(&self.identity.network, &self.known, &batch);
+            let verdicts = check_batch(context.amended(), &self.known, &batch);
             return self.checking.push_back(Checking { done_at: now, batch, verdicts });
         }
         for sent in batch {

@@ -105,7 +105,9 @@ impl Memory {
         self.ranges.warm(keys.iter().copied());
         for (index, (payment, id)) in bundle.payments().iter().zip(bundle.ids()).enumerate() {
             let terms = &payment.terms;
-            let claimed = if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
+            let claimed = if let Some(refusal) = bundle.bank_refusal(index) {
+                Err(Refusal::Bank(refusal))
+            } else if terms.issued_at > timestamp + MAX_ISSUED_AHEAD {
                 Err(Refusal::Early)
             } else {
                 self.ranges.claim(keys[index], terms)

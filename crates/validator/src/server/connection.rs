@@ -8,10 +8,11 @@ use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
 };
-use tallyline_protocol::{BundleRoot, PublicKey, Sequence, Utterance};
+use tallyline_protocol::{BundleRoot, PublicKey, Sequence, SignedAmendment, Utterance};
 use tokio::sync::{mpsc, watch};
 
 use super::Error;
+use super::amendments::Witnessed;
 use super::credit::Credit;
 use super::feed::{Bodies, Feed, Standing};
 use super::health::Health;
@@ -41,6 +42,7 @@ pub(super) struct Shared {
     pub(super) pruning: Arc<Pruning>,
     pub(super) events: mpsc::Sender<Event>,
     pub(super) health: Health,
+    pub(super) amendments: Witnessed,
     pub(super) welcoming: watch::Receiver<bool>,
 }
 
@@ -62,7 +64,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: 
     let connection = Connection { shared, client, sender, address: source(address.ip()), peer, outbox };
     let mut joined = false;
     let converse = async {
-        let answers = connection.greet(&mut receiver).await?;
+        let answers = connection.greet(&mut receiver, &rate).await?;
         joined = true;
         connection.run(&mut receiver, answers, rate).await
     };
@@ -119,7 +121,10 @@ impl Connection {
                         drop(ask.send(wanted).await)
                     }
                     ToValidator::Archived(next) => self.shared.pruning.handle_archived(self.peer, next),
-                    ToValidator::Greeting(_) | ToValidator::Describe | ToValidator::GetBodies(_) => {
+                    ToValidator::Greeting(_)
+                    | ToValidator::Describe
+                    | ToValidator::Amend(_)
+                    | ToValidator::GetBodies(_) => {
                         return Err(Hangup::malformed(
                             "it belongs at the start of a link, or names too many bodies",
                         ));
@@ -136,15 +141,15 @@ impl Connection {
         }
     }
 
-    async fn greet(&self, receiver: &mut Receiver) -> Result<Answered, Hangup> {
+    async fn greet(&self, receiver: &mut Receiver, rate: &SharedRate) -> Result<Answered, Hangup> {
         let opening = async {
-            match receiver.next().await? {
-                ToValidator::Describe => {
-                    let _closed = self.outbox.try_push(wire::encode(&self.shared.health.describe()));
-                    receiver.next().await
-                }
-                first => Ok(first),
-            }
+            let answer = match receiver.next().await? {
+                ToValidator::Describe => wire::encode(&self.shared.health.describe()),
+                ToValidator::Amend(signed) => wire::encode(&self.amend(*signed, rate).await),
+                first => return Ok(first),
+            };
+            let _closed = self.outbox.try_push(answer);
+            receiver.next().await
         };
         let first = tokio::time::timeout(GREETING_PATIENCE, opening).await;
         let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
@@ -178,6 +183,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    async fn amend(&self, signed: SignedAmendment, rate: &SharedRate) -> Result<u32, String> {
+        // Anyone may bring one, and it costs a check of every validator's signature.
+        rate.spend(LEAST_FRAME_BYTES * self.shared.feed.identity.network.quorum().validators()).await;
+        self.shared.amendments.take(signed).await.map_err(|error| error.to_string())
     }
 
     async fn follow(&self, mut starts: watch::Receiver<Option<Start>>) -> Result<(), Hangup> {

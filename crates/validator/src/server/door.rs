@@ -8,6 +8,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use super::amendments::Witnessed;
 use super::connection::{Shared, serve};
 use super::feed::Feed;
 use super::health::Health;
@@ -42,6 +43,7 @@ impl Door {
         pruning: Arc<Pruning>,
         events: mpsc::Sender<Event>,
         health: Health,
+        amendments: Witnessed,
     ) -> std::io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_time().build()?;
         let strangers = runtime.handle().clone();
@@ -53,7 +55,7 @@ impl Door {
         accepting.spawn(accept(
             listener,
             strangers,
-            Shared { feed, pruning, events, health, welcoming: welcoming.subscribe() },
+            Shared { feed, pruning, events, health, amendments, welcoming: welcoming.subscribe() },
         ));
         Ok(Self { welcoming, _accepting: accepting, _strangers_stop: stop })
     }

@@ -4,6 +4,7 @@
 //! worker threads, the log is written on its own, and strangers' links share one more, so that however many
 //! they open they can take at most that thread. Handshakes have yet another.
 
+mod amendments;
 mod connection;
 mod credit;
 mod disk;
@@ -20,6 +21,7 @@ mod witness;
 use std::sync::Arc;
 use std::time::Instant;
 
+pub use amendments::{SigningError, sign_amendment};
 pub use start::{create_log, run, run_in};
 use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;

@@ -9,7 +9,8 @@ use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, ToWitness};
 use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{BundleError, KnownValid, Network, Sequence, ValidBundle};
+use tallyline_protocol::{BundleError, KnownValid, Sequence, ValidBundle};
+use tallyline_service::amendments::Amendments;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -50,7 +51,7 @@ enum Finished {
 
 /// What start-up hands over.
 pub(super) struct Parts {
-    pub(super) network: Arc<Network>,
+    pub(super) amendments: Amendments,
     pub(super) intake: Intake,
     pub(super) stamper: Stamper,
     pub(super) verify_threads: usize,
@@ -156,7 +157,7 @@ impl Node {
     }
 
     fn check(&mut self, batch: Vec<Submission>) {
-        let (network, seconds) = (self.parts.network.clone(), self.parts.metrics.verify_seconds.clone());
+        let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
         let known = self.known.clone();
         self.checking += 1;
         self.parts.intake.handle_checking(self.checking);

@@ -8,10 +8,13 @@ use tallyline_chain::{Chain, History, Pruner, Scrubber};
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, PublicKey, SecretKey, ServiceInfo, Utterance};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
+use super::amendments::Witnessed;
 use super::disk::Writer;
 use super::door::Door;
 use super::feed::{Feed, Standing};
@@ -82,8 +85,10 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     warn_of_unknown_archives(&archives, &identity.network);
     let health = Health::new(monitor.clone());
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
+    let amendments = Amendments::open(&identity.network, &config.data);
+    let witnessed = Witnessed::new(amendments.clone(), config, link_key.clone());
     let Reconciled { history, pruner, scrubber, writer, dialer, mut witness } =
-        reconcile(config, &identity, &link_key, environment.disk.clone(), &health).await?;
+        reconcile(config, &identity, &link_key, witnessed.clone(), environment.disk.clone(), &health).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
@@ -100,11 +105,15 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     ));
     let access_list = Door::access_list(&identity.network);
     let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
-    let door = Door::open(listener, feed.clone(), pruning.clone(), events.clone(), health)?;
+    let door =
+        Door::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?;
     let pace = config.tuning.pace();
-    let (memory, (), ()) = tokio::join!(
+    let (memory, ..) = tokio::join!(
         mending::replay(&identity, pace, &history, &scrubber, &mut witness),
         ask_archives(&identity, &link_key, &feed, &events),
+        // A bank may have been suspended since its disk was written, or while it was away.
+        witnessed.compared(),
+        amendments.catch_up(),
         tokio::time::sleep(LISTENING),
     );
     let stamper = Stamper::new(identity.clone(), pace, memory?, witness.status, reconciled_at);
@@ -112,7 +121,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
     let parts = Parts {
-        network: identity.network,
+        amendments: amendments.clone(),
         intake: Intake::new(config.tuning.quotas()),
         verify_threads: config.tuning.verify_threads.max(1),
         metrics: Metrics::new(monitor),
@@ -124,6 +133,8 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         pruning,
         door,
     };
+    let mut following = JoinSet::new();
+    following.spawn(async move { amendments.follow().await });
     Node::new(parts, witness, inbox).run().await
 }
 
@@ -131,6 +142,7 @@ async fn reconcile(
     config: &Config,
     identity: &Identity,
     link_key: &SecretKey,
+    amendments: Witnessed,
     disk: Arc<dyn Disk>,
     health: &Health,
 ) -> Result<Reconciled, Error> {
@@ -139,8 +151,13 @@ async fn reconcile(
     let chain = blocking(move || open(disk, layout, &opener)).await?;
     let (history, pruner, scrubber) = (chain.history().clone(), chain.pruner(), chain.scrubber().clone());
     let writer = Writer::start(chain)?;
-    let dialer =
-        WitnessDialer::new(config.witness.clone(), link_key.clone(), writer.handle(), health.clone());
+    let dialer = WitnessDialer::new(
+        config.witness.clone(),
+        link_key.clone(),
+        amendments,
+        writer.handle(),
+        health.clone(),
+    );
     let witness = dialer.reconcile(Phase::Starting).await?;
     Ok(Reconciled { history, pruner, scrubber, writer, dialer, witness })
 }

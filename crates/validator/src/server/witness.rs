@@ -7,6 +7,7 @@ use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::{SecretKey, Sequence, wire};
 use tokio::task::JoinSet;
 
+use super::amendments::Witnessed;
 use super::disk::WriterHandle;
 use super::health::Health;
 use crate::config::WitnessAddress;
@@ -20,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) struct WitnessDialer {
     witness: WitnessAddress,
     link_key: SecretKey,
+    amendments: Witnessed,
     writer: WriterHandle,
     health: Health,
 }
@@ -43,10 +45,11 @@ impl WitnessDialer {
     pub(super) fn new(
         witness: WitnessAddress,
         link_key: SecretKey,
+        amendments: Witnessed,
         writer: WriterHandle,
         health: Health,
     ) -> Self {
-        Self { witness, link_key, writer, health }
+        Self { witness, link_key, amendments, writer, health }
     }
 
     /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
@@ -100,6 +103,8 @@ impl WitnessDialer {
                     let (outbox, drain) = outbox(tallyline_chain::MAX_UNSIGNED as usize * MAX_FRAME_BYTES);
                     let mut sending = JoinSet::new();
                     sending.spawn(drain.run(sender));
+                    let amendments = self.amendments.clone();
+                    sending.spawn(async move { match amendments.keep_in_step().await {} });
                     return Ok(WitnessLink { next, status, receiver, outbox, _sending: sending });
                 }
             }

@@ -176,7 +176,7 @@ impl Dispatcher {
                         outcome: Outcome::Holes { route, holes },
                     });
                 }
-                Failure::NoQuorum | Failure::Early => {}
+                Failure::NoQuorum | Failure::Early | Failure::Bank(_) => {}
             }
             match outcome {
                 Some(outcome) => {

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use keeper::{Keeper, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Network, Offset, PaymentId, PaymentRequest, Reference, Retry, SecretKey,
-    Terms, Timestamp, wire,
+    Account, Amount, BankIndex, BankRefusal, Network, Offset, PaymentId, PaymentRequest, Reference, Retry,
+    SecretKey, Terms, Timestamp, wire,
 };
 use tallyline_service::api::archive::Direction;
 use tallyline_service::{Clock, SystemClock};
@@ -166,12 +166,14 @@ impl Wallet {
         if !reference.as_bytes().is_empty() {
             self.check().await;
         }
+        self.require_clearing(payee, reference).await?;
         self.sign(|purse, now| purse.pay(now, payee, amount, reference)).await
     }
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
     pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
         self.check().await;
+        self.require_clearing(request.payee, request.reference).await?;
         self.sign(|purse, now| purse.pay_request(now, request)).await
     }
 
@@ -243,6 +245,13 @@ impl Wallet {
             }
             id = other.id;
         }
+    }
+
+    /// Asks the archives whether the payment `id` is waiting because of an amendment, such as its bank's suspension.
+    pub async fn bank_refusal(&self, id: PaymentId) -> Option<BankRefusal> {
+        let Terms { payer, payee, .. } = self.payment(id)?.payment.terms;
+        self.shared.inquirer.learn_amendments().await;
+        self.shared.inquirer.clears(payer.bank, payee.bank).await.err()
     }
 
     /// Waits until the payment `id` is confirmed or dead, and its proof is saved.
@@ -341,6 +350,16 @@ impl Wallet {
             id: held.id,
             state: if held.state == State::Contested { held.state } else { State::Pending },
         }
+    }
+
+    /// A new payment that no validator will stamp would hold its money until it was cancelled.
+    async fn require_clearing(&self, payee: Account, reference: Reference) -> Result<(), Error> {
+        let has_payment = !reference.as_bytes().is_empty()
+            && self.shared.purse.lock().payment_for(payee, reference).is_some();
+        if has_payment {
+            return Ok(());
+        }
+        self.shared.inquirer.clears(self.account().bank, payee.bank).await.map_err(Error::BankRefused)
     }
 
     /// Saves what `decide` signs, after asking for whatever it lacks.

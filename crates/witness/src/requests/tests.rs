@@ -37,7 +37,8 @@ async fn waiting_entries_are_joined_but_never_across_another_request_or_beyond_t
     }
     sender.close().await.unwrap();
 
-    let mut requests = Requests::new(receiver);
+    let mut receiver = receiver;
+    let mut requests = Requests::after(receiver.next().await.unwrap(), receiver);
     for expected in [append(1..3), prune(), append(3..11), append(11..13)] {
         assert_eq!(wire::encode(&requests.next().await.unwrap()), wire::encode(&expected));
     }

@@ -14,6 +14,7 @@ import {
   compete,
   isCancel,
   type Payment,
+  parseAccount,
   paymentId,
   rangeOf,
   signPayment,
@@ -165,6 +166,9 @@ export class Purse {
     }
     const isInTime = expiresAt === undefined || BigInt(nowMs) * 1000n < expiresAt;
     ensure(isInTime, "expired", "the request has expired, and nothing was paid; ask for a new one");
+    // A payment that no validator will stamp would hold its money until it was cancelled. A pay-back is owed anyway.
+    const refusal = this.network.refusal(parseAccount(this.account).bank, parseAccount(payee).bank);
+    if (refusal && !payBackOf({ reference: bytes })) throw refusal;
     if (amount > this.spendable) {
       throw new TallylineError(
         "insufficient",

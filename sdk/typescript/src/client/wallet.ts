@@ -8,11 +8,20 @@ import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, Scribe } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { type Account, accountOf, isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
+import {
+  type Account,
+  accountOf,
+  isCancel,
+  Payment,
+  parseAccount,
+  paymentId,
+  rangeOf,
+} from "../protocol/payment.js";
 import { type Fate, type Paid, verifyFate } from "../protocol/proof.js";
 import { overlap, type Range } from "../protocol/range.js";
 import { parseRequest } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
+import { fetchAmendments } from "./amendments.js";
 import { fetchReceipt, forward, history, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { fetchAllowance, fetchCredit } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
@@ -161,6 +170,8 @@ export class Wallet {
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
     if (bill.reference?.length) await this.#catchUp(waiting);
+    const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
+    if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
     const sign = () => this.#sign(() => this.#purse.pay(Date.now(), bill));
     try {
       return await sign();

@@ -3,6 +3,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { parse } from "smol-toml";
 import { ensure, TallylineError } from "../error.js";
+import { type Amendment, MAX_BANKS, type SignedAmendment, verifyAmendment } from "./amendment.js";
 import { Quorum } from "./bounds.js";
 import { bytes, type Hex, hash, list, struct, u16 } from "./codec.js";
 import { digest, isWeak } from "./signature.js";
@@ -36,6 +37,7 @@ export interface NetworkFile {
   banks: Member[];
   gateways?: Service[];
   archives?: Service[];
+  amendments?: SignedAmendment[];
 }
 
 const Membership = struct({
@@ -52,15 +54,27 @@ export class Network {
   readonly quorum: Quorum;
   readonly currency: Currency;
   readonly validators: readonly Member[];
+  /** The founding banks. `bank` also knows those that were added. */
   readonly banks: readonly Member[];
   readonly gateways: readonly Service[];
   readonly archives: readonly Service[];
+  readonly #amendments = new Map<number, Amendment>();
 
   constructor(file: NetworkFile) {
-    const { name, byzantine, omission, validators, banks, gateways = [], archives = [] } = file;
-    const shaped = typeof name === "string" && [validators, banks, gateways, archives].every(Array.isArray);
+    const {
+      name,
+      byzantine,
+      omission,
+      validators,
+      banks,
+      gateways = [],
+      archives = [],
+      amendments = [],
+    } = file;
+    const shaped =
+      typeof name === "string" && [validators, banks, gateways, archives, amendments].every(Array.isArray);
     ensure(shaped, "malformed", "a network file has a name, validators and banks");
-    const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= 16_384;
+    const sized = validators.length <= 1024 && banks.length >= 1 && banks.length <= MAX_BANKS;
     ensure(sized, "size", "a network has at most 1,024 validators, and 1 to 16,384 banks");
     const { code, decimals } = file.currency ?? { code: "XTS", decimals: 2 };
     const known = /^[A-Z]{3}$/.test(code) && Number.isInteger(decimals) && decimals >= 0 && decimals <= 18;
@@ -85,6 +99,7 @@ export class Network {
       seen.add(key);
     }
     this.id = digest("tl/network", Membership, { name: utf8ToBytes(name), byzantine, omission, ...keys });
+    for (const signed of amendments) this.amend(signed);
   }
 
   static fromToml(text: string): Network {
@@ -114,10 +129,38 @@ export class Network {
     return validator.key;
   }
 
+  findBank(index: number): Member | undefined {
+    const added = this.#amendments.get(index);
+    return (
+      this.banks[index] ?? (added && { name: added.name, key: added.key, http: added.http ?? undefined })
+    );
+  }
+
   bank(index: number): Member {
-    const bank = this.banks[index];
-    ensure(bank, "unknown_bank", `bank ${index} is not in the network`);
+    const bank = this.findBank(index);
+    ensure(bank, "unknown_bank", `bank ${index} is not known to be in the network`);
     return bank;
+  }
+
+  /** Checks an amendment, and takes it in unless a later one is known. It changes the verdict on no proof. */
+  amend(signed: SignedAmendment): void {
+    verifyAmendment(this, signed);
+    const { bank, version } = signed.amendment;
+    if (version > (this.#amendments.get(bank)?.version ?? 0))
+      this.#amendments.set(bank, { ...signed.amendment });
+  }
+
+  /** Why validators refuse payments from one bank to another, as far as is known here, if they do. */
+  refusal(payer: number, payee: number): TallylineError | undefined {
+    const unknown = [payer, payee].find((bank) => !this.findBank(bank));
+    if (unknown !== undefined)
+      return new TallylineError("unknown_bank", `bank ${unknown} has not been added`, true);
+    if (payer === payee || !this.#amendments.get(payer)?.suspended) return undefined;
+    return new TallylineError(
+      "suspended",
+      `bank ${payer} is suspended, so its accounts can pay only each other`,
+      true,
+    );
   }
 }
 

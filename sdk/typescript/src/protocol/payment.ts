@@ -2,6 +2,7 @@
 
 import { bech32m, hex } from "@scure/base";
 import { ensure } from "../error.js";
+import { MAX_BANKS } from "./amendment.js";
 import {
   bytes,
   type Decoded,
@@ -110,7 +111,7 @@ export function verifyPayment(network: Network, { terms, signature }: Payment): 
   const id = paymentId(network, terms);
   ensure(terms.network === network.tag, "wrong_network", "the payment was made for another network");
   for (const { bank, key } of [terms.payer, terms.payee].map(parseAccount)) {
-    network.bank(bank);
+    ensure(bank < MAX_BANKS, "unknown_bank", `there can be no bank ${bank}`);
     ensure(!isWeak(key), "weak_key", "the payment names a key that anyone can sign for");
   }
   const end = terms.offset + terms.amount;
@@ -120,7 +121,9 @@ export function verifyPayment(network: Network, { terms, signature }: Payment): 
   ensure(end <= terms.allowance.limit, "unfunded", "the payment reaches beyond its allowance");
   const signed = signatureHolds(parseAccount(terms.payer).key, "tl/payment", id, signature);
   ensure(signed, "forged_payment", "the payer's signature does not hold");
-  verifyAllowance(network, terms.payer, terms.allowance);
+  // Validators check an added bank's signature, so that no verdict here depends on knowing its amendment.
+  if (parseAccount(terms.payer).bank < network.banks.length)
+    verifyAllowance(network, terms.payer, terms.allowance);
   return id;
 }
 

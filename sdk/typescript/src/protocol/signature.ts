@@ -7,7 +7,7 @@ import { hex } from "@scure/base";
 import { type Codec, encode, type Hex, hash } from "./codec.js";
 
 export type Label =
-  `tl/${"network" | "allowance" | "payment" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "seal" | "vote"}`;
+  `tl/${"network" | "amendment" | "allowance" | "payment" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "seal" | "vote"}`;
 
 function labelled(label: Label, data: Uint8Array): Uint8Array {
   return concatBytes(Uint8Array.of(label.length), utf8ToBytes(label), data);

@@ -73,8 +73,9 @@ impl Summary {
 
     /// Whether it can be the summary of part of a journal of this network and length.
     pub fn fits(&self, network: &Network, journal_bytes: u64) -> bool {
-        let shape = (network.quorum().validators(), network.file().banks.len());
-        self.end.0 <= journal_bytes && (self.validators.len(), self.banks.len()) == shape
+        self.end.0 <= journal_bytes
+            && self.validators.len() == network.quorum().validators()
+            && self.banks.len() >= network.file().banks.len()
     }
 
     pub fn head(&self, validator: ValidatorIndex) -> Option<Seal> {
@@ -146,6 +147,9 @@ impl Summary {
         for terms in outcome.confirmed.iter().map(|index| &payments[index].terms) {
             self.confirmed += 1;
             if terms.payer.bank != terms.payee.bank {
+                // An added bank gets its totals with its first payment.
+                let highest = terms.payer.bank.max(terms.payee.bank).as_usize();
+                self.banks.resize(self.banks.len().max(highest + 1), Totals::default());
                 self.banks[terms.payer.bank.as_usize()].paid += u128::from(terms.amount.0);
                 self.banks[terms.payee.bank.as_usize()].received += u128::from(terms.amount.0);
             }

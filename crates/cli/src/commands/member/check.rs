@@ -136,8 +136,9 @@ impl Check<'_> {
     fn bank(&mut self) -> Result<String> {
         let config = tallyline_bank::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.signing.public();
-        let (index, listed) = (self.network.banks().find(|(_, info)| info.key == key))
-            .context("no bank in the network file has its signing key")?;
+        let (index, listed) = (self.network.banks().find(|(_, info)| info.key == key)).context(
+            "no bank in the network file has its signing key; if one was added, run `amendment fetch`",
+        )?;
         read_private(&config.operator_token)?;
         ensure!(config.mirror != config.data, "`mirror` must be another folder than `data`");
         let url =
@@ -154,7 +155,7 @@ impl Check<'_> {
         let (part, file): (Part, _) = (config::load(&self.path)?, self.network.file());
         for (role, unchanged) in [
             ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
-            ("bank", part.banks.iter().all(|entry| file.banks.contains(entry))),
+            ("bank", part.banks.iter().all(|entry| self.network.banks().any(|(_, bank)| bank == entry))),
             ("gateway", part.gateways.iter().all(|entry| file.gateways.contains(entry))),
             ("archive", part.archives.iter().all(|entry| file.archives.contains(entry))),
         ] {

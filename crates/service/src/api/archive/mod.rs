@@ -14,6 +14,7 @@
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
+//! | `GET /v1/amendments`, `…/{bank}`; `POST /v1/amendments` | [`Amended`] banks; one signed amendment; takes one |
 //! | `GET /v1/evidence`, `/v1/positions` | [`Accusation`]s, [`Positions`] |
 //!
 //! Until it has caught up after a start, an archive answers 503 `catching_up` wherever a gap in its knowledge
@@ -22,6 +23,7 @@
 //! at all.
 
 mod accounts;
+mod amendments;
 mod feed;
 mod logs;
 mod payments;
@@ -29,6 +31,7 @@ mod positions;
 mod status;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
+pub use amendments::Amended;
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};

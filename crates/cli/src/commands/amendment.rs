@@ -1,0 +1,272 @@
+//! `tallyline amendment`: adds, suspends or resumes a bank while the network runs.
+//!
+//! Anyone proposes a file, each validator's operator signs a copy, and anyone publishes the copies.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::join_all;
+use serde_json::json;
+use tallyline_link::connect;
+use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{Amendment, BankIndex, BankInfo, Network, SignedAmendment, ValidatorInfo};
+use tallyline_service::amendments::Amendments;
+use tallyline_service::api::archive::Amended;
+use tallyline_service::api::client;
+use tallyline_service::{NodeConfig, config, load_network, write_atomic};
+use tokio::time::timeout;
+
+use super::network::Part;
+use crate::exit::Usage;
+
+/// A connection, a check and a sync, at a node on the other side of the world.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub const EXAMPLES: &str = "Examples:
+  tallyline amendment propose --network network.toml --add west/public.toml --out draft.json
+  tallyline amendment propose --network network.toml --suspend 3 --out draft.json
+  tallyline amendment sign --config validator.toml draft.json --out north.json
+  tallyline amendment publish --network network.toml signed/*.json
+  tallyline amendment fetch --network network.toml";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Write a draft for the validators' operators to sign
+    Propose(Proposal),
+    /// Sign a draft with a validator's key, once its witness has recorded that. Read the draft first
+    Sign {
+        /// The validator's config file
+        #[arg(long)]
+        config: PathBuf,
+        /// The draft, with any signatures that it has so far
+        draft: PathBuf,
+        /// Where to write the signed copy [default: over the draft]
+        #[arg(long)]
+        out: Option<PathBuf>,
+    },
+    /// Join the signed copies, and give the amendment to every validator and archive. It is safe to repeat
+    Publish {
+        /// The network file
+        #[arg(long)]
+        network: PathBuf,
+        /// The signed copies
+        #[arg(required = true)]
+        copies: Vec<PathBuf>,
+    },
+    /// Write the amendments that the archives hold into a network file. Its id stays the same
+    Fetch {
+        /// The network file
+        #[arg(long)]
+        network: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("change").required(true)))]
+struct Proposal {
+    /// The network file
+    #[arg(long)]
+    network: PathBuf,
+    /// Add the bank of this public part. For a bank that was added before, this changes its name and URL
+    #[arg(long, value_name = "FILE", group = "change")]
+    add: Option<PathBuf>,
+    /// Stop the accounts of the bank with this index from paying other banks' accounts
+    #[arg(long, value_name = "BANK", group = "change")]
+    suspend: Option<u16>,
+    /// Let them again
+    #[arg(long, value_name = "BANK", group = "change")]
+    resume: Option<u16>,
+    /// The new bank's index, if a rival draft has split the validators over the next one
+    #[arg(long, requires = "add")]
+    index: Option<u16>,
+    /// The version, if a rival draft has split the validators over the next one
+    #[arg(long)]
+    version: Option<u32>,
+    /// The draft to write
+    #[arg(long)]
+    out: PathBuf,
+}
+
+pub async fn run(Args { step, json }: Args) -> Result<()> {
+    match step {
+        Step::Propose(proposal) => {
+            let network = latest(&proposal.network).await?;
+            let draft = SignedAmendment { amendment: proposal.draft(&network)?, signatures: Vec::new() };
+            network.check_signatures(&draft)?;
+            write(&network, &draft, &proposal.out, json)
+        }
+        Step::Sign { config, draft, out } => {
+            let config = tallyline_validator::Config::load(&config)?;
+            let network = latest(&config.network).await?;
+            let mut signed = read(&network, &draft)?;
+            let signing =
+                timeout(PATIENCE, tallyline_validator::sign_amendment(&config, &network, &signed.amendment));
+            let consent = signing.await.context("the witness did not answer, so nothing was signed")??;
+            signed.signatures.retain(|earlier| earlier.validator != consent.validator);
+            signed.signatures.push(consent);
+            write(&network, &signed, &out.unwrap_or(draft), json)
+        }
+        Step::Publish { network, copies } => {
+            let network = load_network(&network)?;
+            let signed = join(&network, &copies)?;
+            network.is_superseded_by(&signed)?;
+            publish(&network, &signed, json).await
+        }
+        Step::Fetch { network: path } => {
+            let amendments = Amendments::new(Arc::new(load_network(&path)?));
+            ensure!(amendments.catch_up().await, "no archive gave its amendments");
+            write_atomic(&path, amendments.network().to_toml())
+                .with_context(|| path.display().to_string())?;
+            super::network::show(&path, json)
+        }
+    }
+}
+
+async fn latest(network: &Path) -> Result<Arc<Network>> {
+    let amendments = Amendments::new(Arc::new(load_network(network)?));
+    if !amendments.catch_up().await {
+        eprintln!("No archive gave its amendments, so there may be later ones than are known here.");
+    }
+    Ok(amendments.network())
+}
+
+impl Proposal {
+    fn draft(&self, network: &Network) -> Result<Amendment> {
+        let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
+            let Ok([info]) = <[_; 1]>::try_from(config::load::<Part>(path)?.banks) else {
+                bail!(Usage(format!("{} must have exactly one bank", path.display())));
+            };
+            let known = network.banks().find(|(_, known)| known.key == info.key).map(|(index, _)| index);
+            let next = network.banks().last().map_or(0, |(last, _)| last.0 + 1);
+            let bank = known.unwrap_or(BankIndex(self.index.unwrap_or(next)));
+            ensure!(!network.is_founder(bank), Usage(format!("bank {bank} is a founding bank")));
+            (bank, info, network.is_suspended(bank))
+        } else {
+            let bank = BankIndex(self.suspend.or(self.resume).expect("clap requires a change"));
+            let info = network.bank(bank).ok_or_else(|| Usage(format!("the network has no bank {bank}")))?;
+            (bank, info.clone(), self.suspend.is_some())
+        };
+        let version = self.version.unwrap_or(network.version_of(bank).saturating_add(1));
+        Ok(Amendment { network: network.id(), bank, version, suspended, key, name, http })
+    }
+}
+
+fn read(network: &Network, path: &Path) -> Result<SignedAmendment> {
+    let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
+    let signed =
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is not an amendment", path.display()))?;
+    network.check_signatures(&signed).with_context(|| path.display().to_string())?;
+    Ok(signed)
+}
+
+fn write(network: &Network, signed: &SignedAmendment, path: &Path, json: bool) -> Result<()> {
+    write_atomic(path, serde_json::to_string_pretty(signed)? + "\n")
+        .with_context(|| path.display().to_string())?;
+    let (amendment, has, needs) = (&signed.amendment, signed.signatures.len(), network.quorum().size());
+    if json {
+        println!(
+            "{}",
+            json!({"amendment": amendment, "digest": amendment.digest(), "signatures": has, "quorum": needs})
+        );
+    } else {
+        println!(
+            "{}\n{} has {has} of the {needs} signatures that it needs.",
+            describe(amendment),
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+fn describe(amendment: &Amendment) -> String {
+    let Amendment { bank, version, suspended, key, name, http, .. } = amendment;
+    let state = if *suspended { "is suspended" } else { "may pay other banks" };
+    let (http, digest) = (http.as_deref().unwrap_or("none").escape_debug(), amendment.digest());
+    format!(
+        "From version {version}, bank {bank} ({name:?}) {state}.\n  key     {key}\n  http    {http}\n  digest  {digest}"
+    )
+}
+
+fn join(network: &Network, copies: &[PathBuf]) -> Result<SignedAmendment> {
+    let (amendment, mut signatures) = (read(network, &copies[0])?.amendment, BTreeMap::new());
+    for path in copies {
+        let copy = read(network, path)?;
+        ensure!(
+            copy.amendment == amendment,
+            "{} is not the amendment in {}",
+            path.display(),
+            copies[0].display()
+        );
+        signatures.extend(copy.signatures.into_iter().map(|consent| (consent.validator, consent)));
+    }
+    Ok(SignedAmendment { amendment, signatures: signatures.into_values().collect() })
+}
+
+async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Result<()> {
+    let (http, file) = (client::new()?, network.file());
+    let to_archives = file.archives.iter().map(async |archive| {
+        let request = http.post(format!("{}/v1/amendments", archive.http)).json(signed);
+        anyhow::Ok(client::call::<Amended>(request, PATIENCE).await?.version)
+    });
+    let to_validators = file.validators.iter().map(async |validator| {
+        timeout(PATIENCE, give(validator, signed))
+            .await
+            .unwrap_or_else(|_| bail!("no answer; it or its witness is down"))
+    });
+    let (archives, validators) = tokio::join!(join_all(to_archives), join_all(to_validators));
+    let version = signed.amendment.version;
+    let took = |role, answers: Vec<Result<u32>>| {
+        let took = answers.iter().enumerate().filter(|(index, answer)| {
+            match answer {
+                Ok(newest) if *newest > version => {
+                    eprintln!("{role} {index} says that version {newest} has replaced it")
+                }
+                Ok(_) => return true,
+                Err(error) => {
+                    eprintln!("{role} {index} did not take it: {}", error.to_string().escape_debug())
+                }
+            }
+            false
+        });
+        took.count()
+    };
+    let (archives, validators) = (took("archive", archives), took("validator", validators));
+    if json {
+        println!(
+            "{}",
+            json!({"amendment": signed.amendment, "validators": validators, "archives": archives})
+        );
+    } else {
+        let (all_validators, all_archives) = (file.validators.len(), file.archives.len());
+        println!("{}", describe(&signed.amendment));
+        println!(
+            "{validators} of {all_validators} validators and {archives} of {all_archives} archives have it in effect."
+        );
+    }
+    ensure!(validators >= network.quorum().size(), "too few validators have it in effect");
+    ensure!(
+        archives > 0 || file.archives.is_empty(),
+        "no archive has it, for the nodes that missed it; publish it again"
+    );
+    Ok(())
+}
+
+/// Returns the bank's newest version at that validator.
+async fn give(validator: &ValidatorInfo, signed: &SignedAmendment) -> Result<u32> {
+    let (mut receiver, mut sender) =
+        connect(&validator.address, &validator.link_key, None, MAX_FRAME_BYTES).await?.split();
+    sender.send(&ToValidator::Amend(Box::new(signed.clone()))).await?;
+    receiver.next::<Result<u32, String>>().await?.map_err(|reason| anyhow!(reason))
+}

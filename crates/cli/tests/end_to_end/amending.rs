@@ -1,0 +1,249 @@
+//! Banks are added, suspended and resumed while payments go on, as docs/operations.md says.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tallyline_devnet::Role::{self, Archive, Validator, Witness};
+use tallyline_devnet::{Devnet, Plan};
+use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::{Allowance, BankIndex, BankRefusal, Network, Offset, SecretKey, Terms};
+use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route};
+use tokio::time::timeout;
+
+use crate::client::payer;
+use crate::forming::fund;
+use crate::program::{Background, PATIENCE, Ran, eventually, run};
+use crate::rig::Rig;
+
+fn propose(rig: &Rig, change: &str, draft: &str) {
+    rig.run(&format!("amendment propose --network network.toml {change} --out {draft}")).expect(0);
+}
+
+fn sign(rig: &Rig, validator: usize, draft: &str) -> Ran {
+    rig.run(&format!(
+        "amendment sign --config config/validator-{validator}.toml {draft} --out {draft}-{validator}"
+    ))
+}
+
+fn publish(rig: &Rig, draft: &str, signers: std::ops::Range<usize>) -> Ran {
+    let copies: Vec<_> = signers.map(|validator| format!("{draft}-{validator}")).collect();
+    rig.run(&format!("amendment publish --network network.toml {}", copies.join(" ")))
+}
+
+/// Validator 5 takes no part.
+fn enact(rig: &Rig, change: &str) -> Ran {
+    propose(rig, change, "draft");
+    (0..5).for_each(|validator| drop(sign(rig, validator, "draft").expect(0)));
+    publish(rig, "draft", 0..5)
+}
+
+/// Pays bob in bursts until it is told to stop, and returns how often. Every payment must be confirmed.
+#[tokio::main(flavor = "current_thread")]
+async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBool>) -> u64 {
+    const BURST: u64 = 100;
+    let (courier, mut deliveries) =
+        Courier::start(network.clone(), Route::gateways(&network), CourierOptions::default());
+    let (payer, mut pace, mut paid) = (payer(), tokio::time::interval(Duration::from_millis(100)), 0);
+    while !stop.load(Ordering::Relaxed) {
+        pace.tick().await;
+        let sign = |offset| Terms { offset: Offset(offset), ..terms }.sign(&network, &payer).into();
+        let goal = paid + BURST;
+        courier.submit((paid..goal).map(sign)).unwrap();
+        while paid < goal {
+            for Delivery { outcome, .. } in timeout(PATIENCE, deliveries.next()).await.unwrap().unwrap() {
+                assert!(matches!(outcome, Outcome::Confirmed(_)), "{outcome:?}");
+                paid += 1;
+            }
+        }
+    }
+    paid
+}
+
+#[test]
+fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
+    let mut rig = Rig::whole();
+    let (dir, stop) = (rig.devnet.dir().to_owned(), Arc::new(AtomicBool::new(false)));
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let load = {
+        let (network, stop, terms) = (Network::clone(rig.devnet.network()), stop.clone(), rig.terms(0, 1));
+        let bank = rig.devnet.keys(Role::Bank.node(0)).unwrap().signing;
+        let allowance = Allowance::issue(&network, &bank, &terms.payer, Offset(1 << 30));
+        std::thread::spawn(move || {
+            keep_paying(Arc::new(network), Terms { payee: bob, allowance, ..terms }, stop)
+        })
+    };
+
+    // A devnet that is never started lends a free port. The first network file is never updated.
+    let ports = Devnet::create(dir.join("unused"), &Plan::default()).unwrap();
+    let bank = ports.node(Role::Bank.node(0)).unwrap();
+    rig.run(&format!("member init --dir west --name west --data data --bank {}", bank.http_listen)).expect(0);
+    fs::copy(dir.join("network.toml"), dir.join("west/network.toml")).unwrap();
+    assert!(rig.run("member check --dir west").expect(1).stdout.contains("amendment fetch"));
+
+    // One validator and one archive miss the amendment, and the validator is then needed for a quorum.
+    rig.kill(Validator, 5..6);
+    rig.kill(Archive, 1..2);
+    enact(&rig, "--add west/public.toml").expect(0);
+    rig.restart(Validator, 5..6);
+    rig.restart(Archive, 1..2);
+    rig.wait_ready();
+    rig.kill(Validator, 0..1);
+    rig.run("amendment fetch --network west/network.toml").expect(0);
+    rig.run("member check --dir west").expect(0);
+    let _bank = Background::start(&dir, "bank --config west/bank.toml");
+    eventually("the new bank is ready", || {
+        rig.run("status --network network.toml")
+            .stdout
+            .lines()
+            .find(|row| row.contains("west"))?
+            .ends_with("ready")
+            .then_some(())
+    });
+    let create =
+        |name| rig.run(&format!("wallet create --network west/network.toml --wallet {name} --bank 2 --json"));
+    let [carol, dave] =
+        ["carol", "dave"].map(|name| create(name).json()["account"].as_str().unwrap().to_owned());
+    for account in [&carol, &dave] {
+        fund(&bank.http, &fs::read_to_string(dir.join("west/bank.token")).unwrap(), account);
+    }
+    let carol_pays =
+        |rest: &str| run(&dir, &format!("pay --network west/network.toml --wallet carol {rest}"));
+
+    rig.run(&format!("pay --dir . --from bob --to {carol} --amount 700")).expect(0);
+    eventually("the new bank credits it", || {
+        (carol_pays(&format!("--to {bob} --amount 5500 --reference first --receipt paid")).code == Some(0))
+            .then_some(())
+    });
+    rig.run(&format!("verify --network network.toml --payee {bob} --amount 5500 paid")).expect(0);
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+
+    enact(&rig, "--suspend 2").expect(0);
+    assert!(rig.run("status --network network.toml").stdout.contains("Bank 2 is suspended"));
+    let waiting = format!("--to {bob} --amount 10 --reference second");
+    assert!(carol_pays(&format!("{waiting} --timeout-s 3")).expect(1).stderr.contains("suspended"));
+    carol_pays(&format!("--to {dave} --amount 20")).expect(0);
+    rig.run(&format!("pay --dir . --from bob --to {carol} --amount 1")).expect(0);
+    // A wallet that knows signs nothing new, but still shows what it has paid.
+    rig.run("amendment fetch --network west/network.toml").expect(0);
+    assert!(carol_pays(&format!("--to {bob} --amount 30")).expect(1).stderr.contains("nothing was signed"));
+    carol_pays(&format!("--to {bob} --amount 5500 --reference first")).expect(0);
+
+    enact(&rig, "--resume 2").expect(0);
+    carol_pays(&waiting).expect(0);
+    carol_pays(&format!("--to {bob} --amount 40")).expect(0);
+    stop.store(true, Ordering::Relaxed);
+    rig.assert_audit(load.join().unwrap() + 6);
+
+    // Whoever has heard of no amendment gets the same statement as one who has them all.
+    let statement = rig.run("settle --network network.toml --statements books --json").json();
+    assert_eq!(statement["positions"][2]["net"], 701 - 5550);
+    rig.run("settle --network west/network.toml --statements books --check").expect(0);
+    rig.run("verify --network network.toml books/statement-000000.json").expect(0);
+}
+
+#[test]
+fn a_false_or_under_signed_amendment_is_refused_with_its_reason() {
+    let rig = Rig::whole();
+    let dir = rig.devnet.dir();
+    propose(&rig, "--suspend 0", "draft");
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "draft").expect(0)));
+    assert!(
+        publish(&rig, "draft", 0..4).expect(1).stderr.contains("has 4 validators' signatures, and needs 5")
+    );
+
+    let honest = fs::read_to_string(dir.join("draft-4")).unwrap();
+    let (client, url) =
+        (reqwest::Client::builder().no_proxy().build().unwrap(), &rig.node(Archive.node(0)).http);
+    for (text, words) in
+        [(honest.clone(), "needs 5"), (honest.replace("true", "false"), "changed after signing")]
+    {
+        fs::write(dir.join("draft-4"), &text).unwrap();
+        assert!(publish(&rig, "draft", 4..5).expect(1).stderr.contains(words));
+        let post =
+            client.post(format!("{url}/v1/amendments")).header("content-type", "application/json").body(text);
+        let answer = rig.runtime.block_on(async { post.send().await?.text().await }).unwrap();
+        assert!(answer.contains("invalid_amendment") && answer.contains(words), "{answer}");
+    }
+    rig.run("pay --dir . --from alice --to bob --amount 1").expect(0);
+}
+
+#[test]
+fn a_validator_signs_no_rival_after_losing_one_disk_and_then_the_other() {
+    let mut rig = Rig::bare();
+    for name in ["west", "east"] {
+        rig.run(&format!("member init --dir {name} --name {name} --bank host")).expect(0);
+    }
+    propose(&rig, "--add west/public.toml", "ours");
+    propose(&rig, "--add east/public.toml --version 2", "rival");
+    sign(&rig, 0, "ours").expect(0);
+    let copy = |rig: &Rig, role: Role| rig.node(role.node(0)).data.join("amendments/signed");
+    for role in [Validator, Witness, Validator] {
+        rig.kill(role, 0..1);
+        rig.wipe(role, 0..1);
+        rig.restart(role, 0..1);
+        rig.wait_ready();
+        eventually("the record is copied back", || copy(&rig, role).exists().then_some(()));
+    }
+    fs::write(copy(&rig, Validator), "damaged").unwrap();
+    assert!(sign(&rig, 0, "rival").expect(1).stderr.contains("has signed another key for bank 2"));
+    sign(&rig, 0, "ours").expect(0);
+
+    rig.kill(Witness, 1..2);
+    assert!(sign(&rig, 1, "ours").expect(1).stderr.contains("witness"));
+    assert!(!rig.devnet.dir().join("ours-1").exists());
+}
+
+#[test]
+fn with_no_archive_a_suspension_outlasts_a_restart_and_an_added_bank_s_allowance_is_still_checked() {
+    let mut rig = Rig::bare();
+    let reason = |rig: &Rig, payment| {
+        let refusal = || rig.runtime.block_on(rig.post(0, &payment)).unwrap_err();
+        eventually("the validators answer", || Some(refusal()).filter(|it| it.code == "bank_refused"))
+            .extensions["reason"]
+            .clone()
+    };
+    let (mut terms, network) = (rig.terms(0, 1), rig.devnet.network().clone());
+    let bank = terms.payer.bank;
+    assert_ne!(bank, terms.payee.bank);
+    terms.payer.bank = BankIndex(2);
+    terms.allowance = Allowance::issue(&network, &SecretKey::generate(), &terms.payer, terms.allowance.limit);
+    let forged = terms.sign(&network, &payer());
+    assert_eq!(reason(&rig, forged), "unknown_bank");
+    rig.run("member init --dir west --name west --bank host").expect(0);
+    enact(&rig, "--add west/public.toml").expect(0);
+    assert_eq!(reason(&rig, forged), "forged_allowance");
+
+    let earlier = rig.payment(0, 1);
+    rig.submit(0, &earlier).unwrap();
+    enact(&rig, &format!("--suspend {bank}")).expect(0);
+    rig.kill(Validator, 0..6);
+    rig.restart(Validator, 0..6);
+    rig.wait_ready();
+    rig.submit(0, &earlier).unwrap();
+    assert_eq!(reason(&rig, rig.payment(1, 1)), "suspended");
+    rig.assert_audit(1);
+}
+
+#[test]
+fn with_no_archive_a_suspension_outlasts_the_loss_of_each_disk_in_turn() {
+    let mut rig = Rig::bare();
+    let bank = rig.terms(0, 1).payer.bank;
+    enact(&rig, &format!("--suspend {bank}")).expect(0);
+    let last_copy =
+        |rig: &Rig, index| rig.node(Witness.node(index)).data.join(format!("amendments/bank-{bank}.json"));
+    for role in [Validator, Witness, Validator] {
+        rig.kill(role, 0..6);
+        rig.wipe(role, 0..6);
+        rig.restart(role, 0..6);
+        rig.wait_ready();
+        for validator in 0..6 {
+            let answer = rig.offer(validator, &[rig.payment(1, 1)]).unwrap();
+            assert_eq!(answer.refusals, [(0, Refusal::Bank(BankRefusal::Suspended))]);
+            eventually("the witness has it", || last_copy(&rig, validator).exists().then_some(()));
+        }
+    }
+    rig.assert_audit(0);
+}

@@ -1,0 +1,78 @@
+//! The amendments that one validator has signed, and the rule for signing another.
+//!
+//! An honest validator signs one amendment for each of a bank's versions, and one key for each index unless a quorum
+//! has chosen another. Any two quorums share an honest validator, so no two amendments that take effect have the same
+//! version, or differ in a bank's key.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::amendment::{Amendment, AmendmentError};
+use crate::network::Network;
+use crate::units::BankIndex;
+
+/// How far ahead a version or a new index may be: room to pass those that rival drafts have split, but not to use
+/// them all up.
+const MAX_STEP: u16 = 16;
+
+/// The last amendment signed for each bank, whether or not it found a quorum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drafts(BTreeMap<BankIndex, Amendment>);
+
+/// Why a validator will not sign an amendment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum DraftError {
+    #[error(transparent)]
+    Unfit(#[from] AmendmentError),
+    #[error("this validator has signed or seen version {0}; propose one above that, by at most {MAX_STEP}")]
+    Version(u32),
+    #[error("this validator has signed another key for bank {0}; propose the new bank at another index")]
+    RivalKey(BankIndex),
+    #[error("the last bank is {0}; propose an index at most {MAX_STEP} above that")]
+    FarIndex(BankIndex),
+    #[error("a member of the network already has that key")]
+    RepeatedKey,
+}
+
+impl Drafts {
+    /// Notes `draft` as signed, if it may be. The result must be on both disks before the signature is made.
+    pub fn record(&mut self, network: &Network, draft: &Amendment) -> Result<(), DraftError> {
+        network.check_amendment(draft)?;
+        let own = self.0.get(&draft.bank);
+        if self.holds(draft) {
+            return Ok(());
+        }
+        if network.bank(draft.bank).is_none() {
+            let (last, _) = network.banks().last().expect("a network has a bank");
+            if own.is_some_and(|own| own.key != draft.key) {
+                return Err(DraftError::RivalKey(draft.bank));
+            } else if draft.bank.0 > last.0 + MAX_STEP {
+                return Err(DraftError::FarIndex(last));
+            } else if network.keys().any(|key| key == draft.key) {
+                return Err(DraftError::RepeatedKey);
+            }
+        }
+        let highest = network.version_of(draft.bank).max(own.map_or(0, |own| own.version));
+        if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
+            return Err(DraftError::Version(highest));
+        }
+        self.0.insert(draft.bank, draft.clone());
+        Ok(())
+    }
+
+    /// Whether `draft` is the last that was signed for its bank.
+    pub fn holds(&self, draft: &Amendment) -> bool {
+        self.0.get(&draft.bank) == Some(draft)
+    }
+
+    /// Takes from another copy whatever is newer there.
+    pub fn merge(&mut self, other: &Self) {
+        for (bank, theirs) in &other.0 {
+            if self.0.get(bank).is_none_or(|ours| ours.version < theirs.version) {
+                self.0.insert(*bank, theirs.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What amendments change, what they never do, and the rule for signing them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use tallyline_protocol::sample::{Sample, key};
+use tallyline_protocol::{
+    Amendment, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, Offset, SignedAmendment,
+    ValidatorIndex,
+};
+
+const FOUNDER: BankIndex = BankIndex(0);
+const ADDED: BankIndex = BankIndex(4);
+
+fn amended(sample: &Sample, amendments: &[(BankIndex, u32, bool)]) -> Network {
+    let mut network = sample.network.clone();
+    for &(bank, version, suspended) in amendments {
+        network.amend(&sample.signed(sample.amendment(bank, version, suspended))).unwrap();
+    }
+    network
+}
+
+#[test]
+fn amendments_decide_what_is_stamped_and_spoil_no_bundle() {
+    use BankRefusal::{ForgedAllowance, Suspended, UnknownBank};
+    let sample = Sample::new(1, 6);
+    let banks = [[FOUNDER, ADDED], [ADDED, FOUNDER], [ADDED, ADDED], [FOUNDER, BankIndex(1)], [ADDED, ADDED]];
+    let mut payments: Vec<_> =
+        (0..).zip(banks).map(|(payer, banks)| sample.payment_between(banks, payer, 0, 1)).collect();
+    payments[4].terms.allowance.limit = Offset(u64::MAX);
+    payments[4] = payments[4].terms.sign(&sample.network, &sample.wallet(4));
+    let bundle = Arc::new(Bundle::new(&sample.network, payments));
+    let refusals = |amendments: &[_]| {
+        let valid = bundle.clone().verify(&amended(&sample, amendments)).unwrap();
+        std::array::from_fn::<_, 5, _>(|index| valid.bank_refusal(index))
+    };
+    let (unknown, suspended, forged) = (Some(UnknownBank), Some(Suspended), Some(ForgedAllowance));
+    assert_eq!(refusals(&[]), [unknown, unknown, unknown, None, unknown]);
+    assert_eq!(refusals(&[(ADDED, 1, false)]), [None, None, None, None, forged]);
+    assert_eq!(refusals(&[(ADDED, 2, true)]), [None, suspended, None, None, forged]);
+    assert_eq!(refusals(&[(ADDED, 2, true), (ADDED, 1, false)]), [None, suspended, None, None, forged]);
+    assert_eq!(refusals(&[(ADDED, 2, true), (ADDED, 5, false)]), [None, None, None, None, forged]);
+    assert_eq!(
+        refusals(&[(ADDED, 1, false), (FOUNDER, 1, true)]),
+        [suspended, None, None, suspended, forged]
+    );
+}
+
+#[test]
+fn a_receipt_holds_whatever_its_verifier_knows_and_the_network_file_keeps_its_id() {
+    let sample = Sample::new(1, 6);
+    let bundle = Bundle::new(&sample.network, vec![sample.payment_between([ADDED, FOUNDER], 0, 0, 1)]);
+    for amendments in [&[][..], &[(ADDED, 1, false)], &[(ADDED, 2, true), (FOUNDER, 1, true)]] {
+        let network = amended(&sample, amendments);
+        let reread = Network::from_toml(&network.to_toml()).unwrap();
+        assert_eq!((reread.id(), reread.file()), (sample.network.id(), network.file()));
+        sample.receipt(&bundle, 0).verify(&reread).unwrap();
+    }
+    let forged =
+        amended(&sample, &[(ADDED, 1, true)]).to_toml().replace("suspended = true", "suspended = false");
+    assert!(Network::from_toml(&forged).unwrap_err().to_string().contains("changed after signing"));
+}
+
+#[test]
+fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
+    let (sample, mut drafts) = (Sample::new(1, 6), Drafts::default());
+    let ours = |version| sample.amendment(ADDED, version, false);
+    let rival = |version| Amendment { key: key(1, "rival", 0).public(), ..ours(version) };
+    let mut sign = |network: &Network, draft| drafts.record(network, &draft);
+    let network = &sample.network;
+    assert_eq!(sign(network, ours(17)), Err(DraftError::Version(0)));
+    assert_eq!(sign(network, ours(2)), Ok(()));
+    assert_eq!(sign(network, ours(2)), Ok(()));
+    assert_eq!(sign(network, ours(1)), Err(DraftError::Version(2)));
+    assert_eq!(sign(network, Amendment { suspended: true, ..ours(2) }), Err(DraftError::Version(2)));
+    assert_eq!(sign(network, rival(3)), Err(DraftError::RivalKey(ADDED)));
+    assert_eq!(
+        sign(network, Amendment { bank: BankIndex(19), ..rival(1) }),
+        Err(DraftError::FarIndex(BankIndex(2)))
+    );
+    let taken = Amendment { bank: BankIndex(5), key: sample.banks[0].public(), ..ours(1) };
+    assert_eq!(sign(network, taken), Err(DraftError::RepeatedKey));
+
+    // The others chose the rival, so this validator goes along with it.
+    let mut network = network.clone();
+    network.amend(&sample.signed(rival(30))).unwrap();
+    assert!(matches!(sign(&network, ours(31)), Err(DraftError::Unfit(_))));
+    assert_eq!(sign(&network, rival(3)), Err(DraftError::Version(30)));
+    assert_eq!(sign(&network, rival(31)), Ok(()));
+}
+
+proptest! {
+    /// Validator 0 signs everything. The others are offered drafts in any order, and hear of some that took effect.
+    #[test]
+    fn rival_drafts_never_both_take_effect(offers in prop::collection::vec((1..4u32, 0..2u64, any::<bool>(), any::<[u8; 3]>()), 1..12)) {
+        let sample = Sample::new(1, 6);
+        let mut validators = vec![(sample.network.clone(), Drafts::default()); 6];
+        let (mut signers, mut in_effect) = (BTreeMap::new(), Vec::<Amendment>::new());
+        for (version, owner, suspended, [asked, also_asked, told]) in offers {
+            let amendment = Amendment { key: key(1, "rival", owner).public(), ..sample.amendment(ADDED, version, suspended) };
+            let consents: &mut BTreeMap<_, _> = signers.entry(amendment.digest()).or_default();
+            for (index, (network, drafts)) in validators.iter_mut().enumerate() {
+                if index == 0 || (asked | also_asked) >> index & 1 == 1 && drafts.record(network, &amendment).is_ok() {
+                    consents.insert(index, amendment.sign(ValidatorIndex(index as u16), &sample.validators[index]));
+                }
+            }
+            let signed = SignedAmendment { amendment: amendment.clone(), signatures: consents.values().copied().collect() };
+            if sample.network.clone().amend(&signed).is_ok() {
+                for earlier in &in_effect {
+                    prop_assert!(earlier.key == amendment.key && (earlier.version != version || *earlier == amendment));
+                }
+                in_effect.push(amendment);
+                for (_, (network, _)) in validators.iter_mut().enumerate().filter(|(index, _)| told >> index & 1 == 1) {
+                    network.amend(&signed).unwrap();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The amendments that a node knows, and how it learns the rest.
+//!
+//! Whoever publishes an amendment gives it to every validator and archive. A node that was away asks the archives.
+//! An amendment carries a quorum's signatures, so it does not matter who brings it. A validator also keeps its witness in
+//! step, so that losing a disk while the archives are down does not make it forget a suspension.
+
+pub mod drafts;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tallyline_link::{Receiver, Sender};
+use tallyline_protocol::{Amendment, AmendmentError, BankIndex, Network, SignedAmendment};
+use tokio::sync::{OnceCell, watch};
+use tokio::task::spawn_blocking;
+
+use crate::api::archive::Amended;
+use crate::api::client::{self, CallError};
+use crate::write_atomic;
+
+/// Within a node's data folder.
+const FOLDER: &str = "amendments";
+/// One archive is asked this often, and gets this long to answer. It is how late a node learns what it missed.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Room for 1,024 signatures, or for a version of every bank.
+const MAX_ANSWER_BYTES: usize = 512 << 10;
+
+/// A network as amended so far. Its clones share what they learn.
+#[derive(Clone, Debug)]
+pub struct Amendments(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    network: watch::Sender<Arc<Network>>,
+    folder: Option<PathBuf>,
+    /// The version in each bank's file. It is held for the whole of a change.
+    saved: Mutex<BTreeMap<BankIndex, u32>>,
+    http: OnceCell<reqwest::Client>,
+}
+
+/// Why an amendment is not on a node's disk.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum NotTaken {
+    #[error(transparent)]
+    Refused(#[from] AmendmentError),
+    #[error("the amendment is in effect here, but could not be saved: {0}")]
+    Unsaved(#[from] io::Error),
+}
+
+/// Why two nodes did not come to hold the same amendments.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the inner errors say it")]
+pub enum ExchangeError {
+    #[error(transparent)]
+    Link(#[from] tallyline_link::Error),
+    #[error(transparent)]
+    NotTaken(#[from] NotTaken),
+}
+
+impl Amendments {
+    /// Starts from the network file's amendments, and keeps new ones in memory alone.
+    pub fn new(network: Arc<Network>) -> Self {
+        Self::with(network, None, BTreeMap::new())
+    }
+
+    /// Starts from those and from what is saved in a node's `data` folder, where new ones go too.
+    pub fn open(network: &Network, data: &Path) -> Self {
+        let (mut network, folder, mut saved) = (network.clone(), data.join(FOLDER), BTreeMap::new());
+        let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
+        for path in files.filter(|path| path.extension().is_some_and(|it| it == "json")) {
+            let mut load = || -> Result<SignedAmendment, NotTaken> {
+                let signed = serde_json::from_slice(&std::fs::read(&path)?).map_err(io::Error::other)?;
+                network.amend(&signed)?;
+                Ok(signed)
+            };
+            match load() {
+                Ok(SignedAmendment { amendment, .. }) => saved.extend([(amendment.bank, amendment.version)]),
+                Err(_) => {
+                    tracing::warn!(path = %path.display(), "this amendment is damaged, and will be fetched again")
+                }
+            }
+        }
+        Self::with(Arc::new(network), Some(folder), saved)
+    }
+
+    fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<BankIndex, u32>) -> Self {
+        let network = watch::Sender::new(network);
+        Self(Arc::new(Shared { network, folder, saved: Mutex::new(saved), http: OnceCell::new() }))
+    }
+
+    /// The network as it is known now.
+    pub fn network(&self) -> Arc<Network> {
+        self.0.network.borrow().clone()
+    }
+
+    /// The same, as it changes.
+    pub fn watch(&self) -> watch::Receiver<Arc<Network>> {
+        self.0.network.subscribe()
+    }
+
+    /// The newest version that is known of each bank's amendments.
+    pub fn versions(&self) -> Vec<Amended> {
+        self.network().file().amendments.iter().map(Amended::from).collect()
+    }
+
+    /// Checks an amendment, puts it into effect and saves it, unless a later one is known.
+    pub async fn take(&self, signed: SignedAmendment) -> Result<(), NotTaken> {
+        self.blocking(move |this| this.amend(&signed)).await?;
+        self.blocking(Self::save).await
+    }
+
+    fn amend(&self, signed: &SignedAmendment) -> Result<(), NotTaken> {
+        // Before the lock, so that a stranger's forgeries hold up nobody.
+        if !self.network().is_superseded_by(signed)? {
+            return Ok(());
+        }
+        let _changing = self.0.saved.lock();
+        let mut network = Network::clone(&self.network());
+        if network.amend(signed)? {
+            let Amendment { bank, version, suspended, .. } = signed.amendment;
+            tracing::info!(%bank, version, suspended, "an amendment is in effect");
+            self.0.network.send_replace(Arc::new(network));
+        }
+        Ok(())
+    }
+
+    /// Writes whatever the folder lacks, be it from the network file or from a write that failed.
+    fn save(&self) -> Result<(), NotTaken> {
+        let Some(folder) = &self.0.folder else { return Ok(()) };
+        let mut saved = self.0.saved.lock();
+        for signed in &self.network().file().amendments {
+            let Amendment { bank, version, .. } = signed.amendment;
+            if saved.get(&bank) < Some(&version) {
+                let json = serde_json::to_vec(signed).map_err(io::Error::other)?;
+                save(folder, &format!("bank-{bank}.json"), &json)?;
+                saved.insert(bank, version);
+            }
+        }
+        Ok(())
+    }
+
+    async fn blocking(
+        &self,
+        work: impl FnOnce(&Self) -> Result<(), NotTaken> + Send + 'static,
+    ) -> Result<(), NotTaken> {
+        let this = self.clone();
+        spawn_blocking(move || work(&this)).await.map_err(io::Error::other)?
+    }
+
+    /// Gives and takes amendments until both ends of a link have saved all that either had. Both ends call it.
+    pub async fn exchange(&self, receiver: &mut Receiver, sender: &mut Sender) -> Result<(), ExchangeError> {
+        let network = self.network();
+        let ours: Vec<_> = network.file().amendments.iter().map(Amended::from).collect();
+        let ((), theirs) = tokio::try_join!(sender.send(&ours), receiver.next::<Vec<Amended>>())?;
+        let theirs: BTreeMap<_, _> = theirs.into_iter().map(|it| (it.bank, it.version)).collect();
+        let give = async {
+            for signed in &network.file().amendments {
+                if theirs.get(&signed.amendment.bank) < Some(&signed.amendment.version) {
+                    sender.send(signed).await?;
+                }
+            }
+            Ok::<_, ExchangeError>(())
+        };
+        let take = async {
+            for _newer in theirs.iter().filter(|&(&bank, &version)| version > network.version_of(bank)) {
+                self.take(receiver.next().await?).await?;
+            }
+            Ok(self.blocking(Self::save).await?)
+        };
+        tokio::try_join!(give, take)?;
+        // Each tells the other that it has saved them.
+        sender.send(&true).await?;
+        Ok(receiver.next::<bool>().await.map(drop)?)
+    }
+
+    /// Asks every archive at once. Returns whether any gave all that it has.
+    pub async fn catch_up(&self) -> bool {
+        let network = self.network();
+        let asked = join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http))).await;
+        asked.iter().any(Result::is_ok)
+    }
+
+    /// Asks one archive after another, for ever.
+    pub async fn follow(&self) -> Infallible {
+        let network = self.network();
+        for archive in network.file().archives.iter().cycle() {
+            if let Err(error) = self.ask(&archive.http).await {
+                tracing::debug!(archive = archive.name, %error, "no amendments came");
+            }
+            tokio::time::sleep(INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn ask(&self, archive: &str) -> Result<(), CallError> {
+        let listed: Vec<Amended> = self.get(format!("{archive}/v1/amendments")).await?;
+        for Amended { bank, version } in listed {
+            if version <= self.network().version_of(bank) {
+                continue;
+            }
+            if let Err(error) = self.take(self.get(format!("{archive}/v1/amendments/{bank}")).await?).await {
+                tracing::warn!(archive, %error, "an archive's amendment was not taken");
+            }
+            // So a liar wastes one check for each time that it is asked.
+            if self.network().version_of(bank) < version {
+                return Err(CallError::Malformed("it lists an amendment that it does not give".into()));
+            }
+        }
+        Ok(())
+    }
+
+    async fn get<T: DeserializeOwned>(&self, url: String) -> Result<T, CallError> {
+        // Making a client reads the system's certificates.
+        let make = async || {
+            spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
+        };
+        let answer = self.0.http.get_or_try_init(make).await?.get(url).timeout(INTERVAL).send().await?;
+        let body = client::body(answer.error_for_status()?, MAX_ANSWER_BYTES).await?;
+        serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))
+    }
+}
+
+/// Writes a file durably, and its folder if that is new.
+fn save(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    std::fs::File::open(folder.join(".."))?.sync_all()?;
+    write_atomic(folder.join(name), contents)
+}

@@ -1,0 +1,21 @@
+//! The list of amendments.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{BankIndex, SignedAmendment};
+use utoipa::ToSchema;
+
+/// A bank for which the archive holds an amendment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Amended {
+    /// The bank.
+    #[schema(value_type = u16)]
+    pub bank: BankIndex,
+    /// The version of its newest amendment.
+    pub version: u32,
+}
+
+impl From<&SignedAmendment> for Amended {
+    fn from(signed: &SignedAmendment) -> Self {
+        Self { bank: signed.amendment.bank, version: signed.amendment.version }
+    }
+}

@@ -1,0 +1,140 @@
+//! Amendments at a validator: those in effect, and the drafts that it has signed. Its witness keeps a copy of both, as it
+//! does of the log, so losing one disk loses neither.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
+use tallyline_link::{Backoff, Receiver, Sender, connect};
+use tallyline_protocol::{Amendment, Consent, DraftError, Drafts, Network, SecretKey, SignedAmendment};
+use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
+use tallyline_service::{ConfigError, NodeKeys};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use crate::config::{Config, WitnessAddress};
+
+/// Why an amendment was not signed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SigningError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Refused(#[from] DraftError),
+    #[error("the witness must record an amendment before it is signed, and did not: {0}")]
+    Witness(#[from] ExchangeError),
+    #[error("the witness holds another amendment with this version; propose a higher one")]
+    Rival,
+    #[error("the record of signed amendments cannot be read or written: {0}")]
+    Disk(#[from] std::io::Error),
+}
+
+/// Signs `draft`, if that contradicts no amendment that this validator has signed or seen, nor any of `network`'s. The
+/// validator need not be running, but its witness must.
+pub async fn sign_amendment(
+    config: &Config,
+    network: &Network,
+    draft: &Amendment,
+) -> Result<Consent, SigningError> {
+    let keys = NodeKeys::load(&config.keys)?;
+    let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
+    let (index, _) =
+        network.validators().find(|(_, info)| info.key == keys.signing.public()).ok_or_else(unlisted)?;
+
+    // The files of those in effect are only read, since the validator may be writing them.
+    let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
+    let copies = Witnessed::new(in_effect, config, keys.link);
+    let (mut witness, mut drafts) = copies.merge().await?;
+    drafts.record(&copies.in_effect.network(), draft)?;
+    if !witness.merge(&drafts).await?.holds(draft) {
+        return Err(SigningError::Rival);
+    }
+    // A crash before the next line ends has released nothing. The same draft can be signed again, and no rival can.
+    copies.merge_locally(drafts).await?;
+    Ok(draft.sign(index, &keys.signing))
+}
+
+/// A validator's amendments, and the way to its witness's copy.
+#[derive(Clone)]
+pub(super) struct Witnessed {
+    pub(super) in_effect: Amendments,
+    /// What both disks are known to hold, once they have been compared.
+    on_both_disks: watch::Sender<Option<Arc<Network>>>,
+    witness: WitnessAddress,
+    link_key: SecretKey,
+    data: PathBuf,
+}
+
+impl Witnessed {
+    pub(super) fn new(in_effect: Amendments, config: &Config, link_key: SecretKey) -> Self {
+        let (witness, data) = (config.witness.clone(), config.data.clone());
+        Self { in_effect, on_both_disks: watch::Sender::new(None), witness, link_key, data }
+    }
+
+    /// Makes each copy whole from the other, now and after every amendment.
+    pub(super) async fn keep_in_step(&self) -> Infallible {
+        let mut changes = self.in_effect.watch();
+        loop {
+            let (network, mut backoff) = (changes.borrow_and_update().clone(), Backoff::new());
+            while let Err(error) = self.merge().await {
+                tracing::debug!(%error, "cannot compare amendments with the witness");
+                backoff.wait().await;
+            }
+            self.on_both_disks.send_replace(Some(network));
+            changes.changed().await.expect("`in_effect` has the sender");
+        }
+    }
+
+    /// Waits until the validator has whatever its witness had.
+    pub(super) async fn compared(&self) {
+        self.wait_for(|_| true).await;
+    }
+
+    /// Puts an amendment into effect. Returns the bank's newest version, once both disks have that.
+    pub(super) async fn take(&self, signed: SignedAmendment) -> Result<u32, NotTaken> {
+        let bank = signed.amendment.bank;
+        self.in_effect.take(signed).await?;
+        let version = self.in_effect.network().version_of(bank);
+        self.wait_for(|network| network.version_of(bank) >= version).await;
+        Ok(version)
+    }
+
+    async fn wait_for(&self, holds: impl Fn(&Network) -> bool) {
+        let mut saved = self.on_both_disks.subscribe();
+        saved.wait_for(|it| it.as_deref().is_some_and(&holds)).await.expect("`self` has the sender");
+    }
+
+    /// Returns the link on which the copies were made equal, and the drafts that they hold.
+    async fn merge(&self) -> Result<(DraftsLink, Drafts), SigningError> {
+        let ours = self.merge_locally(Drafts::default()).await?;
+        let mut link = self.open().await?;
+        let theirs = link.merge(&ours).await?;
+        Ok((link, self.merge_locally(theirs).await?))
+    }
+
+    async fn open(&self) -> Result<DraftsLink, ExchangeError> {
+        let WitnessAddress { address, link_key } = &self.witness;
+        let (mut receiver, mut sender) =
+            connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
+        sender.send(&ToWitness::Amendments).await?;
+        self.in_effect.exchange(&mut receiver, &mut sender).await?;
+        Ok(DraftsLink(receiver, sender))
+    }
+
+    async fn merge_locally(&self, other: Drafts) -> std::io::Result<Drafts> {
+        let data = self.data.clone();
+        spawn_blocking(move || drafts::merge(&data, &other)).await?
+    }
+}
+
+/// A link to the witness's copy of the drafts. While it is open, the witness serves no other signer.
+struct DraftsLink(Receiver, Sender);
+
+impl DraftsLink {
+    async fn merge(&mut self, ours: &Drafts) -> Result<Drafts, ExchangeError> {
+        self.1.send(ours).await?;
+        Ok(self.0.next().await?)
+    }
+}

@@ -1,0 +1,35 @@
+# Amendments: banks join and are suspended, and no verifier has to know
+
+**The problem.** The banks' keys are part of the network id. Adding a bank made a new network, in which old receipts and wallets failed,
+and nothing could stop a bank that issued money it did not have.
+
+**The first design** made a payment's validity depend on amendments. A verifier that lacked one would call the payment *unknown*, and
+validators would write each amendment into their logs before acting on it, so that readers had it in time. Following that through the code showed its cost. It was not built.
+
+- Readers, archives, auditors, tills, banks and the SDK would each need a third verdict, a way to wait on it, and a source of amendments.
+- The log at a cut would no longer be a function of the cut: an auditor with one more amendment could call a liar's stamp invalid, and get another digest.
+- A proof of death built before an amendment arrived could fail afterwards, if one of its rivals turned out to be forged.
+- A reader that starts in mid-log, or after pruning, would miss the logged amendment anyway.
+
+**What was built: amendments decide what validators stamp, and never what is valid.** Validity checks the allowance's signature only for a founding bank.
+For an added bank, validators check it before they stamp, and refuse that one payment if they cannot. Every proof counts more than β validators,
+so an honest one has checked it. The reader, the audit's rules, the till and the log's format did not change at all.
+
+What that gives up:
+
+- A receipt from an added bank rests on the quorum for its allowance, as banks' feeds and batches of receipts always have.
+- A liar that stamps a forged allowance of an added bank leaves no evidence of that. Its stamp confirms nothing.
+- Anyone can make a valid payment that no validator will stamp, by naming a bank that does not exist. Replaying a payment from the public log already cost the network as much.
+
+**Smaller decisions.**
+
+| Question | Choice | Why not the other way |
+|---|---|---|
+| Changes, or whole states? | Each amendment states the whole bank. | With changes, whoever missed one must fetch it before the next means anything. Now only the last is kept. |
+| One version for the network, or one for each bank? | For each bank. | An urgent suspension would otherwise compete with an unrelated draft. |
+| Who carries them? | `publish` gives them to validators and archives, and nodes ask one archive each second. | Pushing on the payment links would put them in the relay and the reader. Asking alone would leave a suspension to the archives' goodwill. |
+| Where is a signature witnessed? | In a small file on both disks, merged at each reconnection and before each signature. | In the log it would have to survive pruning, and so enter the checkpoint. |
+| Where are those in effect kept? | In one file for each bank, at the validator and at its witness. A validator compares the two before it votes. | At first only the validator kept them, and fetched lost ones from the archives. With an empty disk and the archives down or lying, it then voted for a suspended bank. Waiting for an archive would have made validators depend on an untrusted server. One file for all banks was also written by `sign`, which could put an older list over the running validator's. |
+| What does a gateway refuse? | An allowance that it knows to be forged, and a suspended bank's payments once they are a second old. | A gateway that refused unknown banks would stop their customers whenever it restarted with the archives down. One that refused nothing, as at first, would send every retry of a suspended bank's wallets to every validator, for as long as the suspension lasted. First attempts still go through, since the validators may know of a resumption, or have voted already. |
+| Is a forged allowance a bad bundle? | No, one refusal. | An honest gateway or reader that had missed the amendment would lose the whole bundle. |
+| A version or index how far ahead? | 16. | With none to spare, a split draft blocks the next. With no limit, one draft uses up the last version, or makes statements 16,384 rows long. |

@@ -1,0 +1,23 @@
+// Learning from the archives which banks have been added, suspended or resumed.
+
+import type { SignedAmendment } from "../protocol/amendment.js";
+import type { Network } from "../protocol/network.js";
+import { call } from "./http.js";
+import { Scope } from "./time.js";
+
+/** An archive that takes longer than this has not answered. */
+const PATIENCE_MS = 2000;
+
+/** Takes into `network` the newest amendment of each of these banks that any archive can prove. */
+export async function fetchAmendments(
+  network: Network,
+  banks: number[],
+  signal?: AbortSignal,
+): Promise<void> {
+  const scope = new Scope(signal).endAfter(PATIENCE_MS);
+  const ask = async (archive: string, bank: number) =>
+    network.amend(await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }));
+  await Promise.allSettled(network.archives.flatMap(({ http }) => banks.map((bank) => ask(http, bank))));
+  scope.end();
+  signal?.throwIfAborted();
+}
