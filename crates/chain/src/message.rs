@@ -11,8 +11,8 @@ use crate::{Entry, Extent};
 pub const MAX_FRAME_BYTES: usize = 48 << 20;
 
 /// A validator never has more entries than this written but not yet signed. So only that many at the end of
-/// its log can honestly differ from its witness's.
-pub const MAX_UNSIGNED: u64 = 8;
+/// its log can honestly differ from its witness's. At a seal every 5 ms, it covers a disk and a witness that take 80 ms.
+pub const MAX_UNSIGNED: u64 = 16;
 
 /// From the validator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,7 +140,7 @@ impl Setting {
             pace: Pace {
                 seal_interval: dice.pick(&[ms(1), ms(5), ms(20)]),
                 heartbeat: dice.pick(&[ms(100), ms(200), ms(400)]),
-                seals_in_flight: dice.pick(&[1, 2, 2, 8]),
+                seals_in_flight: dice.pick(&[1, 2, 2, Pace::default().seals_in_flight]),
                 recent_payments: if retention.is_some() && !mild { dice.pick(&[64, 4096]) } else { 4096 },
                 checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
                 shard_bits: dice.pick(&[0, 2]),

@@ -58,16 +58,8 @@ pub struct WitnessAddress {
 pub struct Tuning {
     /// The most threads that check signatures at once, or that read the log at a start.
     pub verify_threads: usize,
-    /// The least time between two batches of signatures, unless a full one is waiting. It doubles with each
-    /// batch that is still being checked, up to eight times this.
-    pub batch_interval_ms: u64,
-    /// The least time between two seals. Each costs two fsyncs, and every reader a signature check.
+    /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,
-    /// The most time between two seals. Past-perfect time lags by up to this when the network is idle.
-    pub heartbeat_ms: u64,
-    /// How many seals may be on their way to the disks at once, up to 8. From the fourth, each waits twice as
-    /// long as the last.
-    pub seals_in_flight: usize,
     /// How many recent payments are answered with their original vote when they come again.
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
@@ -91,10 +83,7 @@ impl Default for Tuning {
         let (pace, quotas) = (Pace::default(), Quotas::default());
         Self {
             verify_threads: 4,
-            batch_interval_ms: quotas.batch_interval.as_millis() as u64,
             seal_interval_ms: pace.seal_interval.as_millis() as u64,
-            heartbeat_ms: pace.heartbeat.as_millis() as u64,
-            seals_in_flight: pace.seals_in_flight,
             recent_payments: pace.recent_payments,
             most_holes: pace.most_holes,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
@@ -109,8 +98,6 @@ impl Tuning {
     pub(crate) fn pace(&self) -> Pace {
         Pace {
             seal_interval: Duration::from_millis(self.seal_interval_ms),
-            heartbeat: Duration::from_millis(self.heartbeat_ms),
-            seals_in_flight: self.seals_in_flight,
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
             replay_threads: self.verify_threads,
@@ -125,7 +112,7 @@ impl Tuning {
 
     pub(crate) fn quotas(&self) -> Quotas {
         Quotas {
-            batch_interval: Duration::from_millis(self.batch_interval_ms),
+            batch_interval: self.pace().seal_interval,
             stranger_payments_per_s: self.stranger_payments_per_s,
             ..Quotas::default()
         }

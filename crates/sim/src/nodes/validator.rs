@@ -403,12 +403,14 @@ impl Validator {
     }
 
     fn tell_witness(&mut self, context: &mut Context) {
-        if let Some((link, mut entries)) = self.witness.link(0).zip(self.stamper().poll_witness()) {
-            let payment_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+        while let Some(link) = self.witness.link(0)
+            && let Some(mut entry) = self.stamper().poll_witness()
+        {
+            let payment_bytes = entry.payload.len();
             if context.is_under_load() {
-                entries.iter_mut().for_each(drop_payments);
+                drop_payments(&mut entry);
             }
-            context.send_payments(link, wire::encode(&ToWitness::Append(entries)), payment_bytes);
+            context.send_payments(link, wire::encode(&ToWitness::Append(vec![entry])), payment_bytes);
         }
     }
 

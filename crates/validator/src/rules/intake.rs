@@ -15,11 +15,14 @@ use std::time::Duration;
 
 use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Network, ValidBundle};
 
-use super::Client;
 use super::fair_queue::FairQueue;
+use super::{Client, Pace};
 
-/// How many payments fill a batch, by how many batches are being checked. A full one does not wait.
-const FULL_BATCH: [usize; 4] = [384, 768, 1536, 2000];
+/// A batch of this many payments does not wait. A larger one would be hardly cheaper for each, and slower on its one thread.
+const FULL_BATCH: usize = 1000;
+
+/// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
+const STRANGERS_BATCH: usize = 384;
 
 /// How long the sender of a bad bundle is not served, and its address comes last among strangers.
 const PENALTY: Duration = Duration::from_secs(2);
@@ -60,7 +63,8 @@ pub struct Submission {
 /// How much is checked, and how soon.
 #[derive(Clone, Copy, Debug)]
 pub struct Quotas {
-    /// The least time between two batches that are not full, while none is being checked.
+    /// The least time between two batches that are not full. It is the seal interval, so that a bundle waits only once:
+    /// what gathers for one seal is checked together, which is cheaper, and is sealed as soon as that is done.
     pub batch_interval: Duration,
     /// While this many checked payments wait for a seal, no more are checked. Checking goes on while the
     /// disk or the witness stalls, so that little is left to do afterwards.
@@ -72,7 +76,7 @@ pub struct Quotas {
 impl Default for Quotas {
     fn default() -> Self {
         Self {
-            batch_interval: Duration::from_millis(2),
+            batch_interval: Pace::default().seal_interval,
             checked_payments: 65_536,
             stranger_payments_per_s: 20_000,
         }
@@ -92,7 +96,6 @@ pub struct Intake {
     spent_until: Duration,
     express_spent_until: Duration,
     last_batch_at: Option<Duration>,
-    checking: usize,
     strangers_next: bool,
 }
 
@@ -123,7 +126,6 @@ impl Intake {
             spent_until: Duration::ZERO,
             express_spent_until: Duration::ZERO,
             last_batch_at: None,
-            checking: 0,
             strangers_next: false,
         }
     }
@@ -169,12 +171,6 @@ impl Intake {
         }
     }
 
-    /// This many batches are being checked. The more there are, the shorter of CPU the validator is, and the longer
-    /// the next one gathers: a large batch costs a quarter less for each payment than a small one.
-    pub fn handle_checking(&mut self, batches: usize) {
-        self.checking = batches.min(FULL_BATCH.len() - 1);
-    }
-
     /// The uptime at which to call [`Self::poll_batch`] next.
     pub fn deadline(&self) -> Option<Duration> {
         let pardons = self.suspended.values().map(|&(until, _)| until);
@@ -197,7 +193,7 @@ impl Intake {
         }
         listed.then(|| {
             (self.strangers_next, self.last_batch_at) = (true, Some(uptime));
-            self.listed.take_batch(FULL_BATCH[self.checking])
+            self.listed.take_batch(FULL_BATCH)
         })
     }
 
@@ -206,9 +202,9 @@ impl Intake {
     }
 
     fn listed_due(&self) -> Option<Duration> {
-        let paced = self.last_batch_at.filter(|_| self.listed.cost() < FULL_BATCH[self.checking]);
-        let interval = self.quotas.batch_interval * (1 << self.checking);
-        (self.listed.cost() > 0).then(|| paced.map_or(Duration::ZERO, |last| last + interval))
+        let paced = self.last_batch_at.filter(|_| self.listed.cost() < FULL_BATCH);
+        (self.listed.cost() > 0)
+            .then(|| paced.map_or(Duration::ZERO, |last| last + self.quotas.batch_interval))
     }
 
     fn strangers_due(&self) -> Option<Duration> {
@@ -236,7 +232,7 @@ impl Intake {
             // A small budget is spent in small batches, or its answers would come in lumps.
             return self
                 .strangers
-                .take_batch(FULL_BATCH[0].min(1 + self.quotas.stranger_payments_per_s as usize / 32));
+                .take_batch(STRANGERS_BATCH.min(1 + self.quotas.stranger_payments_per_s as usize / 32));
         }
         let (mut batch, mut cost) = (Vec::new(), 0);
         while let Some(sender) = self.next_for_express(EXPRESS_BATCH - cost) {

@@ -37,7 +37,14 @@ pub use retention::prunable;
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown};
 pub use stamper::{Release, Stamper};
+use tallyline_chain::MAX_UNSIGNED;
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
+
+/// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.
+const SEAL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Past-perfect time lags by up to this when the network is idle.
+const HEARTBEAT: Duration = Duration::from_millis(100);
 
 /// Who the validator is.
 #[derive(Clone, Debug)]
@@ -66,9 +73,9 @@ pub struct Client(pub u64);
 /// How often to seal, and how much to remember.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    /// The least time between two seals.
+    /// The least time between two seals, on average.
     pub seal_interval: Duration,
-    /// The most.
+    /// The most time between two seals.
     pub heartbeat: Duration,
     /// How many entries may wait for the disks at once.
     pub seals_in_flight: usize,
@@ -87,9 +94,9 @@ pub struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            seal_interval: Duration::from_millis(5),
-            heartbeat: Duration::from_millis(100),
-            seals_in_flight: 8,
+            seal_interval: SEAL_INTERVAL,
+            heartbeat: HEARTBEAT,
+            seals_in_flight: MAX_UNSIGNED as usize,
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,

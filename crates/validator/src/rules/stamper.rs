@@ -23,9 +23,6 @@ use super::{Client, Identity, Moment, Pace};
 /// An entry takes no more bundles once it has this many payments, which bounds its size and its delay.
 const MAX_ENTRY_PAYMENTS: usize = 8192;
 
-/// With up to this many entries waiting for the disks, the next follows at the least interval.
-const UNHURRIED_ENTRIES: usize = 2;
-
 /// A seal this much later than a heartbeat was due means that the validator was not running.
 const STALL: Duration = Duration::from_millis(400);
 
@@ -61,6 +58,9 @@ pub struct Stamper {
     sent: Sequence,
     witness_in_step: bool,
     last_entry_at: Option<Duration>,
+    /// Seals are limited to one for each interval on average, and two in a row. So a batch that is checked sooner than
+    /// the one before it does not wait.
+    may_seal_at: Duration,
     receiving: bool,
     /// Whether the validator has been away at some time that no seal has declared yet.
     was_away: bool,
@@ -89,6 +89,7 @@ impl Stamper {
             sent: next,
             witness_in_step: true,
             last_entry_at: None,
+            may_seal_at: Duration::ZERO,
             receiving: false,
             was_away: true,
         }
@@ -126,9 +127,9 @@ impl Stamper {
 
     /// The uptime at which [`Self::poll_entry`] will next have an entry, if no other input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        let interval = if self.waiting.is_empty() { self.pace.heartbeat } else { self.seal_interval() };
+        let heartbeat = self.last_entry_at.map_or(Duration::ZERO, |last| last + self.pace.heartbeat);
         let has_room = self.witness_in_step && self.unsigned.len() < self.pace.seals_in_flight;
-        has_room.then(|| self.last_entry_at.map_or(Duration::ZERO, |last| last + interval))
+        has_room.then(|| if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
     }
 
     /// The next entry, if one is due. The caller writes it to the disk.
@@ -165,18 +166,18 @@ impl Stamper {
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);
+        self.may_seal_at = now.uptime.max(self.may_seal_at + self.pace.seal_interval);
         self.unsigned.push_back(Unsigned { entry: entry.clone(), outcomes });
         Some(entry)
     }
 
-    /// The entries that the local disk has and the witness has not been sent, if there are any.
-    pub fn poll_witness(&mut self) -> Option<Vec<Entry>> {
+    /// The next entry that the local disk has and the witness has not been sent.
+    pub fn poll_witness(&mut self) -> Option<Entry> {
         let due = self.sent.max(self.witnessed)..self.synced;
-        (self.witness_in_step && !due.is_empty()).then(|| {
-            self.sent = due.end;
-            let entries = self.unsigned.iter().map(|unsigned| &unsigned.entry);
-            entries.filter(|entry| due.contains(&entry.sequence())).cloned().collect()
-        })
+        let mut entries = self.unsigned.iter().map(|unsigned| &unsigned.entry);
+        let entry = entries.find(|entry| due.contains(&entry.sequence())).filter(|_| self.witness_in_step)?;
+        self.sent = entry.sequence().next();
+        Some(Entry { head: entry.head.clone(), payload: entry.payload.clone(), bodies: Vec::new() })
     }
 
     /// Signs the oldest unsigned entry, if both copies hold it.
@@ -213,14 +214,6 @@ impl Stamper {
     /// What the validator remembers.
     pub fn memory(&self) -> &Memory {
         &self.memory
-    }
-
-    /// The more entries are waiting for the disks, the longer the next one gathers. Otherwise a distant witness
-    /// would have all that may be in flight leave together, and the next bundle wait a whole round trip for room.
-    fn seal_interval(&self) -> Duration {
-        let is_full = self.waiting_payments >= MAX_ENTRY_PAYMENTS;
-        let doublings = if is_full { 0 } else { self.unsigned.len().saturating_sub(UNHURRIED_ENTRIES) };
-        self.pace.heartbeat.max(self.pace.seal_interval).min(self.pace.seal_interval * (1 << doublings))
     }
 
     fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {

@@ -122,8 +122,10 @@ impl Node {
     }
 
     fn act(&mut self) {
-        if let Some((witness, entries)) = self.witness.as_ref().zip(self.parts.stamper.poll_witness()) {
-            witness.send(&ToWitness::Append(entries));
+        while let Some(witness) = &self.witness
+            && let Some(entry) = self.parts.stamper.poll_witness()
+        {
+            witness.send(&ToWitness::Append(vec![entry]));
         }
         while let Some(release) = self.parts.stamper.poll_release() {
             self.release(release);
@@ -160,7 +162,6 @@ impl Node {
         let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
         let known = self.known.clone();
         self.checking += 1;
-        self.parts.intake.handle_checking(self.checking);
         self.work.spawn_blocking(move || {
             let started = Instant::now();
             let verdicts = check_batch(&network, &known, &batch);
@@ -253,7 +254,6 @@ impl Node {
 
     fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<ValidBundle, BundleError>>) {
         self.checking -= 1;
-        self.parts.intake.handle_checking(self.checking);
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),

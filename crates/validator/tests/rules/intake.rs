@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, BundleError, Invalid, KnownValid};
-use tallyline_validator::rules::{Client, Intake, Quotas, Sender, Submission, check_batch};
+use tallyline_validator::rules::{Client, Intake, Pace, Quotas, Sender, Submission, check_batch};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -68,17 +68,14 @@ fn busy_senders_get_equal_numbers_of_payments_whatever_their_bundles_size() {
 }
 
 #[test]
-fn batches_gather_for_longer_while_others_are_being_checked_but_a_full_one_never_waits() {
+fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 200));
     intake.handle_submission(sent.clone());
     assert!(intake.poll_batch(MS).is_some());
     intake.handle_submission(sent.clone());
-    for (checking, intervals) in [(0, 1), (1, 2), (3, 8), (64, 8)] {
-        intake.handle_checking(checking);
-        assert_eq!(intake.deadline(), Some(MS + Quotas::default().batch_interval * intervals));
-    }
-    (0..11).for_each(|_| intake.handle_submission(sent.clone()));
-    assert_eq!(intake.poll_batch(MS).unwrap().len(), 10);
+    assert_eq!(intake.deadline(), Some(MS + Pace::default().seal_interval));
+    (0..6).for_each(|_| intake.handle_submission(sent.clone()));
+    assert_eq!(intake.poll_batch(MS).unwrap().len(), 5);
 }
 
 #[test]

@@ -289,7 +289,10 @@ fn the_witness_is_sent_an_entry_only_once_its_bodies_are_on_disk() {
     let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
     assert_eq!(running.stamper.poll_witness(), None);
     site.save_locally(&mut running, &entry);
-    assert_eq!(running.stamper.poll_witness(), Some(vec![entry.clone()]));
+    assert_eq!(
+        running.stamper.poll_witness(),
+        Some(tallyline_chain::Entry { bodies: Vec::new(), ..entry.clone() })
+    );
     assert_eq!(running.stamper.poll_witness(), None);
     site.disk.crash(1);
     assert_eq!(site.start().unwrap().chain.history().bodies(entry.sequence()).unwrap(), entry.bodies);

@@ -8,7 +8,7 @@ use tallyline_protocol::Offset;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Refusal;
 
-use crate::rig::Site;
+use crate::rig::{PACE, Site};
 
 #[test]
 fn nothing_is_signed_until_both_copies_hold_it() {
@@ -29,6 +29,20 @@ fn nothing_is_signed_until_both_copies_hold_it() {
         answer.vote.as_ref().unwrap().verify(&site.sample.network, &answer.bundle).unwrap();
         release.record.verify(&site.sample.network).unwrap();
     }
+}
+
+#[test]
+fn a_batch_that_comes_early_is_sealed_at_once_but_seals_keep_to_their_rate() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    site.wait(Duration::from_secs(1));
+    let began = site.now.uptime;
+    let mut sealed_after = |payer| {
+        site.commit(&mut running, &[site.sample.payment(payer, 2, 0, 1)]);
+        site.now.uptime - began
+    };
+    let times: Vec<_> = (10..15).map(&mut sealed_after).collect();
+    assert_eq!(times, [0, 0, 1, 2, 3].map(|intervals| PACE.seal_interval * intervals));
 }
 
 #[test]
