@@ -38,8 +38,7 @@ impl Judge {
 
     /// Whether the payer has a receipt, or could get one from the archive where validators have pruned or lost its bundle.
     pub fn is_settled(&self, id: &PaymentId) -> bool {
-        let is_forgotten =
-            self.scenario.setting.retention.is_some() || self.votes.lost_bundles(id).next().is_some();
+        let is_forgotten = self.scenario.setting.retention.is_some() || self.votes.is_forgotten(id);
         self.has_receipt(id) || (is_forgotten && self.archive().has_confirmed(id))
     }
 

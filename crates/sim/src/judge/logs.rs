@@ -86,6 +86,11 @@ impl Judge {
         record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp));
     }
 
+    /// A validator has started from its checkpoint before getting this older entry back.
+    pub fn not_replayed(&mut self, validator: ValidatorIndex, sequence: Sequence) {
+        self.votes.forget(validator, sequence);
+    }
+
     pub fn lost(&mut self, lost: &LostBody) {
         if self.scenario.setting.is_honest(lost.validator) {
             let is_true = self.votes.lose(lost);

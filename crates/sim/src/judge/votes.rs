@@ -14,6 +14,8 @@ pub(super) struct Votes {
     cast: BTreeMap<PaymentId, BTreeMap<ValidatorIndex, (Sequence, Timestamp, BundleRoot)>>,
     /// The stamps whose validators have lost their bodies.
     lost: BTreeSet<(ValidatorIndex, BundleRoot)>,
+    /// The seals whose votes their validators no longer give again.
+    forgotten: BTreeSet<(ValidatorIndex, Sequence)>,
 }
 
 impl Votes {
@@ -25,6 +27,7 @@ impl Votes {
             terms: scenario.payments.iter().map(|planned| (planned.id, planned.payment.terms)).collect(),
             cast: BTreeMap::new(),
             lost: BTreeSet::new(),
+            forgotten: BTreeSet::new(),
         }
     }
 
@@ -51,6 +54,17 @@ impl Votes {
             .iter()
             .filter(|(_, votes)| votes.get(&validator) == Some(&(sequence, timestamp, bundle)));
         voted.map(|(id, _)| id).eq(BTreeSet::from_iter(ids))
+    }
+
+    pub fn forget(&mut self, validator: ValidatorIndex, sequence: Sequence) {
+        self.forgotten.insert((validator, sequence));
+    }
+
+    /// Whether a lost disk keeps some validator from proving its vote for a payment again.
+    pub fn is_forgotten(&self, id: &PaymentId) -> bool {
+        self.cast.get(id).into_iter().flatten().any(|(&validator, &(sequence, _, bundle))| {
+            self.lost.contains(&(validator, bundle)) || self.forgotten.contains(&(validator, sequence))
+        })
     }
 
     /// The bundles of those votes for a payment whose validators have lost them.

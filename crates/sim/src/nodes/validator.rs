@@ -149,12 +149,12 @@ impl Validator {
                     self.witnessed(context, next, status)?
                 }
                 FromWitness::Copy(copies) => {
-                    self.chain.scrubber().mend(&copies)?;
-                    context.judge().count("entries fetched after a refill");
+                    self.chain.scrubber().repair(&copies)?;
+                    context.judge().count("entries fetched after a resync");
                 }
                 FromWitness::Damaged(entries) => {
                     let copies = self.chain.history().run(entries).unwrap_or_default();
-                    self.witness.send(context, 0, &ToWitness::Mend(copies));
+                    self.witness.send(context, 0, &ToWitness::Repair(copies));
                 }
                 FromWitness::Rejected(_) => return Err(Exit::Fenced),
                 _ => self.lose_witness(context)?,
@@ -168,7 +168,7 @@ impl Validator {
                 self.reconciler = None;
                 self.witnessed(context, next, status)?;
             }
-            Err(error) if error.is_passing() => self.lose_witness(context)?,
+            Err(error) if error.is_transient() => self.lose_witness(context)?,
             Err(error) => return Err(error.into()),
         }
         Ok(())
@@ -188,6 +188,11 @@ impl Validator {
             let pace = context.scenario.setting.pace;
             if self.chain.extent().first > Sequence(0) {
                 context.judge().count("restarts from a checkpoint");
+            }
+            let (history, extent) = (self.chain.history(), self.chain.extent());
+            let older = (extent.first.0..extent.needed.0).map(Sequence);
+            for sequence in older.filter(|&sequence| history.is_damaged(sequence).unwrap_or(false)) {
+                context.judge().not_replayed(self.identity.index, sequence);
             }
             let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
