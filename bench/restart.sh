@@ -5,7 +5,7 @@
 #   bench/restart.sh make /data/holes 33      # a validator that has missed 33% of the last hour: a minute or two, 2 GB
 #   bench/restart.sh warm /data/holes         # its log is in the page cache
 #   bench/restart.sh cold /data/holes         # it is not
-#   bench/restart.sh empty /data/holes        # it has lost its disk, and is refilled by its witness
+#   bench/restart.sh empty /data/holes        # it has lost its disk, and is resynced by its witness
 #
 # The programs are taken from $PROGRAMS, by default target/release. $WRAP goes before the validator's command, as in
 # WRAP="taskset -c 0,1". Every start is on a copy, so the same log can be given to several versions.
@@ -18,7 +18,7 @@ dir=$(realpath -m "$2")
 make_log() {
     "$programs/tallyline-lab" plan --dir "$dir" --validators 1 --gateways 1 --archives 0 \
         --on={validator,witness,gateway}=127.0.0.1 --base-port $((21000 + RANDOM % 9000))
-    VALIDATOR_CONFIG=$dir/config/validator-0.toml MISSED_PERCENT=$1 \
+    DEVNET=$dir MISSED_PERCENT=$1 \
         cargo test --release -q -p tallyline-validator --lib write_one_cycle -- --ignored --nocapture
     mv "$dir/data/validator-0" "$dir/log"
 }

@@ -89,7 +89,7 @@ fn write_witness_link() {
     let extent = Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
     let requests =
-        vec![hello, ToWitness::Refill(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
+        vec![hello, ToWitness::Resync(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
     let hashes = vec![(Sequence(0), chain().history().hash(Sequence(0)).unwrap())];
     let replies =
         vec![FromWitness::Holds { extent, hashes, status: STATUS, version: "1".into() }, FromWitness::Entries(entries())];

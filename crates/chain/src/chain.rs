@@ -38,7 +38,7 @@ impl Chain {
         let history = History { reader: log.reader(), patches, network, validator };
         let mut chain = Self { log, scrubber: Arc::new(Scrubber::new(history.clone())), history, tip: None };
         match chain.find_tip() {
-            // A refill was cut short before its first entry.
+            // A resync was cut short before its first entry.
             Err(error) if error.damaged().is_some() && chain.log.next() < chain.log.owed() => {
                 chain.reset(chain.history.first())?;
             }
@@ -80,7 +80,7 @@ impl Chain {
         Pruner { log: self.log.pruner(), history: self.history.clone() }
     }
 
-    /// A handle for finding and mending damage.
+    /// A handle for finding and repairing damage.
     pub fn scrubber(&self) -> &Arc<Scrubber> {
         &self.scrubber
     }
@@ -130,9 +130,9 @@ impl Chain {
         Ok(self.log.enter_term(term)?)
     }
 
-    /// Gets ready to be refilled from the longer copy `source`. A copy that ends before all that is needed starts
+    /// Gets ready to be resynced from the longer copy `source`. A copy that ends before all that is needed starts
     /// afresh there. The entries before that read as damaged until the scrubber has fetched them.
-    pub fn prepare_refill(&mut self, source: Extent) -> Result<(), Error> {
+    pub fn prepare_resync(&mut self, source: Extent) -> Result<(), Error> {
         // Noted first: a crash part-way must not leave a prefix that passes for the whole log.
         self.log.owe(source.next.0)?;
         if self.extent().reach() <= source.needed {

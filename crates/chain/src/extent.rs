@@ -12,7 +12,7 @@ pub struct Extent {
     pub needed: Sequence,
     /// The one after the newest.
     pub next: Sequence,
-    /// The log is known to have reached this once. A copy that ends sooner is only partly refilled.
+    /// The log is known to have reached this once. A copy that ends sooner is only partly resynced.
     pub owed: Sequence,
     /// Rises each time that the two copies are found equal, and before any new entry is made. Where they
     /// differ, it says which of them has gone back in time.

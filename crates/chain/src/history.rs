@@ -10,7 +10,7 @@ use crate::entry::split_bodies;
 use crate::patches::Patches;
 use crate::{Entry, Error, Head};
 
-/// Enough in one read to keep a link busy during a refill.
+/// Enough in one read to keep a link busy during a resync.
 const RUN_BYTES: usize = 8 << 20;
 pub(crate) const RUN_ENTRIES: usize = 4096;
 /// About what a stamp adds to its entry's head.

@@ -26,8 +26,8 @@ pub enum ToWitness {
     },
     /// Asks for [`FromWitness::Entries`] from here on.
     Fetch(Sequence),
-    /// Says that the witness is far behind and is about to be refilled from a log with this extent.
-    Refill(Extent),
+    /// Says that the witness is far behind and is about to be resynced from a log with this extent.
+    Resync(Extent),
     /// Asks the witness to save consecutive entries.
     Append(Vec<Entry>),
     /// Allows the witness to drop the entries before this. It may answer with [`FromWitness::Damaged`].
@@ -44,7 +44,7 @@ pub enum ToWitness {
     /// Asks for a [`FromWitness::Copy`] of entries that are damaged on the validator's disk.
     Copy(Range<Sequence>),
     /// Entries that the witness said were damaged on its disk.
-    Mend(Vec<Entry>),
+    Repair(Vec<Entry>),
     /// Opens a link that is only about amendments. The two ends exchange those in effect. Then, as often as the validator
     /// likes, it sends a bare [`Drafts`](tallyline_protocol::Drafts), and the witness answers with that merged into its own.
     Amendments,
@@ -90,8 +90,8 @@ pub enum FromWitness {
     WrongNetwork,
     /// The first of the entries asked for, as far as the witness can read them.
     Copy(Vec<Entry>),
-    /// These entries are damaged on the witness's disk, or it has not had them since it was refilled.
+    /// These entries are damaged on the witness's disk, or it has not had them since it was resynced.
     Damaged(Range<Sequence>),
-    /// The witness cannot read this entry, which a refill needs.
+    /// The witness cannot read this entry, which a resync needs.
     Unreadable(Sequence),
 }

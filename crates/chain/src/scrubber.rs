@@ -1,4 +1,4 @@
-//! Rereads a copy all the time, so that damage is mended while the other copy is still there.
+//! Rereads a copy all the time, so that damage is repaired while the other copy is still there.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use crate::{Entry, Error, History};
 /// At two steps a second, this is more than a validator writes.
 const STEP_ENTRIES: usize = 128;
 
-/// Finds the entries of one copy that do not read back, and mends them with the other's. Any thread may use it.
+/// Finds the entries of one copy that do not read back, and repairs them with the other's. Any thread may use it.
 pub struct Scrubber {
     history: History,
     state: Mutex<State>,
@@ -22,7 +22,7 @@ struct State {
     /// What is left of this pass over the log.
     unread: Range<u64>,
     /// Where a read has met damage, and whether the last step looked there. Such places get every other step, so
-    /// one that cannot be mended does not hold up the pass.
+    /// one that cannot be repaired does not hold up the pass.
     noted: Option<Sequence>,
     followed_note: bool,
     damaged: Option<Range<Sequence>>,
@@ -54,7 +54,7 @@ impl Scrubber {
         Ok(())
     }
 
-    /// Says whether a failed read met damage. If so, it is mended ahead of its turn.
+    /// Says whether a failed read met damage. If so, it is repaired ahead of its turn.
     pub fn note(&self, error: &Error) -> bool {
         error.damaged().inspect(|&sequence| self.state.lock().noted = Some(sequence)).is_some()
     }
@@ -65,15 +65,15 @@ impl Scrubber {
     }
 
     /// Durably takes those of the other copy's entries that are damaged here, and counts them.
-    pub fn mend(&self, copies: &[Entry]) -> Result<usize, Error> {
-        let mended = self.history.patch(copies)?;
+    pub fn repair(&self, copies: &[Entry]) -> Result<usize, Error> {
+        let repaired = self.history.patch(copies)?;
         if let [first, .., last] = copies
             && let mut state = self.state.lock()
             && state.unread.start == first.sequence().next().0
         {
             state.unread.start = last.sequence().next().0;
         }
-        Ok(mended)
+        Ok(repaired)
     }
 
     fn take_noted(&self) -> Option<Sequence> {

@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 const SHORTEST: Duration = Duration::from_millis(20);
-/// Short enough that a returning validator is back in use well within the second that the promises allow.
-const LONGEST: Duration = Duration::from_millis(500);
 
 /// Waits that double from 20 ms to 500 ms, jittered so that a restarted node's clients do not arrive as one.
 #[derive(Debug, Clone)]
@@ -13,6 +11,9 @@ pub struct Backoff {
 }
 
 impl Backoff {
+    /// Short enough that a returning validator is back in use well within the second that the promises allow.
+    pub const LONGEST: Duration = Duration::from_millis(500);
+
     /// Starts at the shortest wait.
     pub fn new() -> Self {
         Self { ceiling: SHORTEST * 2 }
@@ -21,7 +22,7 @@ impl Backoff {
     /// The next wait, for a caller that keeps its own timer.
     pub fn next_delay(&mut self) -> Duration {
         let delay = rand::random_range(self.ceiling / 2..=self.ceiling);
-        self.ceiling = LONGEST.min(self.ceiling * 2);
+        self.ceiling = Self::LONGEST.min(self.ceiling * 2);
         delay
     }
 

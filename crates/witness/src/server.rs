@@ -30,7 +30,7 @@ pub enum Error {
     Io(#[from] std::io::Error),
 }
 
-/// Starts the copy of a log that has never been signed. A lost copy is refilled by the validator instead.
+/// Starts the copy of a log that has never been signed. A lost copy is resynced by the validator instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let (index, _) = config.validator_in(&network)?;

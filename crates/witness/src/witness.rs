@@ -52,7 +52,7 @@ impl Witness {
                 Err(error) => error.damaged().map(FromWitness::Unreadable).ok_or(error),
                 Ok(entries) => Ok(FromWitness::Entries(entries)),
             },
-            ToWitness::Refill(source) => self.refill(source, now),
+            ToWitness::Resync(source) => self.resync(source, now),
             ToWitness::Append(entries) => self.append(&entries, now),
             ToWitness::Prune(before) => self.allow_pruning(before, now),
             ToWitness::Agree(term) => {
@@ -62,9 +62,9 @@ impl Witness {
             ToWitness::Copy(wanted) => {
                 Ok(FromWitness::Copy(self.chain.history().run(wanted).unwrap_or_default()))
             }
-            ToWitness::Mend(copies) => match self.chain.scrubber().mend(&copies) {
+            ToWitness::Repair(copies) => match self.chain.scrubber().repair(&copies) {
                 Err(Error::Unlinked(sequence)) => Ok(FromWitness::Rejected(sequence)),
-                mended => mended.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
+                repaired => repaired.map(|_| FromWitness::Saved { through: None, status: self.status(now) }),
             },
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             ToWitness::Amendments => Ok(FromWitness::OutOfStep),
@@ -97,11 +97,11 @@ impl Witness {
         Ok(FromWitness::Holds { extent, hashes, status: self.status(now), version: VERSION.to_owned() })
     }
 
-    fn refill(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {
+    fn resync(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {
         if source.reach() <= self.chain.extent().reach() {
             return Ok(FromWitness::OutOfStep);
         }
-        self.chain.prepare_refill(source)?;
+        self.chain.prepare_resync(source)?;
         Ok(FromWitness::Saved { through: None, status: self.status(now) })
     }
 

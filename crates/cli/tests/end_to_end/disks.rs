@@ -114,7 +114,7 @@ fn rot(rig: &Rig, id: NodeId, bytes: &[u8]) {
 }
 
 #[test]
-fn damage_at_a_witness_is_mended_though_nobody_reads_it() {
+fn damage_at_a_witness_is_repaired_though_nobody_reads_it() {
     let mut rig = Rig::bare();
     let (witness, payment) = (Witness.node(0), rig.payment(0, 10));
     rig.stamp_at(0..6, payment);
@@ -143,7 +143,7 @@ fn a_witness_that_names_the_wrong_validator_is_never_ready() {
 }
 
 #[test]
-fn a_damaged_entry_is_mended_from_the_witness_or_else_named() {
+fn a_damaged_entry_is_repaired_from_the_witness_or_else_named() {
     let mut rig = Rig::bare();
     let (validator, payment) = (Validator.node(0), rig.payment(0, 10));
     let answer = rig.offer(0, &[payment]).unwrap();
@@ -161,7 +161,7 @@ fn a_damaged_entry_is_mended_from_the_witness_or_else_named() {
 
     // Since that restart the entry is on disk alone, among the patches.
     rot(&rig, validator, &id.0);
-    eventually("the entry is mended again", || find(&rig, validator, &id.0));
+    eventually("the entry is repaired again", || find(&rig, validator, &id.0));
     let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
     let served = ask(&rig, &request).unwrap();
     assert!(matches!(served, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));

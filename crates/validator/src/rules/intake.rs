@@ -24,7 +24,8 @@ const FULL_BATCH: usize = 1000;
 /// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
 const STRANGERS_BATCH: usize = 384;
 
-/// How long the sender of a bad bundle is not served, and its address comes last among strangers.
+/// How long the sender of a bad bundle is not served, and its address comes last among strangers. It makes spoiled
+/// batches rare, and costs a gateway that was merely faulty little.
 const PENALTY: Duration = Duration::from_secs(2);
 
 /// Finding the forgery in a batch costs about this many times what checking it did.
@@ -33,7 +34,7 @@ const FORGERY_COST: usize = 4;
 /// The most payments in an express batch, and so in a bundle that may go in one.
 const EXPRESS_BATCH: usize = 128;
 
-/// How much of their budget strangers may save up.
+/// How much of their budget strangers may save up: enough for a wallet that fills its holes with a few full bundles.
 const BURST: Duration = Duration::from_millis(250);
 
 /// Who is answerable for a bundle.
@@ -173,15 +174,15 @@ impl Intake {
 
     /// The uptime at which to call [`Self::poll_batch`] next.
     pub fn deadline(&self) -> Option<Duration> {
-        let pardons = self.suspended.values().map(|&(until, _)| until);
-        pardons.chain(self.listed_due()).chain(self.strangers_due()).min()
+        let resumptions = self.suspended.values().map(|&(until, _)| until);
+        resumptions.chain(self.listed_due()).chain(self.strangers_due()).min()
     }
 
     /// The next batch, if one is due. Call it only when a worker is free.
     pub fn poll_batch(&mut self, uptime: Duration) -> Option<Vec<Submission>> {
         self.forgers.retain(|_, until| uptime < *until);
-        let pardoned: Vec<_> = self.suspended.extract_if(.., |_, (until, _)| *until <= uptime).collect();
-        pardoned.into_iter().flat_map(|(_, (_, held))| held).for_each(|sent| self.handle_submission(sent));
+        let resumed: Vec<_> = self.suspended.extract_if(.., |_, (until, _)| *until <= uptime).collect();
+        resumed.into_iter().flat_map(|(_, (_, held))| held).for_each(|sent| self.handle_submission(sent));
 
         let [listed, strangers] =
             [self.listed_due(), self.strangers_due()].map(|due| due.is_some_and(|due| due <= uptime));

@@ -60,7 +60,7 @@ pub enum ReconcileError {
 
 impl ReconcileError {
     /// Whether to connect again. Every other error stops the validator.
-    pub fn is_passing(&self) -> bool {
+    pub fn is_transient(&self) -> bool {
         matches!(self, Self::OutOfStep)
     }
 }
@@ -153,12 +153,12 @@ impl Reconciler {
             if self.phase == Phase::Running {
                 return Err(ReconcileError::Fenced(local.next));
             }
-            if needs_refill(local, witness) {
-                chain.prepare_refill(witness)?;
+            if needs_resync(local, witness) {
+                chain.prepare_resync(witness)?;
             }
-        } else if needs_refill(witness, local) {
+        } else if needs_resync(witness, local) {
             self.witness = Some((witness.reach().max(local.needed), status));
-            return Ok(Step::Send(ToWitness::Refill(local)));
+            return Ok(Step::Send(ToWitness::Resync(local)));
         }
         self.copy(chain)
     }
@@ -214,7 +214,7 @@ fn discard(local: Extent, witness: Extent, differs_at: Option<Sequence>) -> Opti
 }
 
 /// Whether `shorter` lacks more than the last few entries, which a crash alone would explain.
-fn needs_refill(shorter: Extent, longer: Extent) -> bool {
+fn needs_resync(shorter: Extent, longer: Extent) -> bool {
     shorter.reach() < longer.reach()
         && (shorter.reach() <= longer.needed || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
 }

@@ -18,13 +18,13 @@ use tallyline_protocol::{
 
 use super::memory::{Memory, Outcome};
 use super::timekeeper::Timekeeper;
-use super::{Client, Identity, Moment, Pace};
+use super::{Client, HEARTBEAT, Identity, Moment, Pace};
 
 /// An entry takes no more bundles once it has this many payments, which bounds its size and its delay.
 const MAX_ENTRY_PAYMENTS: usize = 8192;
 
-/// A seal this much later than a heartbeat was due means that the validator was not running.
-const STALL: Duration = Duration::from_millis(400);
+/// A seal that is late by more than this many of the usual heartbeats means that the validator was not running.
+const MISSED_HEARTBEATS: u32 = 4;
 
 /// An entry that both copies hold, signed, with the answers that waited for it.
 #[derive(Debug)]
@@ -129,7 +129,7 @@ impl Stamper {
     pub fn deadline(&self) -> Option<Duration> {
         let heartbeat = self.last_entry_at.map_or(Duration::ZERO, |last| last + self.pace.heartbeat);
         let has_room = self.witness_in_step && self.unsigned.len() < self.pace.seals_in_flight;
-        has_room.then(|| if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
+        has_room.then_some(if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
     }
 
     /// The next entry, if one is due. The caller writes it to the disk.
@@ -234,7 +234,8 @@ impl Stamper {
     fn take_gap(&mut self, timestamp: Timestamp, uptime: Duration) -> Option<Gap> {
         let from = self.memory.tip.timestamp;
         let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
-        self.was_away |= silence.max(timestamp.since(from)) > self.pace.heartbeat + STALL;
+        self.was_away |=
+            silence.max(timestamp.since(from)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
         let gap = (self.was_away && from < timestamp).then_some(Gap { from, to: timestamp })?;
         self.was_away = !self.receiving;
         Some(gap)

@@ -10,13 +10,13 @@ use rand::{RngExt, SeedableRng};
 use tallyline_chain::{Chain, Entry, Head};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::*;
-use tallyline_service::{Clock, NodeConfig, NodeKeys, SystemClock, load_network};
+use tallyline_service::{Clock, NodeKeys, SystemClock, load_network};
 use tallyline_store::RealDisk;
 
+use super::Pace;
 use super::checkpoint::Checkpoint;
 use super::claims::{Claim, Payload};
 use super::ranges::{Ranges, Salt};
-use crate::Config;
 
 const ACCOUNTS: usize = 14_000_000;
 const PAYMENTS_AN_HOUR: usize = 30;
@@ -92,22 +92,22 @@ impl Payers {
 }
 
 #[test]
-#[ignore = "writes gigabytes where $VALIDATOR_CONFIG says"]
+#[ignore = "writes gigabytes where $DEVNET says"]
 fn write_one_cycle() {
-    let config = Config::load(std::env::var("VALIDATOR_CONFIG").unwrap().as_ref()).unwrap();
-    let (network, pace) = (Arc::new(load_network(&config.network).unwrap()), config.tuning.pace());
+    let folder = std::path::PathBuf::from(std::env::var("DEVNET").unwrap());
+    let (network, pace) = (Arc::new(load_network(&folder.join("network.toml")).unwrap()), Pace::default());
     let mut payers = Payers {
         random: Xoshiro256PlusPlus::seed_from_u64(1),
         missed_percent: std::env::var("MISSED_PERCENT").unwrap().parse().unwrap(),
-        salt: Salt::new(&NodeKeys::load(&config.keys).unwrap().signing),
+        salt: Salt::new(&NodeKeys::load(&folder.join("keys/validator-0.key")).unwrap().signing),
         template: Sample::new(1, 1).payment(0, 1, 0, 1),
         next_offsets: vec![FLOOR; ACCOUNTS],
         ranges: Ranges::new(pace.shard_bits, pace.most_holes),
     };
     (0..ACCOUNTS).for_each(|number| payers.pay_for_an_hour(number));
 
-    let disk = Arc::new(RealDisk::open(&config.data).unwrap());
-    let mut chain = Chain::open(disk, config.tuning.layout(), network.clone(), ValidatorIndex(0)).unwrap();
+    let disk = Arc::new(RealDisk::open(folder.join("data/validator-0")).unwrap());
+    let mut chain = Chain::open(disk, Default::default(), network.clone(), ValidatorIndex(0)).unwrap();
     chain.create().unwrap();
     let mut checkpoint = Checkpoint::new(payers.ranges.shards(), pace.checkpoint_cycle_bytes);
     let (mut tip, mut bytes) = (Entry::genesis(ValidatorIndex(0)).head.header, 0);

@@ -11,7 +11,8 @@ use tallyline_protocol::Timestamp;
 
 use super::Moment;
 
-/// Two clocks that differ by more than this do not agree.
+/// Two clocks that differ by more than this do not agree. Synchronised clocks never do, and it is far below the 30 s by
+/// which a payment may be dated ahead.
 const LEAP: Duration = Duration::from_secs(5);
 
 /// A clock may gain or lose one part in this many for ever. That is twice the most that NTP slews by.

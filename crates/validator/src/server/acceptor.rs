@@ -1,4 +1,4 @@
-//! Lets clients in, and gives each the thread and the rate that go with its standing.
+//! Lets clients in, and gives each the thread and the rate that go with its kind.
 
 use std::sync::Arc;
 
@@ -10,9 +10,9 @@ use tokio::task::JoinSet;
 
 use super::amendments::Witnessed;
 use super::connection::{Shared, serve};
+use super::event::Event;
 use super::feed::Feed;
 use super::health::Health;
-use super::node::Event;
 use super::pruning::Pruning;
 use crate::rules::{Client, Sender};
 
@@ -25,13 +25,13 @@ const LISTED_BYTES_PER_S: u32 = 128 << 20;
 const STRANGER_BYTES_PER_S: u32 = 32 << 20;
 
 /// Accepts clients, and holds them at their greeting until it is opened fully.
-pub(super) struct Door {
+pub(super) struct Acceptor {
     welcoming: watch::Sender<bool>,
     _accepting: JoinSet<()>,
     _strangers_stop: oneshot::Sender<()>,
 }
 
-impl Door {
+impl Acceptor {
     /// Whom the listener should let in.
     pub(super) fn access_list(network: &Network) -> AccessList {
         AccessList { listed: listed(network), strangers: MAX_STRANGERS }

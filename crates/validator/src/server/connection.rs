@@ -2,7 +2,6 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
@@ -11,19 +10,18 @@ use tallyline_protocol::wire::{
 use tallyline_protocol::{BundleRoot, PublicKey, Sequence, SignedAmendment, Utterance};
 use tokio::sync::{mpsc, watch};
 
-use super::Error;
 use super::amendments::Witnessed;
 use super::credit::Credit;
-use super::feed::{Bodies, Feed, Standing};
+use super::event::Event;
+use super::feed::{Bodies, ClientKind, Feed};
 use super::health::Health;
-use super::node::Event;
 use super::pruning::Pruning;
+use super::{Error, PEER_TIMEOUT};
 use crate::rules::{Client, Sender, Submission};
 
 const OUTBOX_BYTES: usize = 1 << 20;
 /// All of it is read, copied and held for nothing if the stranger never reads.
 const STRANGER_OUTBOX_BYTES: usize = 128 << 10;
-const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The shortest frame is as much work for the thread that makes seals as receiving this many bytes.
 const LEAST_FRAME_BYTES: usize = 4 << 10;
@@ -151,7 +149,7 @@ impl Connection {
             let _closed = self.outbox.try_push(answer);
             receiver.next().await
         };
-        let first = tokio::time::timeout(GREETING_PATIENCE, opening).await;
+        let first = tokio::time::timeout(PEER_TIMEOUT, opening).await;
         let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
             return Err(Hangup::malformed("a link must start with a greeting"));
         };
@@ -161,7 +159,7 @@ impl Connection {
         }
         let vote = greeting.newest_vote.map(|(bundle, vote)| Utterance::Vote(bundle, vote));
         for shown in greeting.newest_seal.map(Utterance::Seal).into_iter().chain(vote) {
-            if let Some(amnesia) = feed.check_shown(shown, self.standing()).await? {
+            if let Some(amnesia) = feed.check_shown(shown, self.kind()).await? {
                 return Err(Hangup::Fatal(amnesia.into()));
             }
         }
@@ -210,9 +208,9 @@ impl Connection {
 
     async fn send_records(&self, start: Start) -> Result<(), Hangup> {
         let feed = &self.shared.feed;
-        let mut next = feed.find(start, self.standing()).await?;
+        let mut next = feed.find(start, self.kind()).await?;
         loop {
-            let frames = match feed.records(next, self.standing()).await {
+            let frames = match feed.records(next, self.kind()).await {
                 Err(error) if error.is_pruned() => {
                     return self.send(&FromValidator::Pruned(feed.first())).await;
                 }
@@ -233,10 +231,10 @@ impl Connection {
             let (feed, mut held) = (&self.shared.feed, None::<Arc<Bodies>>);
             for (sequence, root) in wanted {
                 if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
-                    held = feed.bodies(sequence, self.standing()).await?;
+                    held = feed.bodies(sequence, self.kind()).await?;
                 }
                 if held.as_ref().is_some_and(|bodies| bodies.may_be_lost())
-                    && let Some(notice) = feed.loss_notice(sequence, root, self.standing()).await?
+                    && let Some(notice) = feed.loss_notice(sequence, root, self.kind()).await?
                 {
                     self.send(&FromValidator::Lost(Box::new(notice))).await?;
                 }
@@ -249,8 +247,8 @@ impl Connection {
         Ok(())
     }
 
-    fn standing(&self) -> Standing {
-        if let Sender::Listed(_) = self.sender { Standing::Listed } else { Standing::Stranger }
+    fn kind(&self) -> ClientKind {
+        if let Sender::Listed(_) = self.sender { ClientKind::Listed } else { ClientKind::Stranger }
     }
 
     async fn send(&self, message: &FromValidator) -> Result<(), Hangup> {

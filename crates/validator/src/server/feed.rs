@@ -25,12 +25,12 @@ const RUN: u64 = 128;
 /// After a stranger's read, the next waits this many times as long as it took. So strangers get a quarter of one
 /// thread's time at the disk, and the busier that payments keep the machine, the fewer reads that is.
 const STRANGERS_REST: u32 = 3;
-/// A read that took very long was stalled, not dear.
+/// A read that took very long was stalled and not costly, so the wait after it is capped.
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// Reads from disk are rationed, so that strangers cannot take the archives' share or the writer's.
 #[derive(Clone, Copy)]
-pub(super) enum Standing {
+pub(super) enum ClientKind {
     Listed,
     Stranger,
 }
@@ -127,24 +127,22 @@ impl Feed {
     pub(super) async fn check_shown(
         &self,
         shown: Utterance,
-        standing: Standing,
+        kind: ClientKind,
     ) -> Result<Option<Amnesia>, tallyline_chain::Error> {
         let (identity, released) = (self.identity.clone(), self.released());
-        self.read(standing, move |history| check_shown(&identity, history, released, &shown)).await
+        self.read(kind, move |history| check_shown(&identity, history, released, &shown)).await
     }
 
     pub(super) async fn find(
         &self,
         start: Start,
-        standing: Standing,
+        kind: ClientKind,
     ) -> Result<Sequence, tallyline_chain::Error> {
         let released = self.released();
         match start {
             Start::At(sequence) => Ok(sequence),
             Start::Newest => Ok(Sequence(released.0 - 1)),
-            Start::Before(time) => {
-                self.read(standing, move |history| history.last_before(time, released)).await
-            }
+            Start::Before(time) => self.read(kind, move |history| history.last_before(time, released)).await,
         }
     }
 
@@ -152,7 +150,7 @@ impl Feed {
     pub(super) async fn records(
         &self,
         from: Sequence,
-        standing: Standing,
+        kind: ClientKind,
     ) -> Result<Vec<Bytes>, tallyline_chain::Error> {
         let released =
             *self.released.subscribe().wait_for(|&next| from < next).await.expect("the feed has the sender");
@@ -160,7 +158,7 @@ impl Feed {
             return Ok(entries.take(RUN as usize).map(|(_, frame)| frame.clone()).collect());
         }
         let identity = self.identity.clone();
-        self.read(standing, move |history| {
+        self.read(kind, move |history| {
             let sign = |sequence| {
                 Ok(frame(history.head(Sequence(sequence))?.sign(&identity.network, &identity.key)))
             };
@@ -173,7 +171,7 @@ impl Feed {
     pub(super) async fn bodies(
         &self,
         sequence: Sequence,
-        standing: Standing,
+        kind: ClientKind,
     ) -> Result<Option<Arc<Bodies>>, tallyline_chain::Error> {
         if sequence >= self.released() {
             return Ok(None);
@@ -184,7 +182,7 @@ impl Feed {
         let read = move |history: &History| {
             Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
         };
-        unless_pruned(self.read(standing, read).await)
+        unless_pruned(self.read(kind, read).await)
     }
 
     /// What a released entry says of a bundle whose body is not with it.
@@ -192,26 +190,24 @@ impl Feed {
         &self,
         sequence: Sequence,
         root: BundleRoot,
-        standing: Standing,
+        kind: ClientKind,
     ) -> Result<Option<LossNotice>, tallyline_chain::Error> {
         let identity = self.identity.clone();
-        unless_pruned(
-            self.read(standing, move |history| loss_notice(&identity, history, sequence, root)).await,
-        )
+        unless_pruned(self.read(kind, move |history| loss_notice(&identity, history, sequence, root)).await)
     }
 
     async fn read<T: Send + 'static>(
         &self,
-        standing: Standing,
+        kind: ClientKind,
         work: impl FnOnce(&History) -> T + Send + 'static,
     ) -> T {
-        let turn = self.reads[standing as usize].clone().acquire_owned().await;
+        let turn = self.reads[kind as usize].clone().acquire_owned().await;
         let (history, (reply, outcome)) = (self.history.clone(), oneshot::channel());
         tokio::task::spawn_blocking(move || {
             // The turn goes with the thread, since a client that asks for something else does not stop the read.
             let (_turn, began) = (turn, Instant::now());
             let _client_has_moved_on = reply.send(work(&history));
-            if let Standing::Stranger = standing {
+            if let ClientKind::Stranger = kind {
                 std::thread::sleep(began.elapsed().saturating_mul(STRANGERS_REST).min(LONGEST_REST));
             }
         });

@@ -4,22 +4,23 @@
 //! worker threads, the log is written on its own, and strangers' links share one more, so that however many
 //! they open they can take at most that thread. Handshakes have yet another.
 
+mod acceptor;
 mod amendments;
 mod connection;
 mod credit;
 mod disk;
-mod door;
+mod event;
 mod feed;
 mod health;
-mod mending;
 mod metrics;
 mod node;
 mod pruning;
+mod repairing;
 mod start;
 mod witness;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
 pub use start::{create_log, run, run_in};
@@ -27,6 +28,10 @@ use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;
 
 use crate::rules::{Amnesia, Moment, ReconcileError};
+
+/// How long a client may take over its greeting, and the witness over one step of a comparison. Dead machines are found
+/// sooner by the link itself, so this only has to outlast a few megabytes on a slow disk.
+const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The clock and the disk that a validator runs on.
 pub struct Environment {

@@ -14,37 +14,26 @@ use tallyline_service::amendments::Amendments;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::acceptor::Acceptor;
 use super::disk::Writer;
-use super::door::Door;
+use super::event::{Answers, Event};
 use super::feed::Feed;
-use super::mending::mend;
 use super::metrics::Metrics;
 use super::pruning::{Pruned, Pruning};
+use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
-use crate::rules::{
-    Client, Intake, Phase, ReconcileError, Release, Sender, Stamper, Submission, check_batch,
-};
+use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
 
+/// How often the log is pruned and scrubbed, and the gauges are set.
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
-
-/// Where a link's answers go. The link's credit bounds how many there can be.
-pub(super) type Answers = mpsc::UnboundedSender<FromValidator>;
-
-/// What clients' links tell the loop.
-pub(super) enum Event {
-    Joined { client: Client, answers: Answers, submits: bool },
-    Submitted(Submission),
-    Left(Client, Sender),
-    Failed(Error),
-}
 
 /// What the loop's own background work comes back with.
 enum Finished {
     Checked(Vec<Submission>, Vec<Result<ValidBundle, BundleError>>),
     Reconciled(Result<Box<WitnessLink>, ReconcileError>),
     Pruned(Result<Pruned, Error>),
-    Mended(Result<bool, tallyline_chain::Error>),
+    Repaired(Result<bool, tallyline_chain::Error>),
     /// Entries that the witness lacks.
     Copied(Vec<Entry>),
 }
@@ -61,7 +50,7 @@ pub(super) struct Parts {
     pub(super) dialer: WitnessDialer,
     pub(super) feed: Arc<Feed>,
     pub(super) pruning: Arc<Pruning>,
-    pub(super) door: Door,
+    pub(super) acceptor: Acceptor,
 }
 
 pub(super) struct Node {
@@ -101,7 +90,7 @@ impl Node {
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
         // A forgotten seal shown during start-up must stop the validator before it signs anything.
         self.take_events()?;
-        self.parts.door.welcome();
+        self.parts.acceptor.welcome();
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -243,9 +232,9 @@ impl Node {
                     }
                 }
             }
-            Finished::Mended(outcome) => drop(outcome?),
+            Finished::Repaired(outcome) => drop(outcome?),
             Finished::Copied(entries) => match &self.witness {
-                Some(witness) if !entries.is_empty() => witness.send(&ToWitness::Mend(entries)),
+                Some(witness) if !entries.is_empty() => witness.send(&ToWitness::Repair(entries)),
                 _ => {}
             },
         }
@@ -287,7 +276,7 @@ impl Node {
             }
             Ok(FromWitness::Copy(copies)) => {
                 let scrubber = self.parts.feed.scrubber.clone();
-                self.work.spawn_blocking(move || Finished::Mended(mend(&scrubber, &copies)));
+                self.work.spawn_blocking(move || Finished::Repaired(repair(&scrubber, &copies)));
             }
             Ok(FromWitness::Damaged(entries)) => {
                 let history = self.parts.feed.history.clone();

@@ -1,4 +1,4 @@
-//! Mends entries that have rotted on the local disk, from the witness's copy.
+//! Repairs entries that have rotted on the local disk, from the witness's copy.
 
 use std::sync::Arc;
 
@@ -8,18 +8,18 @@ use super::blocking;
 use super::witness::WitnessLink;
 use crate::rules::{Identity, Memory, Pace};
 
-/// Says whether any entry was mended. It blocks on the disk.
-pub(super) fn mend(scrubber: &Scrubber, copies: &[Entry]) -> Result<bool, Error> {
+/// Says whether any entry was repaired. It blocks on the disk.
+pub(super) fn repair(scrubber: &Scrubber, copies: &[Entry]) -> Result<bool, Error> {
     let Some(from) = copies.first().map(Entry::sequence) else {
-        tracing::error!("cannot mend a damaged entry: the witness has no readable copy either");
+        tracing::error!("cannot repair a damaged entry: the witness has no readable copy either");
         return Ok(false);
     };
-    let entries = scrubber.mend(copies)?;
+    let entries = scrubber.repair(copies)?;
     tracing::warn!(%from, entries, "took damaged or missing entries from the witness");
     Ok(entries > 0)
 }
 
-/// [`Memory::replay`], mending whatever it trips over.
+/// [`Memory::replay`], repairing whatever it trips over.
 pub(super) async fn replay(
     identity: &Identity,
     pace: Pace,
@@ -31,12 +31,12 @@ pub(super) async fn replay(
         let (replayer, log) = (identity.clone(), history.clone());
         let outcome = blocking(move || Memory::replay(&replayer, &pace, &log)).await;
         let Some(mut sequence) = outcome.as_ref().err().and_then(Error::damaged) else { return outcome };
-        // Damage comes in stretches, and a replay takes seconds, so the whole stretch is mended first.
+        // Damage comes in stretches, and a replay takes seconds, so the whole stretch is repaired first.
         while history.is_damaged(sequence)? {
             witness.send(&ToWitness::Copy(sequence..sequence.next()));
             let Ok(FromWitness::Copy(copies)) = witness.reply().await else { return outcome };
             let scrubber = scrubber.clone();
-            if !blocking(move || mend(&scrubber, &copies)).await? {
+            if !blocking(move || repair(&scrubber, &copies)).await? {
                 return outcome;
             }
             sequence = sequence.next();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
-use tallyline_link::{Listener, connect};
+use tallyline_link::{Backoff, Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, PublicKey, SecretKey, ServiceInfo, Utterance};
 use tallyline_service::amendments::Amendments;
@@ -14,16 +14,17 @@ use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::acceptor::Acceptor;
 use super::amendments::Witnessed;
 use super::disk::Writer;
-use super::door::Door;
-use super::feed::{Feed, Standing};
+use super::event::Event;
+use super::feed::{ClientKind, Feed};
 use super::health::Health;
 use super::metrics::Metrics;
-use super::node::{Event, Node, Parts};
+use super::node::{Node, Parts};
 use super::pruning::Pruning;
 use super::witness::{WitnessDialer, WitnessLink};
-use super::{Clocks, Environment, Error, blocking, mending};
+use super::{Clocks, Environment, Error, blocking, repairing};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper};
 
@@ -31,8 +32,10 @@ use crate::rules::{Identity, Intake, Phase, Stamper};
 pub(super) const HALTED: &str = "HALTED";
 
 /// How long clients and archives get to show a starting validator a seal that it has forgotten. Every client
-/// that lost it reconnects within this time.
-const LISTENING: Duration = Duration::from_millis(600);
+/// that lost it dials again within the longest backoff, and this is a fifth more.
+fn listening_time() -> Duration {
+    Backoff::LONGEST * 6 / 5
+}
 
 /// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
@@ -103,18 +106,18 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         pruner,
         environment.disk,
     ));
-    let access_list = Door::access_list(&identity.network);
+    let access_list = Acceptor::access_list(&identity.network);
     let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
-    let door =
-        Door::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?;
+    let acceptor =
+        Acceptor::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?;
     let pace = config.tuning.pace();
     let (memory, ..) = tokio::join!(
-        mending::replay(&identity, pace, &history, &scrubber, &mut witness),
+        repairing::replay(&identity, pace, &history, &scrubber, &mut witness),
         ask_archives(&identity, &link_key, &feed, &events),
         // A bank may have been suspended since its disk was written, or while it was away.
         witnessed.compared(),
         amendments.catch_up(),
-        tokio::time::sleep(LISTENING),
+        tokio::time::sleep(listening_time()),
     );
     let stamper = Stamper::new(identity.clone(), pace, memory?, witness.status, reconciled_at);
     let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
@@ -131,7 +134,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         dialer,
         feed,
         pruning,
-        door,
+        acceptor,
     };
     let mut following = JoinSet::new();
     following.spawn(async move { amendments.follow().await });
@@ -198,9 +201,9 @@ async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, ev
         }
     };
     let ask = async |archive| {
-        if let Ok(Some(seal)) = tokio::time::timeout(2 * LISTENING, newest_seal(archive)).await
+        if let Ok(Some(seal)) = tokio::time::timeout(2 * listening_time(), newest_seal(archive)).await
             && let Some(failure) =
-                feed.check_shown(Utterance::Seal(*seal), Standing::Listed).await.transpose()
+                feed.check_shown(Utterance::Seal(*seal), ClientKind::Listed).await.transpose()
         {
             let failure = failure.map_or_else(Error::from, Error::from);
             let _ = events.send(Event::Failed(failure)).await;

@@ -1,20 +1,16 @@
 //! The validator's end of the link to its witness.
 
-use std::time::Duration;
-
 use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, ToWitness, WitnessStatus};
 use tallyline_link::{Backoff, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::{SecretKey, Sequence, wire};
 use tokio::task::JoinSet;
 
+use super::PEER_TIMEOUT;
 use super::amendments::Witnessed;
 use super::disk::WriterHandle;
 use super::health::Health;
 use crate::config::WitnessAddress;
 use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
-
-/// A witness that takes longer than this over one step of a comparison is dialled again.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Connects to the witness and compares logs.
 #[derive(Clone)]
@@ -36,9 +32,9 @@ pub(super) struct WitnessLink {
     _sending: JoinSet<tallyline_link::Result<()>>,
 }
 
-enum Setback {
-    Passing(String),
-    Final(ReconcileError),
+enum Failure {
+    Transient(String),
+    Fatal(ReconcileError),
 }
 
 impl WitnessDialer {
@@ -60,9 +56,9 @@ impl WitnessDialer {
         loop {
             match self.attempt(phase, &mut rivals).await {
                 Ok(link) => return Ok(link),
-                Err(Setback::Final(error)) => return Err(error),
-                Err(Setback::Passing(reason)) if reason == reported => {}
-                Err(Setback::Passing(reason)) => {
+                Err(Failure::Fatal(error)) => return Err(error),
+                Err(Failure::Transient(reason)) if reason == reported => {}
+                Err(Failure::Transient(reason)) => {
                     tracing::warn!(witness = self.witness.address, reason, "waiting for the witness");
                     reported = reason;
                 }
@@ -75,7 +71,7 @@ impl WitnessDialer {
         }
     }
 
-    async fn attempt(&self, phase: Phase, rivals: &mut RivalWatch) -> Result<WitnessLink, Setback> {
+    async fn attempt(&self, phase: Phase, rivals: &mut RivalWatch) -> Result<WitnessLink, Failure> {
         let WitnessAddress { address, link_key } = &self.witness;
         let (mut receiver, mut sender) =
             connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
@@ -87,7 +83,7 @@ impl WitnessDialer {
                 sender.send(&request).await?;
                 receiver.next().await
             };
-            let reply = tokio::time::timeout(PATIENCE, exchange)
+            let reply = tokio::time::timeout(PEER_TIMEOUT, exchange)
                 .await
                 .unwrap_or(Err(tallyline_link::Error::TimedOut))?;
             if let FromWitness::Holds { extent, ref version, .. } = reply {
@@ -127,14 +123,14 @@ impl WitnessLink {
     }
 }
 
-impl From<tallyline_link::Error> for Setback {
+impl From<tallyline_link::Error> for Failure {
     fn from(error: tallyline_link::Error) -> Self {
-        Self::Passing(error.to_string())
+        Self::Transient(error.to_string())
     }
 }
 
-impl From<ReconcileError> for Setback {
+impl From<ReconcileError> for Failure {
     fn from(error: ReconcileError) -> Self {
-        if error.is_passing() { Self::Passing(error.to_string()) } else { Self::Final(error) }
+        if error.is_transient() { Self::Transient(error.to_string()) } else { Self::Fatal(error) }
     }
 }

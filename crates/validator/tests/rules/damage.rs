@@ -41,10 +41,10 @@ fn scrub(site: &mut Site, running: &Running) {
         if let Some(entries) = scrubber.poll_damaged()
             && let FromWitness::Copy(copies) = site.tell_witness(running, ToWitness::Copy(entries))
         {
-            scrubber.mend(&copies).unwrap();
+            scrubber.repair(&copies).unwrap();
         }
         if let FromWitness::Damaged(entries) = site.tell_witness(running, ToWitness::Prune(Sequence(0))) {
-            site.tell_witness(running, ToWitness::Mend(history.run(entries).unwrap_or_default()));
+            site.tell_witness(running, ToWitness::Repair(history.run(entries).unwrap_or_default()));
         }
     }
 }
@@ -54,7 +54,7 @@ fn damaged(chain: &Chain) -> Vec<u64> {
 }
 
 #[test]
-fn damage_to_either_copy_is_found_and_mended_before_anybody_needs_it() {
+fn damage_to_either_copy_is_found_and_repaired_before_anybody_needs_it() {
     let (mut site, records) = unpruned_site();
     for (disk, first) in [(&site.disk, 1), (&site.witness_disk, 2)] {
         rot(disk, &records[first], 0);
@@ -86,7 +86,7 @@ fn an_empty_disk_votes_from_the_checkpoint_and_gets_the_older_entries_afterwards
 }
 
 #[test]
-fn mending_never_replaces_an_entry_with_another() {
+fn repairing_never_replaces_an_entry_with_another() {
     let (mut site, records) = unpruned_site();
     rot(&site.disk, &records[0], 0);
     let running = site.start().unwrap();
@@ -95,8 +95,8 @@ fn mending_never_replaces_an_entry_with_another() {
     later.head.header.timestamp.0 += 1;
     altered.payload = altered.payload.iter().rev().copied().collect();
     let scrubber = running.chain.scrubber();
-    assert!(scrubber.mend(&[later]).is_err());
-    assert_eq!(scrubber.mend(&[entry(1), altered]).unwrap(), 1);
+    assert!(scrubber.repair(&[later]).is_err());
+    assert_eq!(scrubber.repair(&[entry(1), altered]).unwrap(), 1);
     (1..3).for_each(|it| assert_eq!(running.chain.history().entry(Sequence(it)).unwrap(), entry(it)));
 }
 
@@ -113,7 +113,7 @@ fn a_folder_serves_only_its_own_network_and_validator() {
 }
 
 #[test]
-fn damage_before_the_checkpoint_does_not_block_a_refill_of_either_copy() {
+fn damage_before_the_checkpoint_does_not_block_a_resync_of_either_copy() {
     for wipes_witness in [false, true] {
         let (mut site, records) = unpruned_site();
         let witness_disk = if wipes_witness { MemoryDisk::new() } else { site.witness_disk.clone() };

@@ -55,7 +55,7 @@ fn an_old_disk_is_brought_up_to_date() {
 }
 
 #[test]
-fn a_refilled_witness_can_restore_the_validator_in_turn() {
+fn a_resynced_witness_can_restore_the_validator_in_turn() {
     let (mut site, mut running) = busy_site();
     site.restart_witness_on(MemoryDisk::new());
     site.reconnect(&mut running).unwrap();
@@ -73,7 +73,7 @@ fn two_empty_disks_are_not_a_new_log() {
 }
 
 #[test]
-fn a_half_refilled_witness_does_not_pass_for_the_whole_log() {
+fn a_half_resynced_witness_does_not_pass_for_the_whole_log() {
     let (mut site, mut running) = busy_site();
     let old = site.disk.snapshot();
     (0..20).for_each(|_| drop(site.heartbeat(&mut running)));
@@ -127,13 +127,13 @@ fn a_second_copy_that_never_catches_up_gives_way() {
     let mut site = Site::new();
     let mut first = site.start().unwrap();
     let behind = open(&site.identity, &MemoryDisk::new()).extent();
-    let (mut twin, mut refiller) = (RivalWatch::default(), RivalWatch::default());
+    let (mut twin, mut resyncer) = (RivalWatch::default(), RivalWatch::default());
     let mut verdicts = Vec::new();
     for _ in 0..4 {
         site.heartbeat(&mut first);
         let witness = site.witness.chain().extent();
         verdicts.push(twin.handle_extents(behind, witness).is_ok());
-        refiller.handle_extents(first.chain.extent(), witness).expect("it sent those entries itself");
+        resyncer.handle_extents(first.chain.extent(), witness).expect("it sent those entries itself");
     }
     assert_eq!(verdicts, [true, true, true, false]);
 
@@ -228,7 +228,7 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
 }
 
 #[test]
-fn an_acknowledgement_out_of_turn_does_not_end_a_refill() {
+fn an_acknowledgement_out_of_turn_does_not_end_a_resync() {
     let (mut site, running) = busy_site();
     let mut chain = open(&site.identity, &MemoryDisk::new());
     let (mut reconciler, hello) = Reconciler::start(Phase::Starting, &chain);

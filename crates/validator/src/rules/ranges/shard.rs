@@ -1,5 +1,7 @@
 //! The accounts whose keys share a prefix.
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Offset, Range, RangeSet};
 
@@ -8,7 +10,6 @@ use super::buckets::Buckets;
 use super::holes::check_room;
 use super::packing::{MAX_PACKED, count_packed, pack, unpack};
 use super::pages::Pages;
-use super::slice::{Raw, Saved};
 
 /// The keys are salted already, and a fixed order makes the log's bytes a function of its inputs.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -20,6 +21,25 @@ pub(super) struct Shard {
     many: HashMap<AccountKey, Pages>,
     /// The holes of the accounts in `many`.
     busy_holes: usize,
+}
+
+/// A shard's form in the log, after its number and the number of shards.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Saved<'a> {
+    #[serde(borrow)]
+    pub(super) buckets: Vec<Raw<'a>>,
+    /// The accounts with too many ranges for a bucket, each packed in one piece.
+    pub(super) paged: Vec<(AccountKey, Bytes)>,
+}
+
+/// Bytes that are written and read whole, and not one at a time.
+#[derive(Deserialize)]
+pub(super) struct Raw<'a>(pub(super) &'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(self.0)
+    }
 }
 
 impl Shard {

@@ -5,35 +5,15 @@
 //! vouched for them. Nothing is allocated beyond a small multiple of the input.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
 use tallyline_protocol::wire;
 
-use super::shard::Shard;
-use super::{AccountKey, shard_of};
+use super::shard::{Saved, Shard};
+use super::shard_of;
 
 /// A shard that has been read back from the log, and is ready to join the table. Making one needs no table.
 pub(in crate::rules) struct Slice {
     pub(in crate::rules) number: usize,
     pub(super) shard: Shard,
-}
-
-/// A shard's form in the log, after its number and the number of shards.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Saved<'a> {
-    #[serde(borrow)]
-    pub(super) buckets: Vec<Raw<'a>>,
-    /// The accounts with too many ranges for a bucket, each packed in one piece.
-    pub(super) paged: Vec<(AccountKey, Bytes)>,
-}
-
-/// Bytes that are written and read whole, and not one at a time.
-#[derive(Deserialize)]
-pub(super) struct Raw<'a>(pub(super) &'a [u8]);
-
-impl Serialize for Raw<'_> {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_bytes(self.0)
-    }
 }
 
 impl Slice {

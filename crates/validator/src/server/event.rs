@@ -1,0 +1,17 @@
+//! What clients' links tell the validator's loop.
+
+use tallyline_protocol::wire::FromValidator;
+use tokio::sync::mpsc;
+
+use super::Error;
+use crate::rules::{Client, Sender, Submission};
+
+/// Where a link's answers go. The link's credit bounds how many there can be.
+pub(super) type Answers = mpsc::UnboundedSender<FromValidator>;
+
+pub(super) enum Event {
+    Joined { client: Client, answers: Answers, submits: bool },
+    Submitted(Submission),
+    Left(Client, Sender),
+    Failed(Error),
+}
