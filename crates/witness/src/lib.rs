@@ -4,8 +4,8 @@
 //! holds no signing key and judges no payment. It takes one seal for each sequence number, and gives the log
 //! back to a validator that has lost it.
 
+mod acceptor;
 mod config;
-mod door;
 mod requests;
 mod server;
 mod witness;

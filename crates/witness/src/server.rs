@@ -11,8 +11,8 @@ use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemC
 use tallyline_store::{Options, RealDisk};
 use tokio::task::JoinSet;
 
+use crate::acceptor::Acceptor;
 use crate::config::Config;
-use crate::door::Door;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
 
@@ -48,7 +48,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let monitor = Monitor::new();
     let mut server = Server {
-        door: Door::open(
+        acceptor: Acceptor::open(
             Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
             amendments,
             config.data.clone(),
@@ -77,7 +77,7 @@ fn open(config: &Config, network: Network, index: ValidatorIndex) -> Result<Chai
 }
 
 struct Server {
-    door: Door,
+    acceptor: Acceptor,
     witness: Witness,
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
@@ -88,14 +88,14 @@ struct Server {
 impl Server {
     /// Serves one link at a time. A new one from the validator replaces the old, which may be dead unnoticed.
     async fn serve(&mut self) -> Result<(), Error> {
-        let mut link = self.door.accept().await;
+        let mut link = self.acceptor.accept().await;
         for session in (0..).map(Session) {
             self.connected.set(1);
             let successor = self.serve_link(session, link).await?;
             self.connected.set(0);
             link = match successor {
                 Some(link) => link,
-                None => self.door.accept().await,
+                None => self.acceptor.accept().await,
             };
         }
         Ok(())
@@ -108,7 +108,7 @@ impl Server {
     ) -> Result<Option<(Requests, Sender)>, Error> {
         loop {
             let request = tokio::select! {
-                successor = self.door.accept() => return Ok(Some(successor)),
+                successor = self.acceptor.accept() => return Ok(Some(successor)),
                 request = requests.next() => request,
             };
             let Ok(request) = request.inspect_err(|error| tracing::warn!(%error, "lost the validator"))
@@ -119,7 +119,7 @@ impl Server {
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
             tokio::select! {
-                successor = self.door.accept() => return Ok(Some(successor)),
+                successor = self.acceptor.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
             }
             self.next_sequence.set(self.witness.chain().extent().next.0 as i64);

@@ -95,11 +95,11 @@ impl Payers {
 #[ignore = "writes gigabytes where $DEVNET says"]
 fn write_one_cycle() {
     let folder = std::path::PathBuf::from(std::env::var("DEVNET").unwrap());
-    let (network, pace) = (Arc::new(load_network(&folder.join("network.toml")).unwrap()), Pace::default());
+    let (network, pace) = (Arc::new(load_network(folder.join("network.toml")).unwrap()), Pace::default());
     let mut payers = Payers {
         random: Xoshiro256PlusPlus::seed_from_u64(1),
         missed_percent: std::env::var("MISSED_PERCENT").unwrap().parse().unwrap(),
-        salt: Salt::new(&NodeKeys::load(&folder.join("keys/validator-0.key")).unwrap().signing),
+        salt: Salt::new(&NodeKeys::load(folder.join("keys/validator-0.key")).unwrap().signing),
         template: Sample::new(1, 1).payment(0, 1, 0, 1),
         next_offsets: vec![FLOOR; ACCOUNTS],
         ranges: Ranges::new(pace.shard_bits, pace.most_holes),

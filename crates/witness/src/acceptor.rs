@@ -19,12 +19,12 @@ use crate::requests::Requests;
 /// A signer needs a few round trips and syncs. One that has hung must not keep the next waiting for ever.
 const SIGNER_PATIENCE: Duration = Duration::from_secs(10);
 
-pub(crate) struct Door {
+pub(crate) struct Acceptor {
     sessions: mpsc::Receiver<(Requests, Sender)>,
     _sorting: JoinSet<()>,
 }
 
-impl Door {
+impl Acceptor {
     pub fn open(listener: Listener, amendments: Amendments, data: PathBuf) -> Self {
         let ((found, sessions), mut sorting) = (mpsc::channel(1), JoinSet::new());
         sorting.spawn(async move {
