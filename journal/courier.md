@@ -41,3 +41,9 @@ cheaper as it falls behind.
 
 **Since then.** A frozen gateway was found only after 250 ms, and a stalled quorum set off hedges that outlasted it.
 [Recovering from a stall](recovering-from-a-stall.md) has the rules that replaced those.
+
+**One loop.** The courier used to give a payment back after "overlaps", and the wallet submitted it again by a backoff of its own, from 100 ms
+to 30 s. Each return reset the payment's age, so a gateway saw an old payment as a first attempt, and served it before the backlog. Now a wallet's
+courier treats "overlaps" as any refusal, with the longest pause, and the wallet only asks the archives meanwhile. Three constants went. The price is
+that a contested payment is sent and asked about every 4 s or so while its wallet is open, where it was every 30 s, and that a long-confirmed payment's
+receipt comes after a second and not at once. Load generators still stop on "overlaps", since they sign double spends and do not wait for proofs.

@@ -2,16 +2,18 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::load_network;
-use tallyline_wallet::{Route, Wallet, WalletOptions};
+use tallyline_wallet::{Error, Route, Wallet, WalletOptions};
 
 use crate::exit::Usage;
 
 pub const DEFAULT_TIMEOUT_S: u64 = 30;
+/// How long to wait for another command to close a wallet or a till. That is time for several payments.
+pub const LOCK_WAIT: Duration = Duration::from_secs(10);
 
 /// Which wallet, on which network.
 #[derive(clap::Args)]
@@ -68,7 +70,13 @@ impl Place {
     pub async fn open(&self, network: &Arc<Network>, options: WalletOptions) -> Result<Wallet> {
         // A key file that cannot be used is bad usage, and only its own error type says so.
         tallyline_wallet::Identity::load(&self.folder())?;
-        Ok(Wallet::open(self.folder(), network.clone(), options).await?)
+        let deadline = Instant::now() + LOCK_WAIT;
+        loop {
+            match Wallet::open(self.folder(), network.clone(), options.clone()).await {
+                Err(Error::InUse(_)) if Instant::now() < deadline => {}
+                opened => return Ok(opened?),
+            }
+        }
     }
 
     fn devnet_wallet(&self, name: &str) -> Option<PathBuf> {

@@ -11,6 +11,7 @@ mod error;
 mod fingerprint;
 mod identity;
 mod inquiry;
+mod mark;
 mod purse;
 mod pursuit;
 mod queue;
@@ -26,10 +27,11 @@ pub use courier::{
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
+pub use mark::{BadMark, Mark};
 pub use purse::{Balance, Declined, Entry, Fate, Held, History, Misfit, Paid, Purse, Refund, State};
-pub use refill::{REFILL_PAUSE, to_refill};
-pub use till::{BadMark, Disposition, Events, Inbox, Mark, RequestState, Requests, Taking, Till};
+pub use refill::to_refill;
+pub use till::{Disposition, Events, Inbox, RequestState, Requests, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};
 
-/// How often to look at what cannot be waited on: another process's files, or a bank's balance.
+/// How often to look at what cannot be waited on: another process's files, or a bank's balance. People do not notice it.
 pub const POLL: std::time::Duration = std::time::Duration::from_millis(50);

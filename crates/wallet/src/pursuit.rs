@@ -1,20 +1,15 @@
-//! When a wallet sends each open payment, and when it asks the archives about it instead.
+//! Which unsettled payments the courier has, and when the archives are asked about them.
 //!
-//! The courier tries for ever, except after "overlaps". That answer, like a long silence, may mean that the
-//! payment was confirmed long ago, or is dead, or that gateways lie. So the wallet asks the archives, and
-//! unless they bring a proof it sends the payment again, ever more slowly.
+//! Only the courier retries. It gets each payment once, and keeps it until it is settled or called off. But gateways may
+//! never bring a proof: the payment may have been confirmed long ago, or be dead. So once a payment is overdue, the wallet
+//! also asks the archives, as often as the [`retry`] rule would send a copy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tallyline_protocol::{Payment, PaymentId, Range, RangeSet, Timestamp};
 
-use crate::{Purse, REFILL_PAUSE, State, to_refill};
+use crate::{Purse, State, retry, to_refill};
 
-/// How long the courier gets before the archives are asked as well.
-const HEAD_START: Duration = Duration::from_secs(2);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MAX_INQUIRIES: usize = 8;
 
 /// Something for the shell to do.
@@ -30,7 +25,7 @@ struct Chase {
     with_courier: bool,
     /// `None` while the archives are being asked.
     due: Option<Timestamp>,
-    pause: Duration,
+    since: Timestamp,
 }
 
 #[derive(Debug, Default)]
@@ -48,8 +43,8 @@ impl Pursuit {
         if self.chases.contains_key(&id) || purse.held(id).is_none_or(|held| held.state.is_settled()) {
             return;
         }
-        self.chases.insert(id, Chase { with_courier: false, due: None, pause: SHORTEST_PAUSE });
-        self.schedule(id, if purse.to_send(id).is_some() { now + HEAD_START } else { now });
+        self.chases.insert(id, Chase { with_courier: false, due: None, since: now });
+        self.schedule(id, if purse.to_send(id).is_some() { now + retry::PROMISED } else { now });
         for rival in purse.rivals(id).filter(|rival| purse.to_send(rival.id).is_none()) {
             self.withdraw(rival.id);
         }
@@ -64,23 +59,13 @@ impl Pursuit {
         }
     }
 
-    /// The courier has given a payment back without a receipt.
-    pub fn handle_returned(&mut self, now: Timestamp, id: PaymentId) {
-        let Some(chase) = self.chases.get_mut(&id) else { return };
-        chase.with_courier = false;
-        let soon = now + (chase.pause - SHORTEST_PAUSE);
-        if chase.due.is_some_and(|due| soon < due) {
-            self.schedule(id, soon);
-        }
-    }
-
     /// The archives have been asked, and the purse has been told what they said.
     pub fn handle_inquired(&mut self, now: Timestamp, purse: &Purse, id: PaymentId) {
         self.inquiries -= 1;
         let Some(chase) = self.chases.get_mut(&id) else { return };
-        chase.pause = LONGEST_PAUSE.min(2 * chase.pause);
-        let due = now + chase.pause;
+        let due = now + retry::patience(now.since(chase.since));
         self.schedule(id, due);
+        // The cancel that it was held back for may have died.
         self.send(purse, id);
     }
 
@@ -89,7 +74,7 @@ impl Pursuit {
         if now < self.refills_from {
             return Vec::new();
         }
-        self.refills_from = now + REFILL_PAUSE;
+        self.refills_from = now + retry::SILENCE;
         let is_sent = |id| self.chases.get(id).is_some_and(|chase| chase.with_courier);
         let joined = RangeSet::from(holes.to_vec());
         let near = joined.ranges().iter().flat_map(|hole| purse.payments_around(*hole));
@@ -135,9 +120,7 @@ impl Pursuit {
 
     fn schedule(&mut self, id: PaymentId, due: Timestamp) {
         let chase = self.chases.get_mut(&id).expect("only chased payments are scheduled");
-        if let Some(earlier) = chase.due.replace(due) {
-            self.timers.remove(&(earlier, id));
-        }
+        chase.due = Some(due);
         self.timers.insert((due, id));
     }
 }

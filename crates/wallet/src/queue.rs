@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use tallyline_protocol::Receipt;
@@ -16,10 +15,9 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::retry::PROMISED;
 use crate::{Error, Inquirer};
 
-/// The pause before each round. By then archives and banks nearly always have a payment from the logs.
-const PAUSE: Duration = Duration::from_secs(1);
 /// How many items are worked on at once.
 const WINDOW: usize = 16;
 
@@ -147,7 +145,8 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
             }
             reporter.send_replace(Progress { done, tried: end });
             let Ok(items) = count.wait_for(|&count| count > done).await.map(|count| *count) else { return };
-            end = if tokio::time::timeout(PAUSE, hurry.notified()).await.is_ok() {
+            // After this pause, archives and banks nearly always have a payment from the logs.
+            end = if tokio::time::timeout(PROMISED, hurry.notified()).await.is_ok() {
                 *count.borrow()
             } else {
                 items

@@ -8,19 +8,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tallyline_protocol::{Payment, Range, RangeSet};
 
-/// Holes are filled no more often than this, however many payments are refused for them.
-pub const REFILL_PAUSE: Duration = Duration::from_millis(250);
 /// How many payments go to the highest holes.
 const FOR_THE_HIGHEST: usize = 2048;
 /// How many are shared among all of them.
 const FOR_ALL: usize = 2048;
 
 /// Those of an account's payments to [send again](crate::Courier::refill), in order. Give it every payment that has
-/// been sent and is not called off, whether or not it is confirmed.
+/// been sent and is not called off, whether or not it is confirmed. However many payments are refused, do it at most once in
+/// [`crate::retry::SILENCE`], which is time for the last to arrive.
 pub fn to_refill<'a>(holes: &[Range], sent: impl IntoIterator<Item = &'a Payment>) -> Vec<Payment> {
     let joined = RangeSet::from(holes.to_vec());
     let mut inside: Vec<_> =

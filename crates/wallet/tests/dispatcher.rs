@@ -21,9 +21,12 @@ struct Bench {
 
 impl Bench {
     fn new(routes: usize) -> Self {
+        Self::with(routes, CourierOptions::default())
+    }
+
+    fn with(routes: usize, options: CourierOptions) -> Self {
         let sample = Sample::new(1, 6).with_gateways(routes as u64);
-        let mut dispatcher =
-            Dispatcher::new(Arc::new(sample.network.clone()), routes, CourierOptions::default());
+        let mut dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), routes, options);
         (0..routes).for_each(|route| dispatcher.handle_connected(Sample::EPOCH, route));
         Self { sample, dispatcher, now: Sample::EPOCH, made: 0 }
     }
@@ -143,6 +146,16 @@ fn two_gateways_that_say_overlaps_are_passed_on() {
     bench.fail(0, &[payment], Failure::Overlaps);
     bench.fail(1, &[payment], Failure::Overlaps);
     assert!(matches!(bench.outcomes()[..], [Outcome::Overlaps]));
+}
+
+#[test]
+fn a_wallets_courier_outlasts_overlaps_and_backs_off() {
+    let mut bench = Bench::with(2, CourierOptions { stop_on_overlaps: false, ..CourierOptions::default() });
+    let payment = bench.pay(0);
+    let copies = bench.watch(60_000, |bench, route| bench.fail(route, &[payment], Failure::Overlaps));
+    assert!(bench.outcomes().is_empty() && (20..=35).contains(&copies.len()), "{}", copies.len());
+    bench.confirm(0, payment);
+    assert!(matches!(bench.outcomes()[..], [Outcome::Confirmed(_)]));
 }
 
 #[test]

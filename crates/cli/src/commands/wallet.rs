@@ -14,7 +14,7 @@ use tallyline_wallet::{Declined, Disposition, Error, Fate, Held, Inbox, Mark, Ti
 use super::pay::explain;
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::{DEFAULT_TIMEOUT_S, Place, RouteArgs};
+use crate::wallets::{DEFAULT_TIMEOUT_S, LOCK_WAIT, Place, RouteArgs};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
@@ -248,7 +248,7 @@ async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> 
 async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
     let network = common.place.network()?;
     // Another command may have the till open for a moment.
-    let deadline = Instant::now() + WalletOptions::default().lock_patience;
+    let deadline = Instant::now() + LOCK_WAIT;
     let mut till = tills::open(&common.place, &network, start, Some(deadline)).await?;
     let mut report = std::pin::pin!(tills::report_archives(&till));
     for _ in 0..count.unwrap_or(u64::MAX) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, Range, Timestamp};
-use tallyline_wallet::{REFILL_PAUSE, to_refill};
+use tallyline_wallet::{retry, to_refill};
 
 use crate::workload::Signed;
 
@@ -48,7 +48,7 @@ impl Refills {
         let Some(memory) = self.payers.get_mut(&payer).filter(|memory| now >= memory.refills_from) else {
             return Vec::new();
         };
-        memory.refills_from = now + REFILL_PAUSE;
+        memory.refills_from = now + retry::SILENCE;
         to_refill(holes, &memory.sent)
     }
 }

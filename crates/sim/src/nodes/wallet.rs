@@ -8,7 +8,7 @@ use tallyline_protocol::Range;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
 use tallyline_wallet::{
-    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, REFILL_PAUSE, Submission, to_refill,
+    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry, to_refill,
 };
 
 use super::dialer::{Dialer, News};
@@ -100,7 +100,7 @@ impl Wallet {
         if context.now < self.refills_from {
             return;
         }
-        self.refills_from = context.now + REFILL_PAUSE;
+        self.refills_from = context.now + retry::SILENCE;
         let sent =
             context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
         self.courier.handle_refill(route, to_refill(holes, sent.map(|it| &it.payment)));

@@ -14,11 +14,14 @@ pub struct CourierOptions {
     pub max_in_flight: usize,
     /// Decides which route is used first, so that wallets spread over the gateways.
     pub seed: u64,
+    /// Whether to end a payment with [`Outcome::Overlaps`]. That suits a load generator, which signs double spends. A wallet
+    /// goes on, and withdraws the payment once an archive has proved its fate.
+    pub stop_on_overlaps: bool,
 }
 
 impl Default for CourierOptions {
     fn default() -> Self {
-        Self { prefer: Vec::new(), max_in_flight: 1 << 22, seed: 0 }
+        Self { prefer: Vec::new(), max_in_flight: 1 << 22, seed: 0, stop_on_overlaps: true }
     }
 }
 

@@ -52,6 +52,7 @@ struct Sent {
 pub struct Dispatcher {
     network: Arc<Network>,
     routes: Routes,
+    stop_on_overlaps: bool,
     flights: HashMap<PaymentId, Flight>,
     /// For payments within their first second, and for the backlog. An entry counts only while its flight is still due then.
     timers: [Timers; 2],
@@ -66,6 +67,7 @@ impl Dispatcher {
         Self {
             network,
             routes: Routes::new(routes, &options.prefer, options.seed),
+            stop_on_overlaps: options.stop_on_overlaps,
             flights: HashMap::default(),
             timers: Default::default(),
             outgoing: BTreeMap::new(),
@@ -161,6 +163,8 @@ impl Dispatcher {
                 Failure::Invalid(_) => {
                     outcome = flight.payment.verify(&self.network).err().map(Outcome::Invalid)
                 }
+                // Another copy is unlikely to help, so it gets the longest pause that the rule allows.
+                Failure::Overlaps if !self.stop_on_overlaps => asked = Duration::MAX,
                 Failure::Overlaps => {
                     let seconded = flight.overlaps_on.replace(route).is_some_and(|first| first != route);
                     outcome = (seconded || self.routes.connected() == 1).then_some(Outcome::Overlaps);

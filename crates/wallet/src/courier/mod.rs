@@ -23,7 +23,8 @@ use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
-/// Timers are looked at this often, and only while there are any.
+/// Timers are looked at this often, and only while there are any. It is short beside every deadline, and wakes a busy
+/// courier once for many timers.
 const TICK: Duration = Duration::from_millis(5);
 /// How many frames may wait for one route.
 const MAX_QUEUED_FRAMES: usize = 4096;

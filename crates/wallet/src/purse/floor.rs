@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{Offset, Timestamp};
 
+/// The protocol's rule: this leaves readers time to bring a payment to the validators that missed it.
 const AGE: Duration = Duration::from_secs(3600);
 const MINUTE_US: u64 = 60_000_000;
 

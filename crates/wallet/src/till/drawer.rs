@@ -9,9 +9,8 @@ use tallyline_protocol::{Network, PaymentId, ProofFile, wire};
 use tallyline_store::{Batch, Layout, Tables, TablesError};
 use tokio::sync::watch;
 
-use super::Mark;
 use crate::queue::Source;
-use crate::{Fate, Paid};
+use crate::{Fate, Mark, Paid};
 
 type Result<T> = std::result::Result<T, TablesError>;
 

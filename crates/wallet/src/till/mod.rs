@@ -9,7 +9,6 @@
 mod drawer;
 mod events;
 mod inbox;
-mod mark;
 mod outcome;
 mod pay_backs;
 mod recorder;
@@ -25,7 +24,6 @@ use std::sync::{Arc, Weak};
 use drawer::{Drawer, Saved};
 pub use events::Events;
 pub use inbox::Inbox;
-pub use mark::{BadMark, Mark};
 pub use outcome::{Disposition, RequestState};
 use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
@@ -38,7 +36,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::queue::WorkQueue;
-use crate::{Error, Inquirer, Paid, Wallet};
+use crate::{Error, Inquirer, Mark, Paid, Wallet};
 
 /// A payment received.
 #[derive(Clone, Debug)]

@@ -115,11 +115,7 @@ impl Keeper {
                 }
             }
         }
-        if self.courier.submit(sends.iter().copied()).is_err() {
-            let ids = sends.iter().map(|send| send.payment.id(&self.shared.network));
-            let now = self.uptime();
-            ids.for_each(|id| self.pursuit.handle_returned(now, id));
-        }
+        self.courier.submit(sends).expect("a wallet's courier has no limit of its own");
     }
 
     async fn wait(&mut self) {
@@ -136,7 +132,7 @@ impl Keeper {
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
-        for Delivery { id, outcome, .. } in news {
+        for Delivery { outcome, .. } in news {
             match outcome {
                 Outcome::Confirmed(confirmed) => {
                     let receipt = confirmed.receipt(&self.shared.network);
@@ -144,7 +140,8 @@ impl Keeper {
                     self.shared.purse.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
                 }
                 Outcome::Holes { route, holes } => self.refill(route, &holes),
-                Outcome::Invalid(_) | Outcome::Overlaps => self.pursuit.handle_returned(self.uptime(), id),
+                // A wallet holds only valid payments, and its courier does not stop on "overlaps".
+                Outcome::Invalid(_) | Outcome::Overlaps => {}
             }
         }
     }

@@ -63,8 +63,6 @@ pub struct WalletOptions {
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
-    /// How long to wait for another process to close the wallet.
-    pub lock_patience: Duration,
     /// Whether the first bill after opening asks the archives for payments that the purse does not know. That is the only
     /// sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks again.
     pub check_archives: bool,
@@ -72,12 +70,7 @@ pub struct WalletOptions {
 
 impl Default for WalletOptions {
     fn default() -> Self {
-        Self {
-            routes: Vec::new(),
-            resume: true,
-            lock_patience: Duration::from_secs(10),
-            check_archives: true,
-        }
+        Self { routes: Vec::new(), resume: true, check_archives: true }
     }
 }
 
@@ -98,14 +91,14 @@ impl Wallet {
         Ok(Identity::load(folder.as_ref())?.account())
     }
 
-    /// Opens the wallet in `folder`, and keeps every other process out of it.
+    /// Opens the wallet in `folder`, and keeps every other process out of it. It waits a moment for one that has it open.
     pub async fn open(
         folder: impl AsRef<Path>,
         network: Arc<Network>,
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let mut purse = Purse::new(network.clone(), Identity::load(folder.as_ref())?);
-        let deadline = Instant::now() + options.lock_patience;
+        let deadline = Instant::now() + PATIENCE;
         let log = loop {
             match storage::open(folder.as_ref()) {
                 Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL).await,
@@ -114,8 +107,10 @@ impl Wallet {
         };
         storage::replay(&log.reader(), &network, &mut purse)?;
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
-        let spread = CourierOptions { seed: rand::random(), ..CourierOptions::default() };
-        let courier = Courier::start(network.clone(), routes, spread);
+        // The purse bounds the payments in flight.
+        let (seed, max_in_flight) = (rand::random(), usize::MAX);
+        let delivery = CourierOptions { seed, max_in_flight, stop_on_overlaps: false, ..Default::default() };
+        let courier = Courier::start(network.clone(), routes, delivery);
         let shared = Arc::new(Shared {
             inquirer: Arc::new(Inquirer::new(network.clone())),
             network,

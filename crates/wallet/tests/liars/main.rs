@@ -260,6 +260,8 @@ async fn a_wallet_refuses_anothers_allowance_and_a_second_opener() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let wallet = wallet(&sample, folder.path(), 3, voting_gateway(sample.clone(), QUORUM).await).await;
     assert!(matches!(wallet.refresh().await, Err(Error::Bank(_))));
-    let impatient = WalletOptions { lock_patience: Duration::ZERO, ..WalletOptions::default() };
-    assert!(matches!(Wallet::open(&folder, Arc::new(sample.network), impatient).await, Err(Error::InUse(_))));
+    assert!(matches!(
+        Wallet::open(&folder, Arc::new(sample.network), Default::default()).await,
+        Err(Error::InUse(_))
+    ));
 }

@@ -14,8 +14,8 @@ use tallyline_protocol::PaymentId;
 /// A bare number is a mark too, but a till can then tell only that it has too few takings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {
-    pub(super) next: u64,
-    pub(super) digest: Option<u128>,
+    pub(crate) next: u64,
+    pub(crate) digest: Option<u128>,
 }
 
 /// Text that is not a mark.
@@ -27,7 +27,7 @@ impl Mark {
     /// Before the first taking.
     pub const START: Self = Self { next: 0, digest: Some(0) };
 
-    pub(super) fn after(self, id: PaymentId) -> Self {
+    pub(crate) fn after(self, id: PaymentId) -> Self {
         let earlier = self.digest.expect("a till's own marks have digests").to_be_bytes();
         let hash: [u8; 32] = Sha256::new().chain_update(earlier).chain_update(id.0).finalize().into();
         Self { next: self.next + 1, digest: Some(u128::from_be_bytes(hash.as_chunks().0[0])) }
