@@ -1,5 +1,7 @@
 # The purse: a log of entries, and bills named by their reference
 
+The purse is now called `WalletState`.
+
 Superseded in part by [Bills and receipts that outlive a backup](bills-and-receipts.md): a wallet now forgets nothing, and restores its whole history.
 
 **Problem.** A wallet can be killed between any two steps, lose its disk, or be put back from an old copy. It must

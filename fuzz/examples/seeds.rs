@@ -14,7 +14,7 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
-use tallyline_wallet as purse;
+use tallyline_wallet as wallet;
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
 fn votes() -> Vec<Vote> {
@@ -146,15 +146,15 @@ fn write_wallet() {
 
     let (rival, voters) = (rejected.payments()[0], (0..6).map(ValidatorIndex));
     let entries = [
-        purse::Entry::Whole(true),
-        purse::Entry::Allowed(payment.terms.allowance),
-        purse::Entry::Added(payment.into()),
-        purse::Entry::Added(rival.into()),
-        purse::Entry::Contested(id, Timestamp(1)),
-        purse::Entry::Confirmed(id, Timestamp(2)),
-        purse::Entry::Dead(rejected.ids()[0], Timestamp(3), vec![Stamped::new(id, &payment.terms, voters)]),
+        wallet::Entry::Complete(true),
+        wallet::Entry::Allowed(payment.terms.allowance),
+        wallet::Entry::Added(payment.into()),
+        wallet::Entry::Added(rival.into()),
+        wallet::Entry::Contested(id, Timestamp(1)),
+        wallet::Entry::Confirmed(id, Timestamp(2)),
+        wallet::Entry::Dead(rejected.ids()[0], Timestamp(3), vec![Stamped::new(id, &payment.terms, voters)]),
     ];
-    write("purse_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
+    write("wallet_entries", (4..=entries.len()).map(|count| encode(&entries[..count])));
 }
 
 fn main() {

@@ -11,12 +11,12 @@ use tallyline_wallet::{Error, Till, Wallet, WalletOptions};
 use tokio::time::timeout;
 
 static FOLDERS: LazyLock<[Snapshot; 2]> = LazyLock::new(|| {
-    let folders = [DEVNET.wallet("alice").join("purse"), DEVNET.wallet("till")];
+    let folders = [DEVNET.wallet("alice").join("log"), DEVNET.wallet("till")];
     RUNTIME.block_on(check_till(Duration::from_secs(20))).unwrap();
     folders.map(|folder| Snapshot::take(&folder))
 });
 
-async fn check_purse() -> Result<(), Error> {
+async fn check_wallet() -> Result<(), Error> {
     let options = WalletOptions { resume: false, ..WalletOptions::default() };
     let wallet = Wallet::open(DEVNET.wallet("alice"), DEVNET.network().clone(), options).await?;
     for (number, held) in wallet.payments().into_iter().enumerate() {
@@ -43,6 +43,6 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Damage>)| {
     let (is_till, damage) = input;
     FOLDERS[usize::from(is_till)].restore(&damage);
     let _refused = RUNTIME.block_on(async {
-        if is_till { check_till(Duration::from_millis(50)).await } else { check_purse().await }
+        if is_till { check_till(Duration::from_millis(50)).await } else { check_wallet().await }
     });
 });

@@ -7,7 +7,7 @@ use tallyline_service::ConfigError;
 use tallyline_service::api::client::CallError;
 use tallyline_store::TablesError;
 
-use crate::{Declined, Mark, State};
+use crate::{Declined, Mark, PaymentState};
 
 /// Why a wallet or a till could not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -19,7 +19,7 @@ pub enum Error {
     Dead(Box<DeathProof>),
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
-    TimedOut { id: PaymentId, state: State },
+    TimedOut { id: PaymentId, state: PaymentState },
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
     NotCredited(PaymentId),
     #[error("no archive has a receipt for payment {0}")]
@@ -46,13 +46,13 @@ pub enum Error {
     InUse(PathBuf),
     #[error(transparent)]
     Key(#[from] ConfigError),
-    #[error("the purse cannot be read or written: {0}")]
-    Purse(#[source] tallyline_store::Error),
+    #[error("the wallet cannot be read or written: {0}")]
+    Storage(#[source] tallyline_store::Error),
     #[error(
-        "entry {0} of the purse is damaged; keep this folder, copy key.toml to an empty one, and restore the wallet there"
+        "entry {0} of the wallet's log is damaged; keep this folder, copy key.toml to an empty one, and restore the wallet there"
     )]
-    DamagedPurse(u64),
-    #[error("the purse's disk failed; open the wallet again to learn what was saved")]
+    DamagedLog(u64),
+    #[error("the wallet's disk failed; open the wallet again to learn what was saved")]
     Stopped,
     #[error("the till cannot be read or written: {0}")]
     Till(TablesError),
@@ -76,8 +76,8 @@ impl From<tallyline_store::Error> for Error {
     fn from(error: tallyline_store::Error) -> Self {
         match error {
             // The log's own advice is to empty the folder, which here holds the key.
-            tallyline_store::Error::Corrupt { number } => Self::DamagedPurse(number),
-            error => Self::Purse(error),
+            tallyline_store::Error::Corrupt { number } => Self::DamagedLog(number),
+            error => Self::Storage(error),
         }
     }
 }

@@ -1,23 +1,23 @@
 //! Paying and being paid.
 //!
-//! - A [`Wallet`] is a key and a durable [`Purse`]. It saves a payment, sends it, and verifies the receipt.
-//! - A [`Till`] is a payee's verified record of the payments made to it.
+//! - A [`Wallet`] is a key and a durable [`WalletState`]. It saves a payment, sends it, and verifies the receipt.
+//! - A [`Till`] is a payee's verified record of the payments made to it. It gives each of its [`Requests`] one outcome.
 //! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means.
 //!
-//! The decisions, [`Purse`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
+//! The decisions, [`WalletState`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
 mod courier;
 mod error;
 mod fingerprint;
+mod holes;
 mod identity;
 mod inquiry;
 mod mark;
-mod purse;
-mod pursuit;
 mod queue;
-mod refill;
 pub mod retry;
+mod state;
 mod till;
+mod tracker;
 mod wallet;
 
 pub use courier::{
@@ -25,11 +25,14 @@ pub use courier::{
     Submission,
 };
 pub use error::Error;
+pub use holes::to_resend;
 pub use identity::Identity;
 pub use inquiry::{Finding, Inquirer};
 pub use mark::{BadMark, Mark};
-pub use purse::{Balance, Declined, Entry, Fate, Held, History, Misfit, Paid, Purse, Refund, State};
-pub use refill::to_refill;
+pub use state::{
+    Balance, Declined, Entry, Fate, History, InvalidEntry, OutgoingPayment, Paid, PaymentState, Refund,
+    WalletState,
+};
 pub use till::{Disposition, Events, Inbox, RequestState, Requests, Taking, Till};
 pub use wallet::{Wallet, WalletOptions};
 

@@ -245,8 +245,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("gets the receipt from an archive when a gateway keeps it", async (t) => {
-    const keeper = await liar(t, (_, body) => passOn(body));
-    await (await devnet.wallet(await devnet.customer(), { gateways: [keeper] })).pay(bill(5n));
+    const driver = await liar(t, (_, body) => passOn(body));
+    await (await devnet.wallet(await devnet.customer(), { gateways: [driver] })).pay(bill(5n));
   });
 
   test("sends the payments in a hole again when told to", async (t) => {

@@ -9,7 +9,9 @@ use tallyline_protocol::{
     BankIndex, Currency, Network, PayBack, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms,
 };
 use tallyline_service::write_atomic;
-use tallyline_wallet::{Declined, Disposition, Error, Fate, Held, Inbox, Mark, Till, Wallet, WalletOptions};
+use tallyline_wallet::{
+    Declined, Disposition, Error, Fate, Inbox, Mark, OutgoingPayment, Till, Wallet, WalletOptions,
+};
 
 use super::pay::explain;
 use crate::exit::Usage;
@@ -113,7 +115,7 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Balance(common) => balance(&common, &common.look().await?).await,
         Args::List(common) => {
             let wallet = common.look().await?;
-            wallet.payments().iter().for_each(|held| common.show(&wallet, held));
+            wallet.payments().iter().for_each(|outgoing| common.show(&wallet, outgoing));
             Ok(())
         }
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
@@ -174,32 +176,32 @@ async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
 
 async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
     let wallet = common.look().await?;
-    let held = wallet.payment(id).ok_or(Declined::Unknown(id))?;
-    if held.state.is_open() {
-        bail!("payment {id} has no proof yet: it is {}", held.state);
+    let outgoing = wallet.payment(id).ok_or(Declined::Unknown(id))?;
+    if outgoing.state.is_open() {
+        bail!("payment {id} has no proof yet: it is {}", outgoing.state);
     }
     wallet
         .fate_within(id, Duration::from_secs(DEFAULT_TIMEOUT_S))
         .await
         .map_err(|error| explain(wallet.network(), error))?;
-    let held = wallet.payment(id).unwrap_or(held);
+    let outgoing = wallet.payment(id).unwrap_or(outgoing);
     let network = common.place.network()?;
     let proof = match release {
-        true => release_proof(&network, &wallet, &held.payment.terms).await?,
+        true => release_proof(&network, &wallet, &outgoing.payment.terms).await?,
         false => wallet.fate(id).await?.proof(),
     };
     write_atomic(file, proof.encode(&network)).with_context(|| format!("cannot write {}", file.display()))?;
-    common.show(&wallet, &held);
+    common.show(&wallet, &outgoing);
     Ok(())
 }
 
 /// The votes in the proofs of every settled payment that claims some of the same money.
 async fn release_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
     let mut payments = Vec::new();
-    for held in
+    for outgoing in
         wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
     {
-        match wallet.fate(held.id).await? {
+        match wallet.fate(outgoing.id).await? {
             Fate::Paid(paid) => payments.push(paid.receipt.0),
             Fate::Dead(death) => payments.extend(death.rivals),
         }
@@ -288,7 +290,7 @@ fn received(currency: &Currency, terms: &Terms) -> String {
 }
 
 fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
-    wallet.payments().iter().filter(|held| held.state.is_open()).map(|held| held.id).collect()
+    wallet.payments().iter().filter(|outgoing| outgoing.state.is_open()).map(|outgoing| outgoing.id).collect()
 }
 
 fn describe(id: PaymentId, terms: &Terms) -> Value {
@@ -315,8 +317,8 @@ impl Common {
             .await
     }
 
-    fn show(&self, wallet: &Wallet, held: &Held) {
-        let (id, terms, state) = (held.id, &held.payment.terms, held.state);
+    fn show(&self, wallet: &Wallet, outgoing: &OutgoingPayment) {
+        let (id, terms, state) = (outgoing.id, &outgoing.payment.terms, outgoing.state);
         let mut json = describe(id, terms);
         json["state"] = json!(state);
         let amount = wallet.network().currency().format(terms.amount);
@@ -343,7 +345,7 @@ impl SendArgs {
         let (started, mut outcome) = (Instant::now(), Ok(()));
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
-            if wallet.payment(id).is_some_and(|held| !held.state.is_settled()) {
+            if wallet.payment(id).is_some_and(|outgoing| !outgoing.state.is_settled()) {
                 outcome = outcome.and(
                     wallet
                         .fate_within(id, patience)
@@ -352,7 +354,7 @@ impl SendArgs {
                         .map_err(|error| explain(wallet.network(), error)),
                 );
             }
-            wallet.payment(id).inspect(|held| self.common.show(wallet, held));
+            wallet.payment(id).inspect(|outgoing| self.common.show(wallet, outgoing));
         }
         outcome
     }

@@ -305,7 +305,7 @@ fn a_wallet_restored_from_its_key_alone_pays_again_and_reclaims_what_was_lost() 
         let ask = async || call::<Value>(client::new().unwrap().get(&url), PATIENCE).await.ok();
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
-    fs::remove_dir_all(rig.devnet.wallet("alice").join("purse")).unwrap();
+    fs::remove_dir_all(rig.devnet.wallet("alice").join("log")).unwrap();
 
     rig.pay("--amount 10 --reference first").expect(0);
     rig.pay("--amount 5").expect(0);
@@ -326,10 +326,10 @@ fn a_wallet_whose_log_is_cut_short_by_damage_restores_itself_and_pays_no_bill_ag
         eventually("the archive has the last payment", || rig.runtime.block_on(ask()));
     }
     let mut files =
-        fs::read_dir(rig.devnet.wallet("alice").join("purse")).unwrap().map(|file| file.unwrap().path());
+        fs::read_dir(rig.devnet.wallet("alice").join("log")).unwrap().map(|file| file.unwrap().path());
     let segment = files.find(|file| file.extension().unwrap() == "log").unwrap();
     let mut log = fs::read(&segment).unwrap();
-    // In the second entry's header. The first says that the purse is whole.
+    // In the second entry's header. The first says that the wallet knows all its payments.
     log[50] ^= 1;
     fs::write(segment, log).unwrap();
 
@@ -358,11 +358,11 @@ fn a_wallet_put_back_from_a_backup_knows_a_bill_that_is_below_its_floor() {
 #[test]
 fn a_wallet_put_back_from_a_backup_waits_for_an_archive_and_pays_no_bill_again() {
     let mut rig = Rig::whole();
-    let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));
-    assert!(std::process::Command::new("cp").arg("-a").args([&purse, &aside]).status().unwrap().success());
+    let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
     rig.kill(Role::Archive, 0..2);
     let paid = rig.pay("--amount 10 --reference rent").json();
-    fs::remove_dir_all(&purse).and_then(|()| fs::rename(&aside, &purse)).unwrap();
+    fs::remove_dir_all(&log).and_then(|()| fs::rename(&aside, &log)).unwrap();
 
     assert!(rig.pay("--amount 10 --reference rent").expect(1).stderr.contains("no archive answered"));
     rig.restart(Role::Archive, 0..2);
@@ -399,16 +399,16 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
 #[test]
 fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
-    let (purse, aside) = (rig.devnet.wallet("alice").join("purse"), rig.devnet.dir().join("old"));
-    assert!(std::process::Command::new("cp").arg("-a").args([&purse, &aside]).status().unwrap().success());
+    let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&log, &aside]).status().unwrap().success());
     rig.pay("--amount 10").expect(0);
     // As a snapshot of the whole disk would, this leaves no sign that the files are copies.
-    for name in fs::read_dir(&purse).unwrap().map(|file| file.unwrap().file_name()) {
+    for name in fs::read_dir(&log).unwrap().map(|file| file.unwrap().file_name()) {
         if !aside.join(&name).exists() {
-            fs::remove_file(purse.join(name)).unwrap();
+            fs::remove_file(log.join(name)).unwrap();
         }
     }
-    assert!(std::process::Command::new("cp").arg("-rT").args([&aside, &purse]).status().unwrap().success());
+    assert!(std::process::Command::new("cp").arg("-rT").args([&aside, &log]).status().unwrap().success());
 
     assert!(rig.pay("--amount 25").expect(1).stderr.contains("the bill can be paid again"));
     rig.pay("--amount 25").expect(0);

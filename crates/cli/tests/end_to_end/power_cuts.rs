@@ -34,7 +34,7 @@ fn a_cut_loses_what_was_not_synced_but_not_a_new_wallets_key() {
 }
 
 #[test]
-fn a_purse_remembers_every_payment_that_left_it() {
+fn a_wallet_remembers_every_payment_that_left_it() {
     const BILLS: u64 = 20;
     let mut rig = Rig::whole();
     // With no archive to restore from, a forgotten payment would be signed again, and its twin would never confirm.

@@ -130,7 +130,7 @@ impl Fleet {
             load.take_due(now, TURN, |signed| self.tracker.handle_due(now, signed));
             self.tracker.handle_timeout(now);
             for (id, route, holes) in self.complaints.try_iter().take(MAX_COMPLAINTS) {
-                self.courier.refill(route, self.tracker.handle_holes(now, id, &holes));
+                self.courier.resend(route, self.tracker.handle_holes(now, id, &holes));
             }
             self.send();
             let has_more_news = self.take_news() >= TURN;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, Range, Timestamp};
-use tallyline_wallet::{retry, to_refill};
+use tallyline_wallet::{retry, to_resend};
 
 use crate::workload::Signed;
 
@@ -49,6 +49,6 @@ impl Refills {
             return Vec::new();
         };
         memory.refills_from = now + retry::SILENCE;
-        to_refill(holes, &memory.sent)
+        to_resend(holes, &memory.sent)
     }
 }

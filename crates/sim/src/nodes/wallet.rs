@@ -8,7 +8,7 @@ use tallyline_protocol::Range;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromGateway, ToGateway};
 use tallyline_wallet::{
-    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry, to_refill,
+    Confirmed, CourierOptions, Delivery, Dispatcher, Outcome, Submission, retry, to_resend,
 };
 
 use super::dialer::{Dialer, News};
@@ -103,7 +103,7 @@ impl Wallet {
         self.refills_from = context.now + retry::SILENCE;
         let sent =
             context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
-        self.courier.handle_refill(route, to_refill(holes, sent.map(|it| &it.payment)));
+        self.courier.handle_resend(route, to_resend(holes, sent.map(|it| &it.payment)));
     }
 
     fn handle_confirmed(&mut self, context: &mut Context, confirmed: &Confirmed) {

@@ -65,7 +65,7 @@ pub enum Outcome {
     /// Gateways say that its range is taken. That proves nothing, since a long-confirmed payment gets the
     /// same answer: an archive can tell.
     Overlaps,
-    /// Validators want the payments in these ranges [sent again](super::Courier::refill) first. The courier goes on trying.
+    /// Validators want the payments in these ranges [sent again](super::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
         route: usize,

@@ -100,7 +100,7 @@ impl Dispatcher {
     }
 
     /// Sends payments once, in this order and by this route, whether or not they are in flight.
-    pub fn handle_refill(&mut self, route: usize, payments: Vec<Payment>) {
+    pub fn handle_resend(&mut self, route: usize, payments: Vec<Payment>) {
         if self.routes.is_connected(route) && !payments.is_empty() {
             self.outgoing.entry((Attempt::Retry, route)).or_default().extend(payments);
         }

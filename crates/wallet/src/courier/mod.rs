@@ -1,4 +1,4 @@
-//! Delivery without a purse: signed payments go in, and verified receipts come out.
+//! Delivery alone: signed payments go in, and verified receipts come out.
 //!
 //! The [`Dispatcher`] decides. It sits behind one lock, which is never held while hashing, encoding or
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
@@ -104,9 +104,9 @@ impl Courier {
     }
 
     /// Sends the payments in a validator's holes, by the route that told of them. They get no outcome of their own.
-    /// [`crate::to_refill`] chooses them.
-    pub fn refill(&self, route: usize, payments: Vec<Payment>) {
-        self.shared.decide(|dispatcher, _| dispatcher.handle_refill(route, payments));
+    /// [`crate::to_resend`] chooses them.
+    pub fn resend(&self, route: usize, payments: Vec<Payment>) {
+        self.shared.decide(|dispatcher, _| dispatcher.handle_resend(route, payments));
     }
 
     /// Stops sending a payment, which then gets no outcome. Copies that have left may still confirm it.

@@ -6,7 +6,6 @@
 //!
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
-mod drawer;
 mod events;
 mod inbox;
 mod outcome;
@@ -14,6 +13,7 @@ mod pay_backs;
 mod recorder;
 mod request_files;
 mod requests;
+mod store;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -21,13 +21,13 @@ mod tests;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use drawer::{Drawer, Saved};
 pub use events::Events;
 pub use inbox::Inbox;
 pub use outcome::{Disposition, RequestState};
 use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
+use store::{Saved, TillStore};
 use stream::Stream;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::api::client;
@@ -54,7 +54,7 @@ pub struct Taking {
 
 /// Watches for payments to one account.
 pub struct Till {
-    drawer: Arc<Drawer>,
+    store: Arc<TillStore>,
     inbox: Inbox,
     mark: Mark,
     /// How many takings are durable. It closes if the recorder fails.
@@ -85,14 +85,14 @@ impl Till {
             return Err(Error::NoArchive);
         }
         let home = home(folder.as_ref(), &network, account);
-        let drawer = Drawer::open(&home.join("takings"), network.clone()).map_err(|error| match error {
+        let store = TillStore::open(&home.join("takings"), network.clone()).map_err(|error| match error {
             TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
             error => error.into(),
         })?;
-        let (drawer, from) = (Arc::new(drawer), from.into());
+        let (store, from) = (Arc::new(store), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let requests = Requests::new(&folder, network.clone(), account);
-        let Some(mark) = drawer.mark(from.next)?.filter(fits) else {
+        let Some(mark) = store.mark(from.next)?.filter(fits) else {
             return requests.mark_restored().and(Err(Error::OtherTill(from)));
         };
         let (reaching, reachable) = watch::channel(network.file().archives.len());
@@ -100,7 +100,7 @@ impl Till {
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let mut tasks = JoinSet::new();
         for archive in network.file().archives.iter().map(|archive| archive.http.clone()) {
-            let cursor = drawer.cursor(&archive)?;
+            let cursor = store.cursor(&archive)?;
             let (network, http, arrivals) = (network.clone(), http.clone(), arrived.clone());
             tasks.spawn(
                 Stream {
@@ -117,10 +117,10 @@ impl Till {
             );
         }
         let inbox = Inbox::new(folder, network.clone(), account);
-        let (counted, count) = watch::channel(drawer.count()?);
+        let (counted, count) = watch::channel(store.count()?);
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder {
-            drawer: Arc::downgrade(&drawer),
+            store: Arc::downgrade(&store),
             inbox: inbox.clone(),
             requests: requests.clone(),
             arrivals,
@@ -128,11 +128,11 @@ impl Till {
             counted,
         };
         tasks.spawn(recorder.run(failed));
-        let (saved, inquirer) = (Arc::downgrade(&drawer), Arc::new(Inquirer::new(network)));
+        let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
         let receipt = move |number| read(&saved, number).map(|it| Some((it.paid.receipt, it.source)));
         let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, receipt);
         Ok(Self {
-            drawer,
+            store,
             inbox,
             mark,
             count,
@@ -160,7 +160,7 @@ impl Till {
             open_wallet: Box::new(move || Box::pin(open())),
             wallet: Default::default(),
         });
-        let saved = Arc::downgrade(&self.drawer);
+        let saved = Arc::downgrade(&self.store);
         self.paying_back =
             Some(WorkQueue::start(self.home.join("paid-back"), self.count.clone(), move |number| {
                 let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
@@ -184,7 +184,7 @@ impl Till {
         if self.count.wait_for(|&count| count > number).await.is_err() {
             return Err(self.why_stopped());
         }
-        let saved = read(&Arc::downgrade(&self.drawer), number)?;
+        let saved = read(&Arc::downgrade(&self.store), number)?;
         let disposition = requests::insist(|| self.requests.disposition(&saved)).await?;
         self.mark = self.mark.after(saved.paid.confirmation.id());
         Ok(Taking { number, mark: self.mark, paid: saved.paid, disposition })
@@ -219,7 +219,7 @@ impl Till {
 
     /// Waits until the folder can be opened again. Dropping the till is as safe, but frees it a moment later.
     pub async fn close(self) {
-        let closed = self.drawer.closed();
+        let closed = self.store.closed();
         drop(self);
         closed.await;
     }
@@ -230,8 +230,8 @@ impl Till {
 }
 
 /// A taking that has been counted. Tasks hold the store weakly, so that dropping the till frees its folder.
-fn read(drawer: &Weak<Drawer>, number: u64) -> Result<Saved, Error> {
-    let taking = drawer.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
+fn read(store: &Weak<TillStore>, number: u64) -> Result<Saved, Error> {
+    let taking = store.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
     taking.ok_or_else(|| Error::DamagedTill(format!("taking {number} is gone")))
 }
 

@@ -10,7 +10,7 @@ use tallyline_protocol::PayBack;
 use tokio::sync::Mutex;
 
 use super::Requests;
-use super::drawer::Saved;
+use super::store::Saved;
 use crate::inquiry::PATIENCE;
 use crate::{Declined, Error, Inquirer, Refund, Wallet};
 

@@ -7,7 +7,7 @@ use std::sync::Weak;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use super::drawer::{Drawer, Saved};
+use super::store::{Saved, TillStore};
 use super::stream::Arrival;
 use super::{Inbox, Requests};
 use crate::queue::Source;
@@ -17,7 +17,7 @@ pub(super) const MAX_UNSAVED: usize = 256;
 
 pub(super) struct Recorder {
     /// Weak, so that dropping the till frees its folder.
-    pub drawer: Weak<Drawer>,
+    pub store: Weak<TillStore>,
     pub inbox: Inbox,
     pub requests: Requests,
     pub arrivals: mpsc::Receiver<Arrival>,
@@ -42,7 +42,7 @@ impl Recorder {
                 cursors.insert(archive, cursor);
                 payments.push((paid, Source::Network));
             }
-            let (drawer, inbox, cursors) = (self.drawer.clone(), self.inbox.clone(), cursors.clone());
+            let (store, inbox, cursors) = (self.store.clone(), self.inbox.clone(), cursors.clone());
             let (counted, requests) = (self.counted.clone(), self.requests.clone());
             // A crash before the inbox is emptied only offers the same receipts again.
             let save = move |handed: Vec<Paid>| {
@@ -53,8 +53,8 @@ impl Recorder {
                     })
                     .collect::<Result<Vec<_>, Error>>()?;
                 if !payments.is_empty() {
-                    let drawer = drawer.upgrade().ok_or(Error::TillStopped)?;
-                    let news = drawer.save(payments, &cursors)?;
+                    let store = store.upgrade().ok_or(Error::TillStopped)?;
+                    let news = store.save(payments, &cursors)?;
                     // Whether each is in time is decided now, however late the caller asks. A failure shows when it does.
                     news.iter().for_each(|saved| _ = requests.decide(saved));
                     counted.send_modify(|count| *count += news.len() as u64);

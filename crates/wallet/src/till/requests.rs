@@ -11,9 +11,9 @@ use tallyline_service::api::archive::Direction;
 use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
-use super::drawer::Saved;
 use super::outcome::{Disposition, Opened, RequestState};
 use super::request_files::RequestFiles;
+use super::store::Saved;
 use crate::inquiry::{Depth, Search};
 use crate::{Error, Inquirer, POLL, Paid};
 

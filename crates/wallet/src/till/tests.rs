@@ -8,8 +8,8 @@ use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::drawer::{Drawer, Saved};
 use super::recorder::Recorder;
+use super::store::{Saved, TillStore};
 use super::stream::Arrival;
 use crate::queue::Source::Network;
 use crate::{Fate, Inbox, Paid, Requests};
@@ -36,11 +36,9 @@ fn arrival(paid: &Paid) -> Arrival {
 }
 
 /// The takings, after another archive has shown the same payments in another order.
-fn takings(drawer: &Drawer, payments: &[Paid]) -> Option<Vec<Option<PaymentId>>> {
-    drawer.save(payments.iter().rev().cloned().map(saved).collect(), &cursors("cursor")).ok()?;
-    (0..=TAKINGS)
-        .map(|number| Some(drawer.taking(number).ok()?.map(|it| it.paid.confirmation.id())))
-        .collect()
+fn takings(store: &TillStore, payments: &[Paid]) -> Option<Vec<Option<PaymentId>>> {
+    store.save(payments.iter().rev().cloned().map(saved).collect(), &cursors("cursor")).ok()?;
+    (0..=TAKINGS).map(|number| Some(store.taking(number).ok()?.map(|it| it.paid.confirmation.id()))).collect()
 }
 
 #[test]
@@ -48,16 +46,16 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     let (sample, scratch) = (Sample::new(1, 1), scratch());
     let (folder, network) = (scratch.path().join("till"), Arc::new(sample.network.clone()));
     let payments: Vec<_> = (0..TAKINGS).map(|offset| paid(&sample, offset)).collect();
-    let drawer = Drawer::open(&folder, network.clone()).unwrap();
-    payments.iter().for_each(|paid| _ = drawer.save(vec![saved(paid.clone())], &cursors("cursor")).unwrap());
-    drop(drawer);
+    let store = TillStore::open(&folder, network.clone()).unwrap();
+    payments.iter().for_each(|paid| _ = store.save(vec![saved(paid.clone())], &cursors("cursor")).unwrap());
+    drop(store);
     let truth: Vec<_> = payments.iter().map(|paid| Some(paid.confirmation.id())).chain([None]).collect();
 
     let files = Snapshot::take(&folder);
     let damage = [files.flips(|_| true), files.losses()].concat();
     let show = |damage: &[_]| {
         files.restore(damage);
-        takings(&Drawer::open(&folder, network.clone()).ok()?, &payments)
+        takings(&TillStore::open(&folder, network.clone()).ok()?, &payments)
     };
     let wrong: Vec<_> =
         damage.iter().filter(|&&it| show(&[it]).is_some_and(|shown| shown != truth)).collect();
@@ -71,14 +69,14 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let Some(disk) = SmallDisk::for_this_test() else { return };
     let (sample, (arrived, arrivals)) = (Sample::new(1, 1), mpsc::channel(1));
     let network = Arc::new(sample.network.clone());
-    let drawer = Arc::new(Drawer::open(&disk.path().join("till"), network.clone()).unwrap());
+    let store = Arc::new(TillStore::open(&disk.path().join("till"), network.clone()).unwrap());
     let cursor = "c".repeat(17 << 20);
-    drawer.save(vec![saved(paid(&sample, 0))], &cursors(&cursor)).unwrap();
+    store.save(vec![saved(paid(&sample, 0))], &cursors(&cursor)).unwrap();
     let requests = Requests::new(disk.path(), network.clone(), sample.account(1));
     let (inbox, counted) = (Inbox::new(disk.path(), network, sample.account(1)), watch::Sender::new(1));
     let (failed, failure) = oneshot::channel();
     let recorder = Recorder {
-        drawer: Arc::downgrade(&drawer),
+        store: Arc::downgrade(&store),
         inbox,
         requests,
         arrivals,
@@ -92,15 +90,15 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     disk.make_room();
     _ = arrived.send(arrival(&paid(&sample, 2))).await;
     recording.await.unwrap();
-    assert!(drawer.cursor("archive").unwrap() == Some(cursor));
+    assert!(store.cursor("archive").unwrap() == Some(cursor));
 }
 
 #[test]
 fn an_archive_that_repeats_itself_costs_a_till_no_writes() {
     let (sample, scratch) = (Sample::new(1, 1), scratch());
-    let drawer = Drawer::open(&scratch.path().join("till"), Arc::new(sample.network.clone())).unwrap();
+    let store = TillStore::open(&scratch.path().join("till"), Arc::new(sample.network.clone())).unwrap();
     for cursor in ["first", "second"] {
-        drawer.save(vec![saved(paid(&sample, 0))], &cursors(cursor)).unwrap();
+        store.save(vec![saved(paid(&sample, 0))], &cursors(cursor)).unwrap();
     }
-    assert_eq!(drawer.cursor("archive").unwrap().unwrap(), "first");
+    assert_eq!(store.cursor("archive").unwrap().unwrap(), "first");
 }

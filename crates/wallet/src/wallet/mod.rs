@@ -1,14 +1,14 @@
-//! A key, a durable purse and a courier, behind one handle.
+//! A key, its durable state and a courier, behind one handle.
 
-mod anchor;
-mod keeper;
+mod copy_check;
+mod driver;
 mod storage;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keeper::{Keeper, Shared};
+use driver::{Driver, Shared};
 use parking_lot::Mutex;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BankRefusal, Network, Offset, PaymentId, PaymentRequest, Reference, Retry,
@@ -24,11 +24,11 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::inquiry::{Depth, Inquirer, PATIENCE, Search};
 use crate::queue::{Source, WorkQueue};
 use crate::{
-    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Held, Identity, POLL, Paid, Purse,
-    Refund, Route, State,
+    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, POLL, Paid,
+    PaymentState, Refund, Route, WalletState,
 };
 
-/// An account's wallet. Its clones share one purse, and may have many payments in flight.
+/// An account's wallet. Its clones share one state, and may have many payments in flight.
 ///
 /// Dropping a future, or the wallet, or killing the process never loses a payment: what was saved is sent
 /// again, as the same bytes, when the wallet is next opened.
@@ -38,12 +38,12 @@ pub struct Wallet {
     log: LogReader,
     saved: watch::Receiver<u64>,
     check_archives: bool,
-    /// Held while the archives are asked whether the purse is behind, so that many bills wait for one answer.
+    /// Held while the archives are asked whether the wallet is behind, so that many bills wait for one answer.
     checking: Arc<tokio::sync::Mutex<Check>>,
     forwarding: Arc<Vec<WorkQueue>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
-    _keeper: Arc<AbortOnDropHandle<()>>,
+    _driver: Arc<AbortOnDropHandle<()>>,
 }
 
 /// Whether the archives have said, since the wallet was opened, which payments its key has made.
@@ -63,7 +63,7 @@ pub struct WalletOptions {
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
-    /// Whether the first bill after opening asks the archives for payments that the purse does not know. That is the only
+    /// Whether the first bill after opening asks the archives for payments that the wallet does not know. That is the only
     /// sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks again.
     pub check_archives: bool,
 }
@@ -81,7 +81,7 @@ impl Wallet {
         let identity = Identity { bank, key: key.clone() };
         identity.save(folder.as_ref())?;
         let mut log = storage::open(folder.as_ref())?;
-        log.append(&wire::encode(&Entry::Whole(true)), &[])?;
+        log.append(&wire::encode(&Entry::Complete(true)), &[])?;
         log.sync()?;
         Ok(identity.account())
     }
@@ -97,7 +97,7 @@ impl Wallet {
         network: Arc<Network>,
         options: WalletOptions,
     ) -> Result<Self, Error> {
-        let mut purse = Purse::new(network.clone(), Identity::load(folder.as_ref())?);
+        let mut state = WalletState::new(network.clone(), Identity::load(folder.as_ref())?);
         let deadline = Instant::now() + PATIENCE;
         let log = loop {
             match storage::open(folder.as_ref()) {
@@ -105,9 +105,9 @@ impl Wallet {
                 opened => break opened?,
             }
         };
-        storage::replay(&log.reader(), &network, &mut purse)?;
+        storage::replay(&log.reader(), &network, &mut state)?;
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
-        // The purse bounds the payments in flight.
+        // The state bounds the payments in flight.
         let (seed, max_in_flight) = (rand::random(), usize::MAX);
         let delivery = CourierOptions { seed, max_in_flight, stop_on_overlaps: false, ..Default::default() };
         let courier = Courier::start(network.clone(), routes, delivery);
@@ -115,8 +115,8 @@ impl Wallet {
             inquirer: Arc::new(Inquirer::new(network.clone())),
             network,
             folder: std::path::absolute(folder).map_err(tallyline_store::Error::from)?,
-            resumed: Mutex::new(if options.resume { purse.open() } else { Vec::new() }),
-            purse: Mutex::new(purse),
+            resumed: Mutex::new(if options.resume { state.open() } else { Vec::new() }),
+            state: Mutex::new(state),
             waiting: Mutex::new(Some(Default::default())),
             changed: Notify::new(),
         });
@@ -134,8 +134,8 @@ impl Wallet {
             check_archives: options.check_archives,
             checking: Arc::default(),
             asking: Arc::default(),
-            _keeper: AbortOnDropHandle::new(tokio::spawn(
-                Keeper::new(shared.clone(), courier, progress).run(log),
+            _driver: AbortOnDropHandle::new(tokio::spawn(
+                Driver::new(shared.clone(), courier, progress).run(log),
             ))
             .into(),
             shared,
@@ -162,14 +162,14 @@ impl Wallet {
             self.check().await;
         }
         self.require_clearing(payee, reference).await?;
-        self.sign(|purse, now| purse.pay(now, payee, amount, reference)).await
+        self.sign(|state, now| state.pay(now, payee, amount, reference)).await
     }
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
     pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
         self.check().await;
         self.require_clearing(request.payee, request.reference).await?;
-        self.sign(|purse, now| purse.pay_request(now, request)).await
+        self.sign(|state, now| state.pay_request(now, request)).await
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it. It needs
@@ -186,16 +186,17 @@ impl Wallet {
                 answer => break answer?,
             }
         };
-        self.shared.purse.lock().handle_allowance(allowance);
+        self.shared.state.lock().handle_allowance(allowance);
         if !self.check().await {
-            let from = self.shared.purse.lock().known_up_to();
+            let from = self.shared.state.lock().known_up_to();
             self.catch_up(from).await?;
         }
-        let earlier = self.shared.purse.lock().pay_backs(&terms);
-        for (_, held) in earlier.into_iter().filter(|(_, held)| held.state == State::Past) {
-            self.fate_within(held.id, PATIENCE).await?;
+        let earlier = self.shared.state.lock().pay_backs(&terms);
+        for (_, outgoing) in earlier.into_iter().filter(|(_, outgoing)| outgoing.state == PaymentState::Past)
+        {
+            self.fate_within(outgoing.id, PATIENCE).await?;
         }
-        self.sign(|purse, now| purse.pay_back(now, &terms, refund)).await
+        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
     }
 
     /// The receipt of anyone's payment, from the archives.
@@ -221,7 +222,7 @@ impl Wallet {
 
     /// Waits until the bill of the payment `id` is paid, or fails with [`Error::Dead`]. It may stay contested for ever.
     ///
-    /// A payment that dies of a rival which the purse did not know shows that the purse is old. Its bill may have been
+    /// A payment that dies of a rival which the wallet did not know shows that the wallet is old. Its bill may have been
     /// paid since, and the receipt is then that payment's.
     pub async fn receipt(&self, mut id: PaymentId) -> Result<Paid, Error> {
         loop {
@@ -230,8 +231,11 @@ impl Wallet {
                 Fate::Dead(proof) => Box::new(proof),
             };
             let Terms { payee, amount, reference, .. } = proof.payment.terms;
-            let alive = || self.shared.purse.lock().payment_for(payee, reference).copied();
-            if !reference.as_bytes().is_empty() && alive().is_none() && !self.shared.purse.lock().is_whole() {
+            let alive = || self.shared.state.lock().payment_for(payee, reference).copied();
+            if !reference.as_bytes().is_empty()
+                && alive().is_none()
+                && !self.shared.state.lock().is_complete()
+            {
                 self.restore().await?;
             }
             let other = alive().ok_or(Error::Dead(proof))?;
@@ -252,21 +256,21 @@ impl Wallet {
     /// Waits until the payment `id` is confirmed or dead, and its proof is saved.
     pub async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
         let (waiter, fate) = oneshot::channel();
-        let held = {
-            let purse = self.shared.purse.lock();
-            let held = *purse.held(id).ok_or(Declined::Unknown(id))?;
-            if !held.state.is_settled() {
+        let outgoing = {
+            let state = self.shared.state.lock();
+            let outgoing = *state.outgoing(id).ok_or(Declined::Unknown(id))?;
+            if !outgoing.state.is_settled() {
                 let mut waiting = self.shared.waiting.lock();
                 let waiters = waiting.as_mut().ok_or(Error::Stopped)?.entry(id).or_default();
                 waiters.retain(|waiter| !waiter.is_closed());
                 waiters.push(waiter);
                 self.shared.resumed.lock().push(id);
             }
-            held
+            outgoing
         };
         self.save().await?;
-        if held.state.is_settled() {
-            return Ok(storage::fate(&self.log, &self.shared.network, id, held.entry)?);
+        if outgoing.state.is_settled() {
+            return Ok(storage::fate(&self.log, &self.shared.network, id, outgoing.entry)?);
         }
         fate.await.map_err(|_| Error::Stopped)
     }
@@ -274,14 +278,14 @@ impl Wallet {
     /// Tries to call off the payment `id`, and returns the cancels that race it. [`Self::fate`] tells who won.
     /// A cancel can split the vote where waiting would have brought a receipt.
     pub async fn cancel(&self, id: PaymentId) -> Result<Vec<PaymentId>, Error> {
-        let cancels = self.shared.purse.lock().cancel(SystemClock.now(), id)?;
+        let cancels = self.shared.state.lock().cancel(SystemClock.now(), id)?;
         self.shared.resumed.lock().extend(&cancels);
         self.save().await.map(|()| cancels)
     }
 
     /// Cancels what dead or lost payments left behind, so that the bank releases it, and returns the cancels.
     pub async fn reclaim(&self) -> Result<Vec<PaymentId>, Error> {
-        let cancels = self.shared.purse.lock().reclaim(SystemClock.now())?;
+        let cancels = self.shared.state.lock().reclaim(SystemClock.now())?;
         self.save().await.map(|()| cancels)
     }
 
@@ -296,29 +300,29 @@ impl Wallet {
         WorkQueue::finish_one(&self.forwarding).await;
     }
 
-    /// Asks the bank for the allowance, restores the purse if it has to, and returns the balance.
+    /// Asks the bank for the allowance, restores the wallet if it has to, and returns the balance.
     pub async fn refresh(&self) -> Result<Balance, Error> {
-        if !self.shared.purse.lock().is_whole() {
+        if !self.shared.state.lock().is_complete() {
             self.restore().await?;
         }
         let allowance = self.shared.inquirer.allowance(&self.account()).await?;
-        self.shared.purse.lock().handle_allowance(allowance);
+        self.shared.state.lock().handle_allowance(allowance);
         self.save().await.map(|()| self.balance())
     }
 
     /// The balance as of the last word from the bank.
     pub fn balance(&self) -> Balance {
-        self.shared.purse.lock().balance()
+        self.shared.state.lock().balance()
     }
 
     /// Every payment, in the order of the line.
-    pub fn payments(&self) -> Vec<Held> {
-        self.shared.purse.lock().payments()
+    pub fn payments(&self) -> Vec<OutgoingPayment> {
+        self.shared.state.lock().payments()
     }
 
     /// One of [`Self::payments`].
-    pub fn payment(&self, id: PaymentId) -> Option<Held> {
-        self.shared.purse.lock().held(id).copied()
+    pub fn payment(&self, id: PaymentId) -> Option<OutgoingPayment> {
+        self.shared.state.lock().outgoing(id).copied()
     }
 
     /// The wallet's network.
@@ -328,29 +332,33 @@ impl Wallet {
 
     /// The wallet's account.
     pub fn account(&self) -> Account {
-        self.shared.purse.lock().account()
+        self.shared.state.lock().account()
     }
 
     fn timed_out(&self, id: PaymentId) -> Error {
-        let purse = self.shared.purse.lock();
-        let Some(held) = purse.held(id) else { return Declined::Unknown(id).into() };
+        let state = self.shared.state.lock();
+        let Some(outgoing) = state.outgoing(id) else { return Declined::Unknown(id).into() };
         // If it is dead, the wait was for another payment of the same bill, or to learn whether there is one.
-        let Terms { payee, reference, .. } = held.payment.terms;
-        let held = if held.state == State::Dead {
-            purse.payment_for(payee, reference).unwrap_or(held)
+        let Terms { payee, reference, .. } = outgoing.payment.terms;
+        let outgoing = if outgoing.state == PaymentState::Dead {
+            state.payment_for(payee, reference).unwrap_or(outgoing)
         } else {
-            held
+            outgoing
         };
         Error::TimedOut {
-            id: held.id,
-            state: if held.state == State::Contested { held.state } else { State::Pending },
+            id: outgoing.id,
+            state: if outgoing.state == PaymentState::Contested {
+                outgoing.state
+            } else {
+                PaymentState::Pending
+            },
         }
     }
 
     /// A new payment that no validator will stamp would hold its money until it was cancelled.
     async fn require_clearing(&self, payee: Account, reference: Reference) -> Result<(), Error> {
         let has_payment = !reference.as_bytes().is_empty()
-            && self.shared.purse.lock().payment_for(payee, reference).is_some();
+            && self.shared.state.lock().payment_for(payee, reference).is_some();
         if has_payment {
             return Ok(());
         }
@@ -360,17 +368,19 @@ impl Wallet {
     /// Saves what `decide` signs, after asking for whatever it lacks.
     async fn sign(
         &self,
-        decide: impl Fn(&mut Purse, Timestamp) -> Result<PaymentId, Declined>,
+        decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
     ) -> Result<PaymentId, Error> {
-        let attempt = || decide(&mut self.shared.purse.lock(), SystemClock.now());
+        let attempt = || decide(&mut self.shared.state.lock(), SystemClock.now());
         let id = match attempt() {
-            Err(Declined::Insufficient { .. } | Declined::NotWhole) => self.ask_and_retry(attempt).await?,
+            Err(Declined::Insufficient { .. } | Declined::NeedsRestore) => {
+                self.ask_and_retry(attempt).await?
+            }
             signed => signed?,
         };
         self.save().await.map(|()| id)
     }
 
-    /// Takes on any bills that this key has paid and the purse does not know. Returns whether an archive has answered.
+    /// Takes on any bills that this key has paid and the wallet does not know. Returns whether an archive has answered.
     async fn check(&self) -> bool {
         let wanted = Instant::now();
         let mut check = self.checking.lock().await;
@@ -379,7 +389,7 @@ impl Wallet {
             Check::Unanswered(at) if at > wanted => {}
             _ if !self.check_archives => {}
             _ => {
-                let from = self.shared.purse.lock().known_up_to();
+                let from = self.shared.state.lock().known_up_to();
                 let answer = self.catch_up(from).await;
                 *check = answer.map_or(Check::Unanswered(Instant::now()), |()| Check::Answered);
             }
@@ -392,7 +402,7 @@ impl Wallet {
         let (account, depth) = (self.account(), Depth::Above(from));
         let search = Search { account, direction: Direction::Outgoing, depth, up_to: Timestamp::ZERO };
         let (history, answered) = self.shared.inquirer.history(search).await;
-        self.shared.purse.lock().handle_history(from, history);
+        self.shared.state.lock().handle_history(from, history);
         answered
     }
 
@@ -406,7 +416,7 @@ impl Wallet {
         let mut refreshed = None;
         loop {
             let lack = match attempt() {
-                Err(lack @ (Declined::Insufficient { .. } | Declined::NotWhole)) => lack,
+                Err(lack @ (Declined::Insufficient { .. } | Declined::NeedsRestore)) => lack,
                 signed => return Ok(signed?),
             };
             match refreshed {
@@ -421,9 +431,9 @@ impl Wallet {
         }
     }
 
-    /// Waits until all that the purse has decided so far is durable.
+    /// Waits until all that the wallet has decided so far is durable.
     async fn save(&self) -> Result<(), Error> {
-        let entries = self.shared.purse.lock().entries();
+        let entries = self.shared.state.lock().entries();
         self.shared.changed.notify_one();
         self.saved.clone().wait_for(|&saved| saved >= entries).await.map(drop).map_err(|_| Error::Stopped)
     }

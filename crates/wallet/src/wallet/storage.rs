@@ -1,4 +1,4 @@
-//! A purse on disk: a log with one record for each entry, and the entry's proof as its payload.
+//! A wallet on disk: a log with one record for each entry, and the entry's proof as its payload.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -7,41 +7,43 @@ use std::sync::Arc;
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
 
-use super::anchor;
-use crate::{Entry, Error, Fate, Misfit, Purse};
+use super::copy_check;
+use crate::{Entry, Error, Fate, InvalidEntry, WalletState};
 
-const FOLDER: &str = "purse";
+const FOLDER: &str = "log";
 const SEGMENT_BYTES: u64 = 16 << 20;
 
 /// Opens the log of the wallet in `folder`, and locks it against every other process.
 pub(super) fn open(folder: &Path) -> Result<Log, Error> {
     let disk = RealDisk::open(folder.join(FOLDER)).map_err(|error| match error.kind() {
         ErrorKind::ResourceBusy => Error::InUse(folder.to_owned()),
-        _ => Error::Purse(error.into()),
+        _ => Error::Storage(error.into()),
     })?;
     let mut log = Log::open(Arc::new(disk), Options { segment_bytes: SEGMENT_BYTES })?;
     if log.next() < log.owed() {
-        tracing::warn!("damage has cost the purse its latest entries; it will restore itself before it pays");
+        tracing::warn!(
+            "damage has cost the wallet its latest entries; it will restore itself before it pays"
+        );
         // The note cannot go down, so each lost entry is replaced.
         for _ in log.next()..log.owed() {
-            log.append(&wire::encode(&Entry::Whole(false)), &[])?;
+            log.append(&wire::encode(&Entry::Complete(false)), &[])?;
         }
         log.sync()?;
     }
-    let (folder, failed) = (folder.join(FOLDER), |error: std::io::Error| Error::Purse(error.into()));
-    if !anchor::holds(&folder).map_err(failed)? {
+    let (folder, failed) = (folder.join(FOLDER), |error: std::io::Error| Error::Storage(error.into()));
+    if !copy_check::holds(&folder).map_err(failed)? {
         if log.next() > 0 {
-            tracing::warn!("the purse may be an old copy; it will restore itself before it pays");
-            log.append(&wire::encode(&Entry::Whole(false)), &[])?;
+            tracing::warn!("the wallet may be an old copy; it will restore itself before it pays");
+            log.append(&wire::encode(&Entry::Complete(false)), &[])?;
             log.sync()?;
         }
-        anchor::set(&folder).map_err(failed)?;
+        copy_check::set(&folder).map_err(failed)?;
     }
     Ok(log)
 }
 
-/// Gives `purse` every entry of the log.
-pub(super) fn replay(log: &LogReader, network: &Network, purse: &mut Purse) -> Result<(), Error> {
+/// Gives `state` every entry of the log.
+pub(super) fn replay(log: &LogReader, network: &Network, state: &mut WalletState) -> Result<(), Error> {
     for number in 0..log.next() {
         let entry = wire::decode(&log.head(number)?).map_err(|_| StoreError::Corrupt { number })?;
         let allowance = match &entry {
@@ -50,12 +52,12 @@ pub(super) fn replay(log: &LogReader, network: &Network, purse: &mut Purse) -> R
             _ => None,
         };
         // Ids depend on the network, so this must be settled before the first payment is taken.
-        if let Some(first) = allowance.filter(|_| purse.allowance().is_none())
-            && !first.claim(network, &purse.account()).is_ok_and(|claim| claim.holds())
+        if let Some(first) = allowance.filter(|_| state.allowance().is_none())
+            && !first.claim(network, &state.account()).is_ok_and(|claim| claim.holds())
         {
             return Err(Error::WrongNetwork);
         }
-        purse.replay(&entry).map_err(|Misfit| StoreError::Corrupt { number })?;
+        state.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
     }
     Ok(())
 }
@@ -73,7 +75,7 @@ pub(super) fn save(
     }
     log.sync()?;
     // The log may have begun a new file.
-    anchor::set(&folder.join(FOLDER))?;
+    copy_check::set(&folder.join(FOLDER))?;
     log.note_length()
 }
 

@@ -151,7 +151,7 @@ async fn a_restored_wallet_remembers_a_bill_however_many_payments_and_floors_cam
     world.create(&snapshot);
     copy(&snapshot, &copied);
     copy(&snapshot, &only_the_key);
-    std::fs::remove_dir_all(only_the_key.join("purse")).unwrap();
+    std::fs::remove_dir_all(only_the_key.join("log")).unwrap();
     for folder in [&snapshot, &copied, &only_the_key, &snapshot] {
         let wallet = world.open(folder).await.unwrap();
         assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);

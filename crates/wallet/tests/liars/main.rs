@@ -202,12 +202,11 @@ async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
 }
 
 #[tokio::test]
-async fn a_damaged_purse_does_not_have_its_owner_delete_the_key() {
+async fn a_damaged_wallet_does_not_have_its_owner_delete_the_key() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
     let mut log =
-        Log::open(Arc::new(RealDisk::open(folder.path().join("purse")).unwrap()), Default::default())
-            .unwrap();
+        Log::open(Arc::new(RealDisk::open(folder.path().join("log")).unwrap()), Default::default()).unwrap();
     log.append(b"\xff is no entry", &[]).and_then(|_| log.sync()).unwrap();
     drop(log);
     let opened = Wallet::open(&folder, Arc::new(sample.network.clone()), Default::default()).await;
@@ -225,8 +224,8 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     timeout(PATIENCE, till.next()).await.unwrap().unwrap();
     till.close().await;
 
-    let drawer = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
-    let manifest = std::fs::read_dir(drawer.join("takings/index")).unwrap().next().unwrap().unwrap();
+    let store = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    let manifest = std::fs::read_dir(store.join("takings/index")).unwrap().next().unwrap().unwrap();
     std::fs::remove_file(manifest.path()).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
     assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("manifest is gone")), "{refusal}");

@@ -7,7 +7,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { base64, hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
-import { type Journal, Scribe } from "../journal/journal.js";
+import { type Journal, JournalWriter } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { AUTOMATIC } from "../protocol/payback.js";
@@ -73,7 +73,7 @@ const START = `0-${"0".repeat(32)}`;
 
 export class Till {
   readonly #options: TillOptions;
-  readonly #scribe: Scribe<Entry>;
+  readonly #writer: JournalWriter<Entry>;
   readonly #archives: readonly string[];
   readonly #requests: Requests;
   readonly #forwarding: WorkQueue<Saved>[];
@@ -95,10 +95,10 @@ export class Till {
       onSetback,
       archives = network.archives.map(({ http }) => http),
     } = options;
-    const scribe = new Scribe<Entry>(options.journal);
-    const write = (entry: Entry) => scribe.write(entry);
-    [this.#options, this.#archives, this.#scribe] = [options, archives, scribe];
-    this.#requests = new Requests({ network, account, archives, write, saved: () => scribe.saved() });
+    const writer = new JournalWriter<Entry>(options.journal);
+    const write = (entry: Entry) => writer.write(entry);
+    [this.#options, this.#archives, this.#writer] = [options, archives, writer];
+    this.#requests = new Requests({ network, account, archives, write, saved: () => writer.saved() });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({ name, work, items: this.#takings, save: write, onSetback });
     this.#forwarding = archives.map((archive) =>
@@ -162,7 +162,7 @@ export class Till {
         const disposition = await this.#insist((signal) => this.#dispose(saved, signal), signal);
         if (number === this.#next) return { ...paid, number: this.#next++, mark: saved.mark, disposition };
       } else {
-        await this.#scribe.saved();
+        await this.#writer.saved();
         this.#ensureOpen();
         await until(changed, signal);
       }
@@ -183,7 +183,7 @@ export class Till {
   /** Resolves once an archive has the receipt of every taking. The till hands them over by itself while it is open. */
   async forwarded({ signal }: Waiting = {}): Promise<void> {
     await until(Promise.race(this.#forwarding.map((queue) => queue.run(0))), signal);
-    await this.#scribe.saved();
+    await this.#writer.saved();
     this.#ensureOpen();
   }
 
@@ -192,7 +192,7 @@ export class Till {
     this.#scope.end();
     this.#announce();
     await Promise.all(this.#queues.map((queue) => queue.close()));
-    await this.#scribe.close();
+    await this.#writer.close();
   }
 
   async #start(): Promise<void> {
@@ -201,7 +201,7 @@ export class Till {
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(this.#archives.length > 0, "no_archive", "there is no archive to watch");
     let identity: string | undefined;
-    for (const entry of await this.#scribe.read()) {
+    for (const entry of await this.#writer.read()) {
       if ("identity" in entry) identity = entry.identity;
       else if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
       else if ("proof" in entry) this.#apply(entry);
@@ -211,8 +211,8 @@ export class Till {
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
     if (restored || this.#next < 0 || identity !== journal.identity) {
       this.#requests.apply({ restored: true });
-      await this.#scribe.write({ restored: true });
-      if (journal.identity) await this.#scribe.write({ identity: journal.identity });
+      await this.#writer.write({ restored: true });
+      if (journal.identity) await this.#writer.write({ identity: journal.identity });
     }
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
@@ -253,17 +253,17 @@ export class Till {
 
   async #take(paid: Paid, handed: boolean): Promise<void> {
     this.#ensureOpen();
-    if (this.#ids.has(paid.id)) return this.#scribe.saved();
+    if (this.#ids.has(paid.id)) return this.#writer.saved();
     this.#ids.add(paid.id);
     const [request, cursors] = [this.#requests.namedBy(paid), { ...this.#cursors }];
     const entry = { id: paid.id, proof: base64.encode(paid.proof), handed, request, cursors };
     try {
-      await this.#scribe.write(entry);
+      await this.#writer.write(entry);
       const saved = this.#apply(entry, paid);
       // Whether it is in time is decided now, however late the caller asks. Any failure shows when it does.
       this.#dispose(saved, this.#scope.signal).catch(() => {});
       for (const queue of this.#queues) void queue.run();
-      await this.#scribe.saved();
+      await this.#writer.saved();
     } finally {
       this.#announce();
     }

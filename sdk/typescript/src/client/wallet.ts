@@ -1,11 +1,11 @@
-// A wallet: a purse, the journal that it is rebuilt from, and a courier.
+// A wallet: its state, the journal that it is rebuilt from, and a courier.
 //
 // Nothing is sent before the journal has it. So after a crash the wallet knows every range that it may have
 // claimed, and a retry sends the same bytes.
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError, TimedOut } from "../error.js";
-import { type Journal, Scribe } from "../journal/journal.js";
+import { type Journal, JournalWriter } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import {
@@ -25,8 +25,8 @@ import { fetchAmendments } from "./amendments.js";
 import { fetchReceipt, forward, history, noArchive, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { fetchAllowance, fetchCredit } from "./bank.js";
 import { Courier, type CourierOptions } from "./courier.js";
-import { type Bill, type Held, Purse, type Refund } from "./purse.js";
 import { type Progress, WorkQueue } from "./queue.js";
+import { type Bill, type OutgoingPayment, type Refund, WalletState } from "./state.js";
 import { backoffMs, Scope, until, type Waiting } from "./time.js";
 
 export interface WalletOptions extends CourierOptions {
@@ -56,11 +56,11 @@ type Entry =
 export class Wallet {
   readonly account: Account;
   readonly #network: Network;
-  readonly #purse: Purse;
-  readonly #scribe: Scribe<Entry>;
+  readonly #state: WalletState;
+  readonly #writer: JournalWriter<Entry>;
   readonly #courier: Courier;
   readonly #proofs = new Map<Hex, string>();
-  readonly #pursuits = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
+  readonly #deliveries = new Map<Hex, { fate: Promise<Fate>; scope: Scope }>();
   readonly #archivePatienceMs: number;
   /** The durable receipts of payments to others, and a queue for each archive that hands them over. */
   readonly #receipts: SavedReceipt[] = [];
@@ -77,13 +77,13 @@ export class Wallet {
   private constructor(options: WalletOptions) {
     this.account = accountOf(options.bank, options.key.publicKey);
     this.#network = options.network;
-    this.#purse = new Purse(options.network, options.key, this.account);
-    this.#scribe = new Scribe(options.journal);
+    this.#state = new WalletState(options.network, options.key, this.account);
+    this.#writer = new JournalWriter(options.journal);
     this.#courier = new Courier(options.network, options);
     this.#archivePatienceMs = options.archivePatienceMs ?? PATIENCE_MS;
     const queue = {
       items: this.#receipts,
-      save: (note: Progress) => this.#scribe.write(note),
+      save: (note: Progress) => this.#writer.write(note),
       onSetback: options.onSetback,
     };
     this.#forwarding = this.#courier.archives.map(
@@ -95,7 +95,7 @@ export class Wallet {
   static async open(options: WalletOptions): Promise<Wallet> {
     try {
       const wallet = new Wallet(options);
-      for (const entry of await wallet.#scribe.read()) {
+      for (const entry of await wallet.#writer.read()) {
         wallet.#apply(entry);
         wallet.#offer(entry);
       }
@@ -108,14 +108,14 @@ export class Wallet {
   }
 
   /** Every payment that the wallet has signed or learned of, oldest first. */
-  get payments(): readonly Readonly<Held>[] {
-    return this.#purse.payments;
+  get payments(): readonly Readonly<OutgoingPayment>[] {
+    return this.#state.payments;
   }
 
   /** Asks the bank for the allowance, and returns what is left to spend. */
   async balance({ signal }: Waiting = {}): Promise<bigint> {
-    this.#purse.allow(await fetchAllowance(this.#network, this.account, signal));
-    return this.#purse.spendable;
+    this.#state.allow(await fetchAllowance(this.#network, this.account, signal));
+    return this.#state.spendable;
   }
 
   /**
@@ -127,7 +127,7 @@ export class Wallet {
     if (fate.verdict === "confirmed") return fate;
     // If its rival was news, the journal is old, and the bill may have been paid since.
     if (bill.reference?.length) await this.#catchUp(waiting);
-    ensure(this.#purse.successor(fate.id), "dead", `payment ${fate.id} can never be confirmed`);
+    ensure(this.#state.successor(fate.id), "dead", `payment ${fate.id} can never be confirmed`);
     return this.pay(bill, waiting);
   }
 
@@ -147,16 +147,16 @@ export class Wallet {
       typeof payment === "string" ? await soon(() => this.#fetch(payment, signal), signal) : payment;
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
-    this.#purse.allow(await soon(() => fetchCredit(network, original, signal), signal));
+    this.#state.allow(await soon(() => fetchCredit(network, original, signal), signal));
     await this.#catchUp(waiting);
     if (this.#heard === "none") throw noArchive();
     // One that was restored is pending here, though it may have ended long ago.
-    const restored = this.#purse
+    const restored = this.#state
       .payBacks(original.id)
       .filter(({ id, state }) => state === "pending" && this.#restored.has(id));
     await Promise.all(restored.map(({ id }) => this.fate(id, waiting)));
     const id = await this.#sign(() =>
-      this.#purse.payBack(Date.now(), original.id, original.payment.terms, refund),
+      this.#state.payBack(Date.now(), original.id, original.payment.terms, refund),
     );
     const fate = await this.fate(id, waiting);
     ensure(
@@ -172,7 +172,7 @@ export class Wallet {
     if (bill.reference?.length) await this.#catchUp(waiting);
     const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
     if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
-    const sign = () => this.#sign(() => this.#purse.pay(Date.now(), bill));
+    const sign = () => this.#sign(() => this.#state.pay(Date.now(), bill));
     try {
       return await sign();
     } catch (error) {
@@ -184,17 +184,17 @@ export class Wallet {
 
   /** Sends a saved payment until there is a proof either way, unless the journal has one. A signal that times out throws `TimedOut`. */
   async fate(id: Hex, { signal }: Waiting = {}): Promise<Fate> {
-    await this.#scribe.saved();
+    await this.#writer.saved();
     const proof = this.#proofs.get(id);
     if (proof) return verifyFate(this.#network, id, base64.decode(proof));
     this.#ensureOpen();
-    let pursuit = this.#pursuits.get(id);
-    if (!pursuit) {
+    let delivery = this.#deliveries.get(id);
+    if (!delivery) {
       const scope = new Scope();
-      pursuit = { scope, fate: this.#pursue(id, scope.signal).finally(() => this.#pursuits.delete(id)) };
-      this.#pursuits.set(id, pursuit);
+      delivery = { scope, fate: this.#deliver(id, scope.signal).finally(() => this.#deliveries.delete(id)) };
+      this.#deliveries.set(id, delivery);
     }
-    return until(pursuit.fate, signal).catch((error) => {
+    return until(delivery.fate, signal).catch((error) => {
       throw error === signal?.reason && error?.name === "TimeoutError" ? new TimedOut(id) : error;
     });
   }
@@ -211,7 +211,7 @@ export class Wallet {
    */
   async cancel(id: Hex, waiting: Waiting = {}): Promise<Fate> {
     const cancels = await Promise.all(
-      this.#purse.cancel(Date.now(), id).map((cancel) => this.#hold(cancel, false)),
+      this.#state.cancel(Date.now(), id).map((cancel) => this.#hold(cancel, false)),
     );
     const [fate] = await Promise.all([
       this.fate(id, waiting),
@@ -231,11 +231,11 @@ export class Wallet {
   /** Stops sending. What is pending stays in the journal. */
   async close(): Promise<void> {
     this.#closed = true;
-    const pursuits = [...this.#pursuits.values()];
-    for (const { scope } of pursuits) scope.end();
-    await Promise.allSettled(pursuits.map(({ fate }) => fate));
+    const deliveries = [...this.#deliveries.values()];
+    for (const { scope } of deliveries) scope.end();
+    await Promise.allSettled(deliveries.map(({ fate }) => fate));
     await Promise.all(this.#forwarding.map((queue) => queue.close()));
-    await this.#scribe.close();
+    await this.#writer.close();
   }
 
   async #fetch(id: Hex, signal?: AbortSignal): Promise<Paid> {
@@ -244,13 +244,13 @@ export class Wallet {
     return paid;
   }
 
-  async #pursue(id: Hex, signal: AbortSignal): Promise<Fate> {
-    const withheld = () => this.#purse.isWithheld(id);
+  async #deliver(id: Hex, signal: AbortSignal): Promise<Fate> {
+    const withheld = () => this.#state.isWithheld(id);
     const fill = (holes: Range[]) => this.#fill(holes, signal);
-    const fate = await this.#courier.deliver(this.#purse.get(id).payment, { signal, withheld, fill });
+    const fate = await this.#courier.deliver(this.#state.get(id).payment, { signal, withheld, fill });
     // A rival that the wallet does not know was signed elsewhere. The next payment must start above it.
     const rivals = fate.verdict === "dead" ? fate.rivals : [];
-    if (rivals.some(({ terms }) => !this.#purse.has(paymentId(this.#network, terms)))) {
+    if (rivals.some(({ terms }) => !this.#state.has(paymentId(this.#network, terms)))) {
       this.#note({ behind: true });
     }
     await Promise.all(rivals.map((rival) => this.#hold(rival, true)));
@@ -273,7 +273,7 @@ export class Wallet {
   async #catchUp({ signal }: Waiting): Promise<void> {
     if (this.#heard === "none" && !this.#isBehind && this.#archivePatienceMs > 0) {
       // The wallet goes on paying when no archive answers.
-      this.#checking ??= this.#learn(this.#unchecked ?? this.#purse.next, this.#archivePatienceMs)
+      this.#checking ??= this.#learn(this.#unchecked ?? this.#state.next, this.#archivePatienceMs)
         .catch(() => {})
         .finally(() => {
           this.#checking = undefined;
@@ -303,8 +303,8 @@ export class Wallet {
     const answered = (await Promise.allSettled(attempts)).filter(
       ({ status }) => status === "fulfilled",
     ).length;
-    const isEnough = answered > 0 && from <= (this.#isBehind ? 0n : (this.#unchecked ?? this.#purse.next));
-    const news = [...found].filter(([id]) => !this.#purse.has(id));
+    const isEnough = answered > 0 && from <= (this.#isBehind ? 0n : (this.#unchecked ?? this.#state.next));
+    const news = [...found].filter(([id]) => !this.#state.has(id));
     // In this order, a crash after any entry leaves a wallet that asks again.
     if (news.length > 0 && !this.#isBehind) this.#note({ behind: true });
     const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment, true)));
@@ -319,27 +319,27 @@ export class Wallet {
   }
 
   #sign(decide: () => Payment): Promise<Hex> {
-    const [next, payment] = [this.#purse.next, decide()];
+    const [next, payment] = [this.#state.next, decide()];
     if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
       this.#note({ unchecked: String(next) });
     }
     return this.#hold(payment, false);
   }
 
-  /** The purse takes the payment before anything is awaited, so no other call can claim its range. */
+  /** The state takes the payment before anything is awaited, so no other call can claim its range. */
   async #hold(payment: Payment, restored: boolean): Promise<Hex> {
     const id = paymentId(this.#network, payment.terms);
-    if (!this.#purse.has(id)) {
+    if (!this.#state.has(id)) {
       this.#ensureOpen();
       await this.#record({ signed: base64.encode(encode(Payment, payment)), ...(restored && { restored }) });
     }
-    await this.#scribe.saved();
+    await this.#writer.saved();
     return id;
   }
 
   #record(entry: Entry): Promise<void> {
     this.#apply(entry);
-    return this.#scribe.write(entry);
+    return this.#writer.write(entry);
   }
 
   /** Records an entry that nothing waits for. If it cannot be saved, nor can the next that something does wait for. */
@@ -349,10 +349,10 @@ export class Wallet {
 
   #apply(entry: Entry): void {
     if ("signed" in entry) {
-      const id = this.#purse.hold(decode(Payment, base64.decode(entry.signed)));
+      const id = this.#state.hold(decode(Payment, base64.decode(entry.signed)));
       if (entry.restored) this.#restored.add(id);
     } else if ("state" in entry) {
-      this.#purse.settle(entry.id, entry.state, entry.atMs);
+      this.#state.settle(entry.id, entry.state, entry.atMs);
       this.#proofs.set(entry.id, entry.proof);
     } else if ("unchecked" in entry) {
       this.#unchecked = entry.unchecked === null ? undefined : BigInt(entry.unchecked);
@@ -365,7 +365,7 @@ export class Wallet {
   #offer(entry: Entry): void {
     const isReceipt = "state" in entry && entry.state === "confirmed";
     if ("queue" in entry) for (const queue of this.#forwarding) queue.apply(entry);
-    else if (isReceipt && !isCancel(this.#purse.get(entry.id).payment.terms)) this.#receipts.push(entry);
+    else if (isReceipt && !isCancel(this.#state.get(entry.id).payment.terms)) this.#receipts.push(entry);
   }
 
   #ensureOpen(): void {

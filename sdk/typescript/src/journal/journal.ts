@@ -16,7 +16,7 @@ export interface Journal {
  * Writes a journal's entries in order, as JSON. After a failure nobody knows what the disk holds, so every later
  * write fails too.
  */
-export class Scribe<Entry> {
+export class JournalWriter<Entry> {
   #last: Promise<void> = Promise.resolve();
 
   constructor(private readonly journal: Journal) {}

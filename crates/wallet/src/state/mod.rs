@@ -1,10 +1,10 @@
 //! A wallet's decisions about money: which range a payment takes, and what has become of each.
 //!
 //! Every change is an [`Entry`]. The shell makes entries durable, in order, before it sends a payment or
-//! reports anything that rests on them. So after a crash the purse knows every payment that can have left it,
+//! reports anything that rests on them. So after a crash the wallet knows every payment that can have left it,
 //! never gives one range to two bills, and sends the same bytes again.
 //!
-//! A purse that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
+//! A wallet that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
 //! a payment that it does not know, it signs nothing until it has been restored. It forgets no payment, so the answer
 //! to "was this bill paid?" does not depend on the bill's age.
 
@@ -16,9 +16,9 @@ mod spending;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use entry::{Balance, Entry, Fate, Held, History, Paid, State};
+pub use entry::{Balance, Entry, Fate, History, OutgoingPayment, Paid, PaymentState};
 use floor::Floor;
-pub use replay::Misfit;
+pub use replay::InvalidEntry;
 pub use spending::{Declined, Refund};
 use tallyline_protocol::{
     Account, Allowance, DeathProof, Network, Offset, Payment, PaymentId, Range, RangeSet, Receipt, Reference,
@@ -32,13 +32,13 @@ type Bill = (Account, Vec<u8>);
 
 /// One account's payments and position, with no I/O.
 #[derive(Debug)]
-pub struct Purse {
+pub struct WalletState {
     network: Arc<Network>,
     identity: Identity,
-    whole: bool,
-    /// Payments that the purse does not know may lie under its own from here on.
+    complete: bool,
+    /// Payments that the wallet does not know may lie under its own from here on.
     unchecked: Option<Offset>,
-    /// Whether every archive has answered since the purse was opened, so that what it signs now hides nothing.
+    /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
     is_checked: bool,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
@@ -46,7 +46,7 @@ pub struct Purse {
     /// The points known to be spent or released.
     closed: RangeSet,
     floor: Floor,
-    held: BTreeMap<PaymentId, Held>,
+    outgoing: BTreeMap<PaymentId, OutgoingPayment>,
     /// Every payment, in the order of the line.
     line: BTreeSet<(Offset, Timestamp, PaymentId)>,
     /// The payments for each bill that are not dead. Only a key that was used in two places has several.
@@ -61,20 +61,20 @@ pub struct Purse {
     unsaved: Vec<(Entry, Option<Fate>)>,
 }
 
-impl Purse {
-    /// A purse that knows nothing, not even that its key has never paid.
+impl WalletState {
+    /// A wallet that knows nothing, not even that its key has never paid.
     pub fn new(network: Arc<Network>, identity: Identity) -> Self {
         Self {
             network,
             identity,
-            whole: false,
+            complete: false,
             unchecked: None,
             is_checked: false,
             allowance: None,
             next: Offset(0),
             closed: RangeSet::default(),
             floor: Floor::default(),
-            held: BTreeMap::new(),
+            outgoing: BTreeMap::new(),
             line: BTreeSet::new(),
             bills: BTreeMap::new(),
             open: BTreeMap::new(),
@@ -87,14 +87,14 @@ impl Purse {
 
     /// The bank's allowance, already verified.
     pub fn handle_allowance(&mut self, allowance: Allowance) {
-        if self.allowance.is_none_or(|held| held.limit < allowance.limit) {
+        if self.allowance.is_none_or(|outgoing| outgoing.limit < allowance.limit) {
             self.record(Entry::Allowed(allowance), None);
         }
     }
 
     /// Every bill whose range ends at or below this point is known. The archives must be asked for the rest.
     pub fn known_up_to(&self) -> Offset {
-        if self.whole { self.unchecked.unwrap_or(self.next) } else { Offset(0) }
+        if self.complete { self.unchecked.unwrap_or(self.next) } else { Offset(0) }
     }
 
     /// The archives' answer to a question about the payments that end above `from`.
@@ -102,9 +102,9 @@ impl Purse {
         let is_enough = answered > 0 && from <= self.known_up_to();
         payments.retain(|payment| self.is_news(payment));
         payments.sort_by_key(|payment| payment.terms.offset);
-        // In this order, a crash after any entry leaves a purse that asks again.
-        if self.whole && !payments.is_empty() {
-            self.record(Entry::Whole(false), None);
+        // In this order, a crash after any entry leaves a wallet that asks again.
+        if self.complete && !payments.is_empty() {
+            self.record(Entry::Complete(false), None);
         }
         if let Some(floor) = payments.iter().map(|payment| payment.terms.floor).max() {
             self.record(Entry::Floor(floor), None);
@@ -116,8 +116,8 @@ impl Purse {
             if self.unchecked != unchecked {
                 self.record(Entry::Unchecked(unchecked), None);
             }
-            if !self.whole {
-                self.record(Entry::Whole(true), None);
+            if !self.complete {
+                self.record(Entry::Complete(true), None);
             }
         }
     }
@@ -126,13 +126,13 @@ impl Purse {
     pub fn handle_fate(&mut self, now: Timestamp, fate: Fate) {
         match fate {
             Fate::Paid(paid) => self.confirm(now, paid),
-            Fate::Dead(proof) => self.bury(now, proof),
+            Fate::Dead(proof) => self.mark_dead(now, proof),
         }
     }
 
     /// An archive's word, which nothing proves, that a payment is contested.
     pub fn handle_contested(&mut self, now: Timestamp, id: PaymentId) {
-        if self.held(id).is_some_and(|held| held.state == State::Pending) {
+        if self.outgoing(id).is_some_and(|outgoing| outgoing.state == PaymentState::Pending) {
             self.record(Entry::Contested(id, now), None);
         }
     }
@@ -158,19 +158,20 @@ impl Purse {
     }
 
     /// One payment.
-    pub fn held(&self, id: PaymentId) -> Option<&Held> {
-        self.held.get(&id)
+    pub fn outgoing(&self, id: PaymentId) -> Option<&OutgoingPayment> {
+        self.outgoing.get(&id)
     }
 
     /// The payment that is not dead, if there is one, to this payee with this reference.
-    pub fn payment_for(&self, payee: Account, reference: Reference) -> Option<&Held> {
-        let alive = self.bills.get(&(payee, reference.as_bytes().to_vec()))?.iter().map(|id| &self.held[id]);
-        alive.min_by_key(|held| held.state != State::Confirmed)
+    pub fn payment_for(&self, payee: Account, reference: Reference) -> Option<&OutgoingPayment> {
+        let alive =
+            self.bills.get(&(payee, reference.as_bytes().to_vec()))?.iter().map(|id| &self.outgoing[id]);
+        alive.min_by_key(|outgoing| outgoing.state != PaymentState::Confirmed)
     }
 
     /// Every payment, in the order of the line.
-    pub fn payments(&self) -> Vec<Held> {
-        self.line.iter().map(|(.., id)| self.held[id]).collect()
+    pub fn payments(&self) -> Vec<OutgoingPayment> {
+        self.line.iter().map(|(.., id)| self.outgoing[id]).collect()
     }
 
     /// The payments that are not settled, in the order of the line.
@@ -181,26 +182,26 @@ impl Purse {
     }
 
     /// The other open payments that claim some of the same money as the open payment `id`.
-    pub fn rivals(&self, id: PaymentId) -> impl Iterator<Item = &Held> {
+    pub fn rivals(&self, id: PaymentId) -> impl Iterator<Item = &OutgoingPayment> {
         let range = self.open.get(&id).filter(|_| self.contending.contains(&id));
         let others = range
             .into_iter()
             .flat_map(|range| self.contending.iter().filter(|other| self.open[other].overlaps(range)));
-        others.filter(move |&&other| other != id).map(|other| &self.held[other])
+        others.filter(move |&&other| other != id).map(|other| &self.outgoing[other])
     }
 
     /// The payment `id`, if it is open and the payer has not called it off.
     pub fn to_send(&self, id: PaymentId) -> Option<Payment> {
-        let payment = self.held(id).filter(|held| held.state.is_open())?.payment;
+        let payment = self.outgoing(id).filter(|outgoing| outgoing.state.is_open())?.payment;
         let is_cancel = |payment: &Payment| payment.terms.is_self_payment();
         (is_cancel(&payment) || !self.rivals(id).any(|rival| is_cancel(&rival.payment))).then_some(payment)
     }
 
     /// The payments that start in `range`, after the last that starts below it.
-    pub(crate) fn payments_around(&self, range: Range) -> impl Iterator<Item = &Held> {
+    pub(crate) fn payments_around(&self, range: Range) -> impl Iterator<Item = &OutgoingPayment> {
         let start = (range.start, Timestamp::ZERO, PaymentId([0; 32]));
         let inside = self.line.range(start..).take_while(move |(offset, ..)| *offset < range.end);
-        self.line.range(..start).next_back().into_iter().chain(inside).map(|(.., id)| &self.held[id])
+        self.line.range(..start).next_back().into_iter().chain(inside).map(|(.., id)| &self.outgoing[id])
     }
 
     fn record(&mut self, entry: Entry, fate: Option<Fate>) {
@@ -216,11 +217,11 @@ impl Purse {
     }
 
     fn is_news(&self, payment: &Payment) -> bool {
-        payment.terms.payer == self.account() && !self.held.contains_key(&payment.id(&self.network))
+        payment.terms.payer == self.account() && !self.outgoing.contains_key(&payment.id(&self.network))
     }
 
     fn is_unsettled(&self, id: PaymentId) -> bool {
-        self.held(id).is_some_and(|held| !held.state.is_settled())
+        self.outgoing(id).is_some_and(|outgoing| !outgoing.state.is_settled())
     }
 
     fn confirm(&mut self, now: Timestamp, paid: Paid) {
@@ -229,13 +230,16 @@ impl Purse {
             return;
         }
         // A receipt is a proof of death for every rival, so a cancel needs no archive.
-        let kill = |rival: &Held| DeathProof { payment: rival.payment, rivals: vec![paid.receipt.0.clone()] };
+        let kill = |rival: &OutgoingPayment| DeathProof {
+            payment: rival.payment,
+            rivals: vec![paid.receipt.0.clone()],
+        };
         let deaths: Vec<_> = self.rivals(id).map(kill).collect();
         self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
-        deaths.into_iter().for_each(|proof| self.bury(now, proof));
+        deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
     }
 
-    fn bury(&mut self, now: Timestamp, proof: DeathProof) {
+    fn mark_dead(&mut self, now: Timestamp, proof: DeathProof) {
         let id = proof.payment.id(&self.network);
         if !self.is_unsettled(id) {
             return;
@@ -243,7 +247,7 @@ impl Purse {
         let (mut stamped, mut receipts) = (Vec::new(), Vec::new());
         for rival in &proof.rivals {
             if self.is_news(&rival.payment) {
-                self.record(Entry::Whole(false), None);
+                self.record(Entry::Complete(false), None);
                 self.adopt(rival.payment);
             }
             let rival_id = rival.payment.id(&self.network);

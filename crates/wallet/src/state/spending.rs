@@ -1,16 +1,16 @@
-//! Signing: the only places where a purse claims a range.
+//! Signing: the only places where a wallet claims a range.
 
 use tallyline_protocol::{
     Account, Amount, Invalid, Offset, PayBack, PaymentId, PaymentRequest, Range, RangeSet, Reference, Retry,
     Terms, Timestamp,
 };
 
-use super::{Balance, Entry, Held, Purse, State};
+use super::{Balance, Entry, OutgoingPayment, PaymentState, WalletState};
 
 /// How many payments may be unsettled at once.
 const MAX_OPEN: usize = 65_536;
 
-/// Why a purse signed nothing.
+/// Why a wallet signed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Declined {
@@ -25,7 +25,7 @@ pub enum Declined {
     #[error("too many payments are unsettled; retry later")]
     TooManyOpen,
     #[error("this key may have made payments that the wallet does not know; restore it first")]
-    NotWhole,
+    NeedsRestore,
     #[error("the wallet has no payment {0}")]
     Unknown(PaymentId),
     #[error("payment {0} is final, so it cannot be cancelled")]
@@ -55,13 +55,13 @@ impl Declined {
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {
-            Self::Insufficient { .. } | Self::TooManyOpen | Self::NotWhole => Retry::Later,
+            Self::Insufficient { .. } | Self::TooManyOpen | Self::NeedsRestore => Retry::Later,
             _ => Retry::No,
         }
     }
 }
 
-impl Purse {
+impl WalletState {
     /// Signs a payment for the next free range.
     ///
     /// A payee and a reference that is not empty name a bill. If a payment for that bill is not
@@ -82,7 +82,7 @@ impl Purse {
     /// As [`Self::pay`], but it signs nothing once the request has expired.
     pub fn pay_request(&mut self, now: Timestamp, request: &PaymentRequest) -> Result<PaymentId, Declined> {
         if now >= request.expires_at
-            && self.whole
+            && self.complete
             && self.payment_for(request.payee, request.reference).is_none()
         {
             return Err(Declined::Expired);
@@ -101,20 +101,22 @@ impl Purse {
             return Err(Declined::NotRefundable);
         }
         let earlier = self.pay_backs(original);
-        let amount_of = |held: &Held| held.payment.terms.amount;
+        let amount_of = |outgoing: &OutgoingPayment| outgoing.payment.terms.amount;
         let left = Amount(
-            earlier.iter().fold(original.amount.0, |left, (_, held)| left.saturating_sub(amount_of(held).0)),
+            earlier
+                .iter()
+                .fold(original.amount.0, |left, (_, outgoing)| left.saturating_sub(amount_of(outgoing).0)),
         );
-        let is_same = |(number, held): &&(u16, Held)| match refund.number {
+        let is_same = |(number, outgoing): &&(u16, OutgoingPayment)| match refund.number {
             Some(wanted) => *number == wanted,
             None => {
-                let is_unfinished = held.state.is_open() && *number != PayBack::AUTOMATIC;
-                is_unfinished && refund.amount.map_or(left.0 == 0, |amount| amount == amount_of(held))
+                let is_unfinished = outgoing.state.is_open() && *number != PayBack::AUTOMATIC;
+                is_unfinished && refund.amount.map_or(left.0 == 0, |amount| amount == amount_of(outgoing))
             }
         };
-        if let Some((_, held)) = earlier.iter().find(is_same) {
-            let fits = refund.amount.is_none_or(|amount| amount == amount_of(held));
-            return if fits { Ok(held.id) } else { Err(Declined::ReferenceTaken(held.id)) };
+        if let Some((_, outgoing)) = earlier.iter().find(is_same) {
+            let fits = refund.amount.is_none_or(|amount| amount == amount_of(outgoing));
+            return if fits { Ok(outgoing.id) } else { Err(Declined::ReferenceTaken(outgoing.id)) };
         }
         let amount = refund.amount.unwrap_or(left);
         if left.0 == 0 || amount > left {
@@ -124,21 +126,23 @@ impl Purse {
         let pay_back =
             PayBack { original: original.id(&self.network), number: refund.number.unwrap_or(next) };
         // Only after the last number of all.
-        if let Some(held) = self.payment_for(original.payer, pay_back.reference()) {
-            return Err(Declined::ReferenceTaken(held.id));
+        if let Some(outgoing) = self.payment_for(original.payer, pay_back.reference()) {
+            return Err(Declined::ReferenceTaken(outgoing.id));
         }
         self.pay_bill(now, original.payer, amount, pay_back.reference())
     }
 
     /// The pay-backs of a payment that are not dead, in the order of their numbers.
-    pub fn pay_backs(&self, original: &Terms) -> Vec<(u16, Held)> {
+    pub fn pay_backs(&self, original: &Terms) -> Vec<(u16, OutgoingPayment)> {
         let id = original.id(&self.network);
         let bill =
             |number| (original.payer, PayBack { original: id, number }.reference().as_bytes().to_vec());
         let alive =
-            self.bills.range(bill(0)..=bill(u16::MAX)).flat_map(|(_, ids)| ids).map(|id| self.held[id]);
+            self.bills.range(bill(0)..=bill(u16::MAX)).flat_map(|(_, ids)| ids).map(|id| self.outgoing[id]);
         alive
-            .filter_map(|held| Some((PayBack::from_reference(&held.payment.terms.reference)?.number, held)))
+            .filter_map(|outgoing| {
+                Some((PayBack::from_reference(&outgoing.payment.terms.reference)?.number, outgoing))
+            })
             .collect()
     }
 
@@ -149,12 +153,12 @@ impl Purse {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Declined> {
-        if let Some(&Held { id, payment, .. }) = self.payment_for(payee, reference) {
+        if let Some(&OutgoingPayment { id, payment, .. }) = self.payment_for(payee, reference) {
             let same = payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
-        if !self.whole {
-            return Err(Declined::NotWhole);
+        if !self.complete {
+            return Err(Declined::NeedsRestore);
         }
         if payee == self.account() {
             return Err(Declined::ToSelf);
@@ -174,14 +178,14 @@ impl Purse {
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either
     /// side may win, or the vote may split, so only the payer can choose this.
     pub fn cancel(&mut self, now: Timestamp, id: PaymentId) -> Result<Vec<PaymentId>, Declined> {
-        let held = self.held(id).ok_or(Declined::Unknown(id))?;
-        if held.state == State::Confirmed {
+        let outgoing = self.outgoing(id).ok_or(Declined::Unknown(id))?;
+        if outgoing.state == PaymentState::Confirmed {
             return Err(Declined::AlreadyPaid(id));
         }
-        let range = held.payment.terms.range();
-        let is_cancel = |id: &PaymentId| self.held[id].payment.terms.is_self_payment();
+        let range = outgoing.payment.terms.range();
+        let is_cancel = |id: &PaymentId| self.outgoing[id].payment.terms.is_self_payment();
         // A dead payment's rivals are not the ones being called off.
-        let spared = |id: &PaymentId| is_cancel(id) || held.state == State::Dead;
+        let spared = |id: &PaymentId| is_cancel(id) || outgoing.state == PaymentState::Dead;
         let mut cancels = self.open();
         cancels.retain(|id| is_cancel(id) && self.open[id].overlaps(&range));
         let pieces = self.closed_or(spared).missing(range).collect();
@@ -191,8 +195,8 @@ impl Purse {
 
     /// Cancels every range that [`Balance::unclaimed`] counts, so that the bank releases it.
     pub fn reclaim(&mut self, now: Timestamp) -> Result<Vec<PaymentId>, Declined> {
-        if !self.whole {
-            return Err(Declined::NotWhole);
+        if !self.complete {
+            return Err(Declined::NeedsRestore);
         }
         self.cancel_each(now, self.unclaimed())
     }
@@ -206,9 +210,9 @@ impl Purse {
         }
     }
 
-    /// Whether the purse knows of every payment that its key has made, as far as it can tell.
-    pub fn is_whole(&self) -> bool {
-        self.whole
+    /// Whether the wallet knows of every payment that its key has made, as far as it can tell.
+    pub fn is_complete(&self) -> bool {
+        self.complete
     }
 
     fn spendable(&self) -> Amount {
@@ -250,7 +254,7 @@ impl Purse {
         };
         terms.check(&self.network).map_err(Declined::Invalid)?;
         let id = terms.id(&self.network);
-        if !self.held.contains_key(&id) {
+        if !self.outgoing.contains_key(&id) {
             self.record(Entry::Added(Box::new(terms.sign(&self.network, &self.identity.key))), None);
         }
         Ok(id)

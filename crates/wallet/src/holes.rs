@@ -16,10 +16,10 @@ const FOR_THE_HIGHEST: usize = 2048;
 /// How many are shared among all of them.
 const FOR_ALL: usize = 2048;
 
-/// Those of an account's payments to [send again](crate::Courier::refill), in order. Give it every payment that has
+/// Those of an account's payments to [send again](crate::Courier::resend), in order. Give it every payment that has
 /// been sent and is not called off, whether or not it is confirmed. However many payments are refused, do it at most once in
 /// [`crate::retry::SILENCE`], which is time for the last to arrive.
-pub fn to_refill<'a>(holes: &[Range], sent: impl IntoIterator<Item = &'a Payment>) -> Vec<Payment> {
+pub fn to_resend<'a>(holes: &[Range], sent: impl IntoIterator<Item = &'a Payment>) -> Vec<Payment> {
     let joined = RangeSet::from(holes.to_vec());
     let mut inside: Vec<_> =
         sent.into_iter().filter(|payment| joined.overlaps(&payment.terms.range())).collect();

@@ -1,4 +1,4 @@
-//! What a purse saves, and what it shows.
+//! What a wallet saves, and what it shows.
 
 use std::fmt;
 
@@ -8,11 +8,11 @@ use tallyline_protocol::{
     Receipt, Stamped, Timestamp,
 };
 
-/// One change to a purse. A purse is nothing but its entries, replayed.
+/// One change to a wallet. Its state is nothing but its entries, replayed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
-    /// Whether the purse knows of every payment that its key has made, as far as it can tell.
-    Whole(bool),
+    /// Whether the wallet knows of every payment that its key has made, as far as it can tell.
+    Complete(bool),
     /// The bank has raised the limit.
     Allowed(Allowance),
     /// A payment of this account's, signed here or found elsewhere.
@@ -23,7 +23,7 @@ pub enum Entry {
     Confirmed(PaymentId, Timestamp),
     /// The payment's proof of death was verified, with these stamps in it.
     Dead(PaymentId, Timestamp, Vec<Stamped>),
-    /// From this point of the line on, the purse has not been compared with every archive. `None` once it has.
+    /// From this point of the line on, the wallet has not been compared with every archive. `None` once it has.
     Unchecked(Option<Offset>),
     /// The account has signed a payment with this floor.
     Floor(Offset),
@@ -97,7 +97,7 @@ impl Fate {
 /// Where a payment stands. Its `Display` says so in plain words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum State {
+pub enum PaymentState {
     /// It is saved, and has no receipt yet.
     Pending,
     /// It is said to have split the vote with a rival.
@@ -110,7 +110,7 @@ pub enum State {
     Dead,
 }
 
-impl State {
+impl PaymentState {
     /// Whether the state can never change.
     pub fn is_settled(self) -> bool {
         matches!(self, Self::Confirmed | Self::Dead)
@@ -122,7 +122,7 @@ impl State {
     }
 }
 
-impl fmt::Display for State {
+impl fmt::Display for PaymentState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Pending => "on its way; it may still go through, so do not pay the bill again",
@@ -134,15 +134,15 @@ impl fmt::Display for State {
     }
 }
 
-/// A payment that a purse remembers.
+/// A payment that a wallet remembers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Held {
+pub struct OutgoingPayment {
     /// Its id.
     pub id: PaymentId,
     /// The payment.
     pub payment: Payment,
     /// Where it stands.
-    pub state: State,
+    pub state: PaymentState,
     /// The number of the entry that added it or, once it is settled, of the one that has its proof.
     pub(crate) entry: u64,
 }

@@ -1,4 +1,4 @@
-//! The task behind a wallet: it saves what the purse has decided, and only then acts on it.
+//! The task behind a wallet: it saves what its state has decided, and only then acts on it.
 //!
 //! Whatever is decided during one write goes into the next, so many payments share one fsync.
 
@@ -17,42 +17,42 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::storage;
 use crate::inquiry::{Finding, Inquirer};
-use crate::pursuit::{Pursuit, Step};
-use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Purse, Submission};
+use crate::tracker::{Step, Tracker};
+use crate::{Courier, Deliveries, Delivery, Entry, Fate, Outcome, Paid, Submission, WalletState};
 
-/// What a wallet's handles and its keeper share.
+/// What a wallet's handles and its driver share.
 #[derive(Debug)]
 pub(super) struct Shared {
     pub network: Arc<Network>,
     pub folder: PathBuf,
     pub inquirer: Arc<Inquirer>,
-    pub purse: Mutex<Purse>,
-    /// Who waits for each payment's end; `None` once the keeper has stopped. Locked after the purse.
+    pub state: Mutex<WalletState>,
+    /// Who waits for each payment's end; `None` once the driver has stopped. Locked after the state.
     pub waiting: Mutex<Option<HashMap<PaymentId, Vec<oneshot::Sender<Fate>>>>>,
-    /// Open payments to take up, though the keeper has not just saved them. Locked after the purse.
+    /// Open payments to take up, though the driver has not just saved them. Locked after the state.
     pub resumed: Mutex<Vec<PaymentId>>,
     pub changed: Notify,
 }
 
-pub(super) struct Keeper {
+pub(super) struct Driver {
     shared: Arc<Shared>,
     courier: Courier,
     deliveries: Deliveries,
     /// How many entries are durable.
     saved: watch::Sender<u64>,
-    pursuit: Pursuit,
+    tracker: Tracker,
     inquiries: JoinSet<(PaymentId, Finding)>,
     started: Instant,
 }
 
-impl Keeper {
+impl Driver {
     pub fn new(
         shared: Arc<Shared>,
         (courier, deliveries): (Courier, Deliveries),
         saved: watch::Sender<u64>,
     ) -> Self {
-        let (pursuit, inquiries) = (Pursuit::default(), JoinSet::new());
-        Self { shared, courier, deliveries, saved, pursuit, inquiries, started: Instant::now() }
+        let (tracker, inquiries) = (Tracker::default(), JoinSet::new());
+        Self { shared, courier, deliveries, saved, tracker, inquiries, started: Instant::now() }
     }
 
     pub async fn run(mut self, log: Log) {
@@ -65,8 +65,8 @@ impl Keeper {
         loop {
             // Taken together, so that every payment resumed is durable after this write.
             let (unsaved, resumed) = {
-                let mut purse = self.shared.purse.lock();
-                (purse.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()))
+                let mut state = self.shared.state.lock();
+                (state.poll_unsaved(), std::mem::take(&mut *self.shared.resumed.lock()))
             };
             if !unsaved.is_empty() {
                 let (folder, network) = (self.shared.folder.clone(), self.shared.network.clone());
@@ -79,7 +79,7 @@ impl Keeper {
                 saved.into_iter().for_each(|(entry, fate)| self.act_on(entry, fate));
             }
             for id in resumed {
-                self.pursuit.handle_saved(self.uptime(), &self.shared.purse.lock(), id);
+                self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
             }
             self.take_steps();
             self.wait().await;
@@ -90,10 +90,10 @@ impl Keeper {
         match (entry, fate) {
             (Entry::Added(payment), _) => {
                 let id = payment.id(&self.shared.network);
-                self.pursuit.handle_saved(self.uptime(), &self.shared.purse.lock(), id);
+                self.tracker.handle_saved(self.uptime(), &self.shared.state.lock(), id);
             }
             (Entry::Confirmed(id, _) | Entry::Dead(id, ..), Some(fate)) => {
-                self.pursuit.handle_settled(id);
+                self.tracker.handle_settled(id);
                 let waiting = self.shared.waiting.lock().as_mut().and_then(|waiting| waiting.remove(&id));
                 waiting.into_iter().flatten().for_each(|waiter| _ = waiter.send(fate.clone()));
             }
@@ -102,7 +102,7 @@ impl Keeper {
     }
 
     fn take_steps(&mut self) {
-        let steps = self.pursuit.poll_steps(self.uptime(), &self.shared.purse.lock());
+        let steps = self.tracker.poll_steps(self.uptime(), &self.shared.state.lock());
         let mut sends = Vec::new();
         for step in steps {
             match step {
@@ -119,7 +119,7 @@ impl Keeper {
     }
 
     async fn wait(&mut self) {
-        let timeout = self.pursuit.poll_timeout().map_or(Duration::MAX, |due| due.since(self.uptime()));
+        let timeout = self.tracker.poll_timeout().map_or(Duration::MAX, |due| due.since(self.uptime()));
         tokio::select! {
             () = self.shared.changed.notified() => {}
             () = tokio::time::sleep(timeout) => {}
@@ -137,9 +137,9 @@ impl Keeper {
                 Outcome::Confirmed(confirmed) => {
                     let receipt = confirmed.receipt(&self.shared.network);
                     let paid = Paid { receipt, confirmation: confirmed.confirmation() };
-                    self.shared.purse.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
+                    self.shared.state.lock().handle_fate(SystemClock.now(), Fate::Paid(paid));
                 }
-                Outcome::Holes { route, holes } => self.refill(route, &holes),
+                Outcome::Holes { route, holes } => self.resend(route, &holes),
                 // A wallet holds only valid payments, and its courier does not stop on "overlaps".
                 Outcome::Invalid(_) | Outcome::Overlaps => {}
             }
@@ -147,19 +147,19 @@ impl Keeper {
     }
 
     fn take_finding(&mut self, id: PaymentId, finding: Finding) {
-        let mut purse = self.shared.purse.lock();
+        let mut state = self.shared.state.lock();
         match finding {
-            Finding::Settled(fate) => purse.handle_fate(SystemClock.now(), *fate),
-            Finding::Contested => purse.handle_contested(SystemClock.now(), id),
+            Finding::Settled(fate) => state.handle_fate(SystemClock.now(), *fate),
+            Finding::Contested => state.handle_contested(SystemClock.now(), id),
             Finding::Nothing => {}
         }
-        self.pursuit.handle_inquired(self.uptime(), &purse, id);
+        self.tracker.handle_inquired(self.uptime(), &state, id);
     }
 
-    fn refill(&mut self, route: usize, holes: &[Range]) {
-        let payments = self.pursuit.fill(self.uptime(), &self.shared.purse.lock(), holes);
+    fn resend(&mut self, route: usize, holes: &[Range]) {
+        let payments = self.tracker.fill(self.uptime(), &self.shared.state.lock(), holes);
         if !payments.is_empty() {
-            self.courier.refill(route, payments);
+            self.courier.resend(route, payments);
         }
     }
 

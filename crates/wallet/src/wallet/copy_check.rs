@@ -1,4 +1,4 @@
-//! Telling a purse's folder from a copy of it, which may be an old one.
+//! Telling a wallet's folder from a copy of it, which may be an old one.
 //!
 //! A copy of a file is born anew. So the name of an empty file notes when the log's newest file was born. It has to be that
 //! one, since a tool that puts back only what differs leaves the others alone. An old copy that is written over the same file
@@ -10,14 +10,14 @@ use std::path::{Path, PathBuf};
 
 use crate::fingerprint::fingerprint;
 
-const EXTENSION: &str = "anchor";
+const EXTENSION: &str = "fingerprint";
 
 /// Whether the log's newest file is the very one for which [`set`] was last called.
 pub(super) fn holds(folder: &Path) -> io::Result<bool> {
     note(folder)?.try_exists()
 }
 
-/// Does nothing if the anchor holds. A crash part-way leaves a folder that looks like a copy.
+/// Does nothing if the note [holds] already. A crash part-way leaves a folder that looks like a copy.
 pub(super) fn set(folder: &Path) -> io::Result<()> {
     let note = note(folder)?;
     if !note.try_exists()? {

@@ -30,14 +30,14 @@ pub(super) struct Saved {
     pub is_requested: bool,
 }
 
-pub(super) struct Drawer {
+pub(super) struct TillStore {
     network: Arc<Network>,
     tables: Tables,
     /// Dropped after the tables.
     open: watch::Sender<()>,
 }
 
-impl Drawer {
+impl TillStore {
     pub fn open(folder: &Path, network: Arc<Network>) -> Result<Self> {
         Ok(Self { network, tables: Tables::open(folder, LAYOUT)?, open: watch::Sender::new(()) })
     }

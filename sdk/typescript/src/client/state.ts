@@ -1,6 +1,6 @@
 // A wallet's decisions (protocol §9): which range to claim, and what to cancel. No I/O, and time is an argument.
 //
-// The next payment starts above every range that the purse has ever held, so only a cancel can compete with
+// The next payment starts above every range that the wallet has ever held, so only a cancel can compete with
 // another of its payments, and only when asked to.
 
 import { hex } from "@scure/base";
@@ -27,7 +27,7 @@ import type { SecretKey } from "../protocol/signature.js";
 const FLOOR_AGE_MS = 3_600_000;
 
 /** A payment that this key has signed. */
-export interface Held {
+export interface OutgoingPayment {
   readonly id: Hex;
   readonly payment: Payment;
   state: "pending" | "confirmed" | "dead";
@@ -54,8 +54,8 @@ export interface Refund {
   number?: number;
 }
 
-export class Purse {
-  readonly #held = new Map<Hex, Held>();
+export class WalletState {
+  readonly #outgoing = new Map<Hex, OutgoingPayment>();
   #next = 0n;
   #allowance: Allowance = { limit: 0n, signature: "00".repeat(64) };
 
@@ -65,8 +65,8 @@ export class Purse {
     private readonly account: Account,
   ) {}
 
-  get payments(): Held[] {
-    return [...this.#held.values()];
+  get payments(): OutgoingPayment[] {
+    return [...this.#outgoing.values()];
   }
 
   get spendable(): bigint {
@@ -79,13 +79,13 @@ export class Purse {
   }
 
   has(id: Hex): boolean {
-    return this.#held.has(id);
+    return this.#outgoing.has(id);
   }
 
-  get(id: Hex): Held {
-    const held = this.#held.get(id);
-    ensure(held, "unknown_payment", `the wallet has no payment ${id}`);
-    return held;
+  get(id: Hex): OutgoingPayment {
+    const outgoing = this.#outgoing.get(id);
+    ensure(outgoing, "unknown_payment", `the wallet has no payment ${id}`);
+    return outgoing;
   }
 
   /** Takes a verified allowance. Limits only grow, so the highest is the newest. */
@@ -99,7 +99,7 @@ export class Purse {
     const ours = terms.payer === this.account && terms.network === this.network.tag;
     ensure(ours, "wrong_account", "the payment is from another account or network");
     const id = paymentId(this.network, terms);
-    if (!this.has(id)) this.#held.set(id, { id, payment, state: "pending" });
+    if (!this.has(id)) this.#outgoing.set(id, { id, payment, state: "pending" });
     this.#next = greatest(this.#next, rangeOf(terms).end);
     this.allow(terms.allowance);
     return id;
@@ -122,14 +122,15 @@ export class Purse {
     ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
     const earlier = this.payBacks(id);
     const left = earlier.reduce((left, { payment }) => left - payment.terms.amount, original.amount);
-    const numberOf = ({ payment }: Held) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
-    const isAskedFor = (held: Held) => amount === undefined || held.payment.terms.amount === amount;
-    const isUnfinished = (held: Held) =>
-      held.state === "pending" &&
-      numberOf(held) !== AUTOMATIC &&
-      (amount === undefined ? left <= 0n : isAskedFor(held));
-    const same = earlier.find((held) =>
-      number === undefined ? isUnfinished(held) : numberOf(held) === number,
+    const numberOf = ({ payment }: OutgoingPayment) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
+    const isAskedFor = (outgoing: OutgoingPayment) =>
+      amount === undefined || outgoing.payment.terms.amount === amount;
+    const isUnfinished = (outgoing: OutgoingPayment) =>
+      outgoing.state === "pending" &&
+      numberOf(outgoing) !== AUTOMATIC &&
+      (amount === undefined ? left <= 0n : isAskedFor(outgoing));
+    const same = earlier.find((outgoing) =>
+      number === undefined ? isUnfinished(outgoing) : numberOf(outgoing) === number,
     );
     if (same) {
       ensure(isAskedFor(same), "reference_taken", `payment ${same.id} has that number, but another amount`);
@@ -148,7 +149,7 @@ export class Purse {
   }
 
   /** The pay-backs of a payment that are not dead. */
-  payBacks(original: Hex): Held[] {
+  payBacks(original: Hex): OutgoingPayment[] {
     return this.payments.filter(
       ({ state, payment }) => state !== "dead" && payBackOf(payment.terms)?.original === original,
     );
@@ -203,7 +204,7 @@ export class Purse {
     return state !== "confirmed" && !isCancel(payment.terms) && cancelled();
   }
 
-  #rivals(id: Hex): Held[] {
+  #rivals(id: Hex): OutgoingPayment[] {
     const { terms } = this.get(id).payment;
     return this.payments.filter(
       (other) => other.id !== id && other.state !== "dead" && compete(other.payment.terms, terms),
@@ -211,12 +212,12 @@ export class Purse {
   }
 
   /** The payment that is not dead, if there is one, for the same bill as a dead one. */
-  successor(id: Hex): Held | undefined {
+  successor(id: Hex): OutgoingPayment | undefined {
     const { payee, reference } = this.get(id).payment.terms;
     return reference.length > 0 ? this.#forBill(payee, hex.encode(reference)) : undefined;
   }
 
-  #forBill(payee: Account, reference: Hex): Held | undefined {
+  #forBill(payee: Account, reference: Hex): OutgoingPayment | undefined {
     const alive = this.payments.filter(
       ({ state, payment: { terms } }) =>
         state !== "dead" && terms.payee === payee && hex.encode(terms.reference) === reference,

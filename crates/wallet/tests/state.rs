@@ -1,4 +1,4 @@
-//! The purse's decisions about money.
+//! The wallet's decisions about money.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,34 +9,34 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt,
     Reference, Timestamp,
 };
-use tallyline_wallet::{Balance, Declined, Entry, Fate, History, Identity, Purse, State};
+use tallyline_wallet::{Balance, Declined, Entry, Fate, History, Identity, PaymentState, WalletState};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Wallet 0 with 100 to spend, among six validators: five confirm, and three kill.
 struct Bench {
     sample: Sample,
-    purse: Purse,
+    wallet: WalletState,
     now: Timestamp,
 }
 
 impl Bench {
     fn new() -> Self {
         let sample = Sample::new(1, 6);
-        let mut purse = empty_purse(&sample);
-        purse.handle_history(Offset(0), history(Vec::new()));
-        purse.handle_allowance(Allowance::issue(
+        let mut wallet = empty_state(&sample);
+        wallet.handle_history(Offset(0), history(Vec::new()));
+        wallet.handle_allowance(Allowance::issue(
             &sample.network,
             &sample.banks[0],
             &sample.account(0),
             Offset(100),
         ));
-        Self { sample, purse, now: Sample::EPOCH }
+        Self { sample, wallet, now: Sample::EPOCH }
     }
 
     fn pay_bill(&mut self, amount: u64, bill: &str) -> Result<PaymentId, Declined> {
         self.now.0 += 1;
-        self.purse.pay(
+        self.wallet.pay(
             self.now,
             self.sample.account(1),
             Amount(amount),
@@ -49,7 +49,7 @@ impl Bench {
     }
 
     fn payment(&self, id: PaymentId) -> Payment {
-        self.purse.held(id).unwrap().payment
+        self.wallet.outgoing(id).unwrap().payment
     }
 
     fn range(&self, id: PaymentId) -> Range<u64> {
@@ -57,14 +57,14 @@ impl Bench {
         range.start.0..range.end.0
     }
 
-    fn state(&self, id: PaymentId) -> State {
-        self.purse.held(id).unwrap().state
+    fn state(&self, id: PaymentId) -> PaymentState {
+        self.wallet.outgoing(id).unwrap().state
     }
 
     /// A payment by the same key on another device, under the same allowance.
     fn twin(&self, offset: u64, amount: u64) -> Payment {
         let mut terms = self.sample.terms(0, 2, offset, amount);
-        terms.allowance = self.purse.allowance().unwrap();
+        terms.allowance = self.wallet.allowance().unwrap();
         terms.sign(&self.sample.network, &self.sample.wallet(0))
     }
 
@@ -73,7 +73,7 @@ impl Bench {
     }
 
     fn settle(&mut self, id: PaymentId, proof: ProofFile) {
-        self.purse.handle_fate(self.now, Fate::verify(&self.sample.network, id, proof).unwrap());
+        self.wallet.handle_fate(self.now, Fate::verify(&self.sample.network, id, proof).unwrap());
     }
 
     fn confirm(&mut self, id: PaymentId) {
@@ -92,8 +92,8 @@ impl Bench {
     }
 }
 
-fn empty_purse(sample: &Sample) -> Purse {
-    Purse::new(
+fn empty_state(sample: &Sample) -> WalletState {
+    WalletState::new(
         Arc::new(sample.network.clone()),
         Identity { bank: sample.account(0).bank, key: sample.wallet(0) },
     )
@@ -117,18 +117,18 @@ fn payments_take_consecutive_ranges_up_to_the_allowance() {
         assert_eq!(bench.pay_bill(amount, ""), Err(Declined::Insufficient { spendable: Amount(0) }));
     }
     bench.confirm(second);
-    assert_eq!(bench.purse.balance(), balance(0, 30, 0));
+    assert_eq!(bench.wallet.balance(), balance(0, 30, 0));
 }
 
 #[test]
 fn a_bill_is_paid_again_only_once_its_payment_is_proved_dead() {
     let mut bench = Bench::new();
     let first = bench.pay_bill(10, "rent").unwrap();
-    bench.purse.handle_contested(bench.now, first);
+    bench.wallet.handle_contested(bench.now, first);
     assert_eq!(bench.pay_bill(10, "rent"), Ok(first));
     assert_eq!(bench.pay_bill(11, "rent"), Err(Declined::ReferenceTaken(first)));
 
-    let cancel = bench.purse.cancel(bench.now, first).unwrap()[0];
+    let cancel = bench.wallet.cancel(bench.now, first).unwrap()[0];
     assert_eq!(bench.pay_bill(10, "rent"), Ok(first));
     bench.confirm(cancel);
     let second = bench.pay_bill(10, "rent").unwrap();
@@ -141,28 +141,28 @@ fn a_bill_is_paid_again_only_once_its_payment_is_proved_dead() {
 fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death() {
     let mut bench = Bench::new();
     let id = bench.pay(10);
-    let cancels = bench.purse.cancel(bench.now, id).unwrap();
+    let cancels = bench.wallet.cancel(bench.now, id).unwrap();
     assert_eq!(
-        bench.purse.cancel(bench.now + MINUTE, id).as_ref(),
+        bench.wallet.cancel(bench.now + MINUTE, id).as_ref(),
         Ok(&cancels),
         "a second would split the vote"
     );
-    assert!(bench.purse.to_send(id).is_none() && bench.purse.to_send(cancels[0]).is_some());
+    assert!(bench.wallet.to_send(id).is_none() && bench.wallet.to_send(cancels[0]).is_some());
 
     bench.confirm(cancels[0]);
-    let Some((_, Some(Fate::Dead(proof)))) = bench.purse.poll_unsaved().pop() else { panic!("no proof") };
+    let Some((_, Some(Fate::Dead(proof)))) = bench.wallet.poll_unsaved().pop() else { panic!("no proof") };
     assert_eq!(proof.verify(&bench.sample.network).unwrap().id(), id);
-    assert_eq!(bench.purse.balance(), balance(90, 0, 0));
+    assert_eq!(bench.wallet.balance(), balance(90, 0, 0));
 }
 
 #[test]
 fn a_cancel_that_comes_too_late_dies() {
     let mut bench = Bench::new();
     let id = bench.pay(10);
-    let cancel = bench.purse.cancel(bench.now, id).unwrap()[0];
+    let cancel = bench.wallet.cancel(bench.now, id).unwrap()[0];
     bench.confirm(id);
-    assert_eq!((bench.state(id), bench.state(cancel)), (State::Confirmed, State::Dead));
-    assert_eq!(bench.purse.cancel(bench.now, id), Err(Declined::AlreadyPaid(id)));
+    assert_eq!((bench.state(id), bench.state(cancel)), (PaymentState::Confirmed, PaymentState::Dead));
+    assert_eq!(bench.wallet.cancel(bench.now, id), Err(Declined::AlreadyPaid(id)));
 }
 
 #[test]
@@ -170,12 +170,12 @@ fn an_unknown_rival_forces_a_restore_and_only_what_it_left_is_reclaimed() {
     let mut bench = Bench::new();
     let id = bench.pay(30);
     bench.kill(id, bench.twin(10, 5), 0..5);
-    assert_eq!(bench.pay_bill(1, ""), Err(Declined::NotWhole));
+    assert_eq!(bench.pay_bill(1, ""), Err(Declined::NeedsRestore));
 
     let later = bench.twin(30, 20);
-    bench.purse.handle_history(Offset(0), history(vec![later, bench.twin(10, 5)]));
-    assert_eq!(bench.purse.balance(), balance(50, 20, 25));
-    let cancels = bench.purse.reclaim(bench.now).unwrap();
+    bench.wallet.handle_history(Offset(0), history(vec![later, bench.twin(10, 5)]));
+    assert_eq!(bench.wallet.balance(), balance(50, 20, 25));
+    let cancels = bench.wallet.reclaim(bench.now).unwrap();
     assert_eq!(cancels.iter().map(|&id| bench.range(id)).collect::<Vec<_>>(), [0..10, 15..30]);
     let next = bench.pay(1);
     assert_eq!(bench.range(next), 50..51);
@@ -186,9 +186,9 @@ fn an_even_split_kills_both_sides_and_leaves_nothing_to_reclaim() {
     let mut bench = Bench::new();
     let (id, twin) = (bench.pay(10), bench.twin(0, 10));
     bench.kill(id, twin, 0..3);
-    assert_eq!(bench.purse.balance(), balance(90, 10, 0));
+    assert_eq!(bench.wallet.balance(), balance(90, 10, 0));
     bench.kill(twin.id(&bench.sample.network), bench.payment(id), 3..6);
-    assert_eq!(bench.purse.balance(), balance(90, 0, 0));
+    assert_eq!(bench.wallet.balance(), balance(90, 0, 0));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn the_floor_waits_an_hour_and_never_passes_live_money() {
     assert_eq!(bench.next_floor(2 * MINUTE), 10);
     assert_eq!(bench.next_floor(600 * MINUTE), 10);
 
-    bench.purse.handle_contested(bench.now, stuck);
+    bench.wallet.handle_contested(bench.now, stuck);
     assert_eq!(bench.next_floor(59 * MINUTE), 10);
     assert_eq!(bench.next_floor(3 * MINUTE), 30);
 }
@@ -210,10 +210,10 @@ fn the_floor_waits_an_hour_and_never_passes_live_money() {
 fn the_floor_does_not_pass_what_a_dead_payment_left_behind() {
     let mut bench = Bench::new();
     let id = bench.pay(10);
-    bench.purse.handle_contested(bench.now, id);
+    bench.wallet.handle_contested(bench.now, id);
     bench.now = bench.now + 5 * MINUTE;
     bench.kill(id, bench.twin(0, 4), 0..5);
-    bench.purse.handle_history(Offset(0), history(Vec::new()));
+    bench.wallet.handle_history(Offset(0), history(Vec::new()));
     assert_eq!(bench.next_floor(600 * MINUTE), 4);
 }
 
@@ -222,23 +222,23 @@ fn a_crash_after_any_entry_never_frees_a_range_that_was_saved() {
     let mut bench = Bench::new();
     let [paid, cancelled, beaten] = [10, 20, 30].map(|amount| bench.pay(amount));
     bench.confirm(paid);
-    let cancel = bench.purse.cancel(bench.now, cancelled).unwrap()[0];
+    let cancel = bench.wallet.cancel(bench.now, cancelled).unwrap()[0];
     bench.confirm(cancel);
     bench.kill(beaten, bench.twin(40, 30), 0..5);
-    bench.purse.handle_history(Offset(0), history(Vec::new()));
-    let entries: Vec<_> = bench.purse.poll_unsaved().into_iter().map(|(entry, _)| entry).collect();
+    bench.wallet.handle_history(Offset(0), history(Vec::new()));
+    let entries: Vec<_> = bench.wallet.poll_unsaved().into_iter().map(|(entry, _)| entry).collect();
 
     for kept in 0..=entries.len() {
-        let mut purse = empty_purse(&bench.sample);
-        entries[..kept].iter().for_each(|entry| purse.replay(entry).unwrap());
+        let mut wallet = empty_state(&bench.sample);
+        entries[..kept].iter().for_each(|entry| wallet.replay(entry).unwrap());
         if kept == entries.len() {
-            assert_eq!((purse.payments(), purse.balance()), (bench.purse.payments(), balance(30, 0, 10)));
+            assert_eq!((wallet.payments(), wallet.balance()), (bench.wallet.payments(), balance(30, 0, 10)));
         }
-        let Ok(id) = purse.pay(bench.now + MINUTE, bench.sample.account(1), Amount(1), Reference::EMPTY)
+        let Ok(id) = wallet.pay(bench.now + MINUTE, bench.sample.account(1), Amount(1), Reference::EMPTY)
         else {
             continue;
         };
-        let terms = purse.held(id).unwrap().payment.terms;
+        let terms = wallet.outgoing(id).unwrap().payment.terms;
         let clashes = |entry: &Entry| matches!(entry, Entry::Added(saved) if saved.terms.overlaps(&terms));
         assert!(!entries[..kept].iter().any(clashes), "after {kept} entries");
     }
@@ -251,13 +251,13 @@ fn an_entry_that_cannot_follow_the_others_is_refused() {
     let mut unfunded = sample.payment(0, 1, 10, 10);
     unfunded.terms.allowance.limit = Offset(19);
     let confirmed = Entry::Confirmed(own.id(&sample.network), Sample::EPOCH);
-    let mut purse = empty_purse(&sample);
-    assert!(purse.replay(&confirmed).is_err());
-    assert!(purse.replay(&Entry::Added(foreign.into())).is_err());
-    assert!(purse.replay(&Entry::Added(unfunded.into())).is_err());
+    let mut wallet = empty_state(&sample);
+    assert!(wallet.replay(&confirmed).is_err());
+    assert!(wallet.replay(&Entry::Added(foreign.into())).is_err());
+    assert!(wallet.replay(&Entry::Added(unfunded.into())).is_err());
     for entry in [Entry::Added(own.into()), confirmed] {
-        assert!(purse.replay(&entry).is_ok());
-        assert!(purse.replay(&entry).is_err());
+        assert!(wallet.replay(&entry).is_ok());
+        assert!(wallet.replay(&entry).is_err());
     }
 }
 
@@ -270,8 +270,8 @@ fn a_bill_is_remembered_after_any_number_of_other_payments() {
     (later.terms.reference, later.terms.allowance.limit) = (Reference::EMPTY, Offset(1_000_000));
     for offset in 1..150_000 {
         later.terms.offset = Offset(offset);
-        bench.purse.replay(&Entry::Added(later.into())).unwrap();
-        bench.purse.replay(&Entry::Confirmed(later.id(&bench.sample.network), bench.now)).unwrap();
+        bench.wallet.replay(&Entry::Added(later.into())).unwrap();
+        bench.wallet.replay(&Entry::Confirmed(later.id(&bench.sample.network), bench.now)).unwrap();
     }
     assert_eq!(bench.pay_bill(1, "rent"), Ok(rent));
 }
@@ -280,11 +280,11 @@ fn a_bill_is_remembered_after_any_number_of_other_payments() {
 fn what_one_archive_did_not_answer_is_asked_again() {
     let mut bench = Bench::new();
     bench.pay(10);
-    assert_eq!(bench.purse.known_up_to(), Offset(10));
+    assert_eq!(bench.wallet.known_up_to(), Offset(10));
     let partly = History { failed: 1, ..history(vec![bench.twin(20, 5)]) };
-    bench.purse.handle_history(Offset(10), partly);
+    bench.wallet.handle_history(Offset(10), partly);
     bench.pay(10);
-    assert_eq!(bench.purse.known_up_to(), Offset(10));
-    bench.purse.handle_history(Offset(10), history(Vec::new()));
-    assert_eq!(bench.purse.known_up_to(), Offset(35));
+    assert_eq!(bench.wallet.known_up_to(), Offset(10));
+    bench.wallet.handle_history(Offset(10), history(Vec::new()));
+    assert_eq!(bench.wallet.known_up_to(), Offset(35));
 }
