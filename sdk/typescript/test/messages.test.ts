@@ -12,19 +12,21 @@ import {
   hash,
   list,
   optional,
+  signature,
   struct,
   u16,
   u64,
   variants,
 } from "../src/protocol/codec.js";
 import { Payment } from "../src/protocol/payment.js";
-import { Place } from "../src/protocol/receipt.js";
+import { Endorsement, Place } from "../src/protocol/receipt.js";
 import { LogRecord, Seal, Vote } from "../src/protocol/vote.js";
 import { cases, outcome } from "./vectors.js";
 
 const holes = list(struct({ start: u64, end: u64 }));
 const voteOnBundle = struct({ bundle: hash, vote: Vote });
 const Body = { root: hash, body: optional(bytes) };
+const Lost = { validator: u16, sequence: u64, timestamp: u64, bundle: hash, ids: list(hash), signature };
 const reason = variants({
   wrong_network: {},
   unknown_bank: {},
@@ -80,6 +82,7 @@ const types: Record<string, Codec<unknown>> = {
     Record: { record: LogRecord },
     Pruned: { first: u64 },
     Body,
+    Lost,
   }),
   ToGateway: variants({
     Submit: { attempt: variants({ first: {}, retry: {}, backlog: {} }), payments: list(Payment) },
@@ -97,12 +100,16 @@ const types: Record<string, Codec<unknown>> = {
     Heads: {},
     Records: { validator: u16, from: u64 },
     Bodies: { roots: list(hash) },
+    RecordsSince: { validator: u16, time: u64 },
+    Receipts: { ids: list(hash) },
   }),
   FromArchive: variants({
     NewestSeal: { seal: optional(Seal) },
     Heads: { heads: list(optional(Seal)) },
     Records: { records: list(LogRecord) },
     Body,
+    Receipts: { receipts: list(Endorsement), bodies: list(bytes) },
+    Lost,
   }),
 };
 
