@@ -42,9 +42,9 @@ fn accusations(accused: u16) -> Vec<Evidence> {
     let honest = cast(bundle, 0, votes().remove(accused.into()));
     let other = if accused == LIAR { fork } else { first };
     vec![
-        Evidence::Fork(Utterance::Seal(first.seal), Utterance::Vote(bundle.root(), other.vote(0))),
+        Evidence::Fork(SealOrVote::Seal(first.seal), SealOrVote::Vote(bundle.root(), other.vote(0))),
         Evidence::BrokenLink(other.seal, second.seal),
-        Evidence::TimeReversed(Utterance::Seal(other.seal), Utterance::Seal(second.seal)),
+        Evidence::TimeReversed(SealOrVote::Seal(other.seal), SealOrVote::Seal(second.seal)),
         Evidence::DoubleVote(honest.clone(), cast(bundle, 0, other.vote(0))),
         Evidence::OverlappingVotes(honest, cast(rejected, 0, fork.vote(1))),
         Evidence::InvalidVote(cast(rejected, 1, fork.vote(1))),
@@ -164,7 +164,7 @@ fn main() {
         records: records.clone(),
         payments: vec![(bundle.payments()[index].terms, vec![bundle.place(index)])],
     };
-    let claim = fork.seal.claim(network()).unwrap();
+    let check = fork.seal.signature_check(network()).unwrap();
     let messages = [
         encode(&ToValidator::Submit(bundle.root(), bundle.body().clone())),
         encode(&FromValidator::Record(fork.clone().into())),
@@ -182,7 +182,7 @@ fn main() {
     write("receipt_batch", [batch(&[0, 1, 3]), batch(&[0, 2])].iter().map(encode));
     write("extract", (0..4).map(|index| encode(&extract(index))));
     write("release", (0..4).map(|index| encode(&ReleaseProof { payments: vec![endorsement(index)] })));
-    write("signature", [encode(&(claim.key, claim.signature, claim.digest))]);
+    write("signature", [encode(&(check.key, check.signature, check.digest))]);
     write("replay", [encode(&entries())]);
     write("statement", [serde_json::to_string(&statements()).unwrap()]);
     write("export", tallyline_fuzz::export::seeds());

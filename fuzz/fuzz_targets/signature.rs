@@ -1,17 +1,17 @@
 //! A key, a signature and a digest get one verdict: alone, in a batch, and from a second library.
 #![no_main]
 
-use tallyline_protocol::{BatchLibrary, Claim, Digest, Domain, PublicKey, Signature, wire};
+use tallyline_protocol::{BatchLibrary, SignatureCheck, Digest, Domain, PublicKey, Signature, wire};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok((key, signature, digest)) = wire::decode::<(PublicKey, Signature, Digest)>(bytes) else { return };
-    let claim = Claim { key, domain: Domain::Seal, digest, signature };
-    let label = claim.domain.label();
+    let check = SignatureCheck { key, domain: Domain::Seal, digest, signature };
+    let label = check.domain.label();
     let message = [&[label.len() as u8], label, &digest.0].concat();
     let second_opinion = ed25519_zebra::VerificationKey::try_from(key.0)
         .and_then(|key| key.verify(&ed25519_zebra::Signature::from_bytes(&signature.0), &message));
-    assert_eq!(claim.holds(), second_opinion.is_ok() && !key.has_small_order());
+    assert_eq!(check.holds(), second_opinion.is_ok() && !key.has_small_order());
     for library in [BatchLibrary::Commonware, BatchLibrary::Zebra] {
-        assert_eq!(Claim::all_hold_with(library, &[claim; 4]), claim.holds());
+        assert_eq!(SignatureCheck::all_hold_with(library, &[check; 4]), check.holds());
     }
 });

@@ -15,13 +15,13 @@ use tallyline_store::FolderLock;
 
 use crate::exit::Usage;
 
-pub struct Folder {
+pub struct StatementFolder {
     path: PathBuf,
     count: u64,
     _lock: Option<FolderLock>,
 }
 
-impl Folder {
+impl StatementFolder {
     pub fn open(path: &Path) -> Result<Self> {
         let (mut count, mut newest) = (0, None);
         for entry in path.read_dir().map_err(|error| Usage(format!("{}: {error}", path.display())))? {

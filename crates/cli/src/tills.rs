@@ -8,29 +8,29 @@ use anyhow::Result;
 use tallyline_protocol::Network;
 use tallyline_wallet::{Error, Mark, POLL, Requests, Till, Wallet, WalletOptions};
 
-use crate::wallets::Place;
+use crate::wallets::WalletLocation;
 
 /// Long enough for a bank to credit a payment, and for its pay-back to be confirmed.
-const CLOSING_TIME: Duration = Duration::from_secs(5);
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub const CUT_OFF: &str = "The till can reach no archive. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
 
 /// The till's requests, which need no till to be running.
-pub fn requests(place: &Place, network: &Arc<Network>) -> Result<Requests> {
-    Ok(Requests::new(place.till(), network.clone(), Wallet::account_in(place.folder())?))
+pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
+    Ok(Requests::new(location.till(), network.clone(), Wallet::account_in(location.folder())?))
 }
 
 /// Opens the till, which pays back from the wallet beside it. It waits until `deadline` for another process to close it.
 pub async fn open(
-    place: &Place,
+    location: &WalletLocation,
     network: &Arc<Network>,
     start: Mark,
     deadline: Option<Instant>,
 ) -> Result<Till> {
-    let (folder, network) = (place.folder(), network.clone());
+    let (folder, network) = (location.folder(), network.clone());
     let account = Wallet::account_in(&folder)?;
     let mut till = loop {
-        match Till::open(place.till(), network.clone(), account, start) {
+        match Till::open(location.till(), network.clone(), account, start) {
             Err(Error::InUse(_)) if deadline.is_none_or(|deadline| Instant::now() < deadline) => {
                 tokio::time::sleep(POLL).await;
             }
@@ -43,7 +43,7 @@ pub async fn open(
 
 /// Gives the till's pay-backs a moment to finish before the command exits.
 pub async fn close(till: Till) {
-    if tokio::time::timeout(CLOSING_TIME, till.paid_back()).await.is_err() {
+    if tokio::time::timeout(FORWARDING_TIMEOUT, till.paid_back()).await.is_err() {
         eprintln!("Some pay-backs are not finished. The till goes on with them when it next runs.");
     }
 }

@@ -17,7 +17,7 @@ pub const LOCK_WAIT: Duration = Duration::from_secs(10);
 
 /// Which wallet, on which network.
 #[derive(clap::Args)]
-pub struct Place {
+pub struct WalletLocation {
     /// A devnet's folder
     #[arg(long, requires = "from", required_unless_present = "network", conflicts_with_all = ["network", "wallet"])]
     dir: Option<PathBuf>,
@@ -43,7 +43,7 @@ pub struct RouteArgs {
     timeout_s: u64,
 }
 
-impl Place {
+impl WalletLocation {
     pub fn network(&self) -> Result<Arc<Network>> {
         let path = self.dir.as_ref().map(|dir| dir.join("network.toml")).or(self.network.clone());
         Ok(Arc::new(load_network(path.expect("clap requires one or the other"))?))

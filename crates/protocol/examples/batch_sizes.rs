@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, Claim, Network, Payment};
+use tallyline_protocol::{Bundle, Network, Payment, SignatureCheck};
 
 const SIZES: [usize; 8] = [48, 120, 240, 384, 600, 1000, 2000, 4000];
 const BUNDLE_PAYMENTS: usize = 48;
@@ -34,12 +34,12 @@ fn main() {
 fn steps(network: &Network, batch: &[Payment]) -> [Duration; 3] {
     let pack = |payments: &[Payment]| Arc::new(Bundle::new(network, payments.to_vec()));
     let bundles: Vec<_> = batch.chunks(BUNDLE_PAYMENTS).map(pack).collect();
-    let claims = batch.iter().flat_map(|payment| payment.claims(network, payment.id(network)));
-    let payers: Vec<_> = claims.filter_map(|mut claims| claims.next()).collect();
+    let checks = batch.iter().flat_map(|payment| payment.signature_checks(network, payment.id(network)));
+    let payers: Vec<_> = checks.filter_map(|mut checks| checks.next()).collect();
     [
         time(|| bundles.iter().all(|bundle| Bundle::decode(network, bundle.body().clone()).is_ok())),
         time(|| Bundle::verify_each(network, bundles.clone()).iter().all(Result::is_ok)),
-        time(|| Claim::all_hold(&payers)),
+        time(|| SignatureCheck::all_hold(&payers)),
     ]
 }
 

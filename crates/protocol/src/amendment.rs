@@ -32,11 +32,11 @@ pub struct Amendment {
     pub http: Option<String>,
 }
 
-/// One validator's consent to an amendment.
+/// One validator's signature on an amendment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Consent {
-    /// Who consents.
+pub struct ValidatorSignature {
+    /// Who signed.
     pub validator: ValidatorIndex,
     /// Its signature on the amendment's digest.
     pub signature: Signature,
@@ -49,7 +49,7 @@ pub struct SignedAmendment {
     /// What was signed.
     pub amendment: Amendment,
     /// At most one from each validator.
-    pub signatures: Vec<Consent>,
+    pub signatures: Vec<ValidatorSignature>,
 }
 
 /// Why an amendment does not take effect. The same bytes never will.
@@ -102,7 +102,7 @@ impl Amendment {
     }
 
     /// Signs it as it is. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
-    pub fn sign(&self, validator: ValidatorIndex, key: &SecretKey) -> Consent {
-        Consent { validator, signature: key.sign(Domain::Amendment, &self.digest()) }
+    pub fn sign(&self, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
+        ValidatorSignature { validator, signature: key.sign(Domain::Amendment, &self.digest()) }
     }
 }

@@ -7,14 +7,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Quorum;
+use crate::bundle::Place;
+use crate::encoding;
 use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
 use crate::payment::Payment;
-use crate::receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
+use crate::proof_error::ProofError;
+use crate::receipt::{Confirmation, Endorsement, Part, Receipt};
 use crate::stamp::Exclusions;
 use crate::vote::Vote;
-use crate::wire;
 
 /// Votes on one bundle. Each may leave out some of its payments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +166,7 @@ impl Certificate {
 
 impl SharedVotes {
     fn encoded(&self) -> &Bytes {
-        self.0.1.get_or_init(|| wire::encode(self))
+        self.0.1.get_or_init(|| encoding::encode(self))
     }
 }
 

@@ -7,13 +7,13 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::BankRefusal;
+use crate::encoding;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
-use crate::merkle::Tree;
+use crate::merkle::{Path, Tree};
 use crate::network::Network;
 use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment};
-use crate::receipt::Place;
-use crate::signature::{Claim, Signature};
-use crate::wire;
+use crate::proof_error::ProofError;
+use crate::signature::{Signature, SignatureCheck};
 
 /// No bundle has more payments than this.
 pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
@@ -46,6 +46,15 @@ pub struct ValidBundle {
     bank_refusals: Vec<(usize, BankRefusal)>,
 }
 
+/// Where a payment sits in one bundle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The payer's signature in that bundle. A payer can sign the same terms in many ways.
+    pub signature: Signature,
+    /// From the payment to the bundle's root.
+    pub path: Path,
+}
+
 /// Why a bundle is refused whole. Its sender is at fault, and retrying cannot help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -65,6 +74,19 @@ pub(crate) fn payment_leaf(id: &PaymentId, signature: &Signature) -> Digest {
     Domain::PaymentLeaf.hash_bytes(&[&id.0, &signature.0])
 }
 
+impl Place {
+    /// The root of the bundle that has the payment `id` at this place.
+    pub fn bundle(&self, id: &PaymentId) -> Result<BundleRoot, ProofError> {
+        let root = self.path.root(payment_leaf(id, &self.signature)).ok_or(ProofError::BadPath)?;
+        Ok(BundleRoot(root.0))
+    }
+
+    /// The payment's position in that bundle.
+    pub fn index(&self) -> usize {
+        usize::from(self.path.index)
+    }
+}
+
 impl Body {
     /// The number of payments that the body says it has, read without decoding them.
     pub fn claimed_count(&self) -> usize {
@@ -82,7 +104,7 @@ impl Body {
         if self.0.len() > MAX_BODY_BYTES || !(1..=MAX_BUNDLE_PAYMENTS).contains(&self.claimed_count()) {
             return Err(BundleError::Malformed);
         }
-        wire::decode(&self.0).map_err(|_| BundleError::Malformed)
+        encoding::decode(&self.0).map_err(|_| BundleError::Malformed)
     }
 }
 
@@ -90,7 +112,7 @@ impl Bundle {
     /// Packs 1 to [`MAX_BUNDLE_PAYMENTS`] payments.
     pub fn new(network: &Network, payments: Vec<Payment>) -> Self {
         assert!((1..=MAX_BUNDLE_PAYMENTS).contains(&payments.len()), "callers bound their bundles");
-        Self::hashed(network, Body(wire::encode(&payments)), payments)
+        Self::hashed(network, Body(encoding::encode(&payments)), payments)
     }
 
     /// Decodes and hashes a body.
@@ -157,46 +179,49 @@ impl Bundle {
         bundles: Vec<Arc<Self>>,
         is_known: impl Fn(usize, usize) -> bool,
     ) -> Vec<Result<ValidBundle, BundleError>> {
-        let mut claims = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
+        let mut checks = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
         let append = |(position, bundle): (usize, &Arc<Self>)| {
-            let start = claims.len();
-            let owners = bundle.append_claims(network, &mut claims, |index| is_known(position, index));
-            owners.inspect_err(|_| claims.truncate(start)).map(|owners| (start..claims.len(), owners))
+            let start = checks.len();
+            let owners =
+                bundle.append_signature_checks(network, &mut checks, |index| is_known(position, index));
+            owners.inspect_err(|_| checks.truncate(start)).map(|owners| (start..checks.len(), owners))
         };
         let spans: Vec<_> = bundles.iter().enumerate().map(append).collect();
-        let all_hold = Claim::all_hold(&claims);
+        let all_hold = SignatureCheck::all_hold(&checks);
         let verdicts = bundles.into_iter().zip(spans).map(|(bundle, span)| {
             let (span, owners) = span?;
-            let claims = &claims[span];
-            match (!all_hold).then(|| first_failure(claims)).flatten() {
+            let checks = &checks[span];
+            match (!all_hold).then(|| first_failure(checks)).flatten() {
                 None => Ok(ValidBundle {
                     bank_refusals: Payment::bank_refusals(network, &bundle.payments),
                     bundle,
                 }),
                 Some(failed) => Err(BundleError::Invalid {
                     index: owners[failed],
-                    reason: Invalid::forged(&claims[failed]),
+                    reason: Invalid::forged(&checks[failed]),
                 }),
             }
         });
         verdicts.collect()
     }
 
-    /// Appends the claims of each payment that is not known, and returns the payment's position for each.
-    fn append_claims(
+    /// Appends the signature checks of each payment that is not known, and returns the payment's position for each.
+    fn append_signature_checks(
         &self,
         network: &Network,
-        claims: &mut Vec<Claim>,
+        checks: &mut Vec<SignatureCheck>,
         is_known: impl Fn(usize) -> bool,
     ) -> Result<Vec<u16>, BundleError> {
-        let (start, mut owners) = (claims.len(), Vec::with_capacity(2 * self.ids.len()));
+        let (start, mut owners) = (checks.len(), Vec::with_capacity(2 * self.ids.len()));
         let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
         for (index, (payment, id)) in (0..).zip(self.payments.iter().zip(&self.ids)) {
             if !is_known(usize::from(index)) {
-                claims.extend(
-                    payment.claims(network, *id).map_err(|reason| BundleError::Invalid { index, reason })?,
+                checks.extend(
+                    payment
+                        .signature_checks(network, *id)
+                        .map_err(|reason| BundleError::Invalid { index, reason })?,
                 );
-                owners.resize(claims.len() - start, index);
+                owners.resize(checks.len() - start, index);
             }
             if !seen.insert(id) {
                 return Err(BundleError::Repeated { index });
@@ -206,15 +231,15 @@ impl Bundle {
     }
 }
 
-/// Finds the first bad claim by halving, for about twice the cost of one batch however many are bad.
-fn first_failure(claims: &[Claim]) -> Option<usize> {
-    if Claim::all_hold(claims) {
+/// Finds the first bad signature by halving, for about twice the cost of one batch however many are bad.
+fn first_failure(checks: &[SignatureCheck]) -> Option<usize> {
+    if SignatureCheck::all_hold(checks) {
         return None;
     }
-    let (mut start, mut end) = (0, claims.len());
+    let (mut start, mut end) = (0, checks.len());
     while end - start > 1 {
         let middle = start.midpoint(end);
-        if Claim::all_hold(&claims[start..middle]) { start = middle } else { end = middle }
+        if SignatureCheck::all_hold(&checks[start..middle]) { start = middle } else { end = middle }
     }
     Some(start)
 }

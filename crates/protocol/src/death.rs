@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::hash::PaymentId;
 use crate::network::Network;
 use crate::payment::Payment;
-use crate::receipt::{Endorsement, ProofError};
+use crate::proof_error::ProofError;
+use crate::receipt::Endorsement;
 use crate::validator_set::ValidatorSet;
 
 /// A payment, and votes for different payments that overlap it.

@@ -6,18 +6,19 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Place;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
 use crate::payment::Payment;
-use crate::receipt::{Place, ProofError};
+use crate::proof_error::ProofError;
 use crate::seal::{Record, Seal};
-use crate::signature::Claim;
+use crate::signature::SignatureCheck;
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 use crate::vote::{Vote, VoteProof};
 
 /// Anything signed that says when a seal was made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Utterance {
+pub enum SealOrVote {
     /// The seal itself.
     Seal(Seal),
     /// A vote from it, on this bundle.
@@ -39,11 +40,11 @@ pub struct PaymentVote {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {
     /// Two different seals with one sequence number.
-    Fork(Utterance, Utterance),
+    Fork(SealOrVote, SealOrVote),
     /// A seal, and a next one that does not name it.
     BrokenLink(Seal, Seal),
     /// A seal, and a later one with an earlier timestamp.
-    TimeReversed(Utterance, Utterance),
+    TimeReversed(SealOrVote, SealOrVote),
     /// Two votes for one payment.
     DoubleVote(PaymentVote, PaymentVote),
     /// Votes for two payments that claim the same money.
@@ -107,7 +108,7 @@ impl Evidence {
     }
 }
 
-impl Utterance {
+impl SealOrVote {
     fn position(&self) -> (ValidatorIndex, Sequence, Timestamp) {
         match self {
             Self::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
@@ -126,8 +127,8 @@ struct Court<'a> {
 }
 
 impl Court<'_> {
-    fn fork(&self, first: &Utterance, second: &Utterance) -> Result<bool, ProofError> {
-        let different_digests = self.uttered(first)?.digest != self.uttered(second)?.digest;
+    fn fork(&self, first: &SealOrVote, second: &SealOrVote) -> Result<bool, ProofError> {
+        let different_digests = self.verified(first)?.digest != self.verified(second)?.digest;
         let different_seals =
             first.is_signed_as_a_seal() && second.is_signed_as_a_seal() && different_digests;
         let ((_, sequence, timestamp), (_, other_sequence, other_timestamp)) =
@@ -136,15 +137,15 @@ impl Court<'_> {
     }
 
     fn broken_link(&self, first: &Seal, second: &Seal) -> Result<bool, ProofError> {
-        let hash = self.uttered(&Utterance::Seal(*first))?.digest;
-        self.uttered(&Utterance::Seal(*second))?;
+        let hash = self.verified(&SealOrVote::Seal(*first))?.digest;
+        self.verified(&SealOrVote::Seal(*second))?;
         let consecutive = first.header.sequence.0.checked_add(1) == Some(second.header.sequence.0);
         Ok(consecutive && second.header.previous.0 != hash.0)
     }
 
-    fn time_reversed(&self, first: &Utterance, second: &Utterance) -> Result<bool, ProofError> {
-        self.uttered(first)?;
-        self.uttered(second)?;
+    fn time_reversed(&self, first: &SealOrVote, second: &SealOrVote) -> Result<bool, ProofError> {
+        self.verified(first)?;
+        self.verified(second)?;
         let ((_, sequence, timestamp), (_, later_sequence, later_timestamp)) =
             (first.position(), second.position());
         Ok(sequence < later_sequence && timestamp > later_timestamp)
@@ -165,7 +166,7 @@ impl Court<'_> {
 
     fn unlogged_vote(&self, record: &Record, bundle: &BundleRoot, vote: &Vote) -> Result<bool, ProofError> {
         let record = record.clone().verify(self.network)?;
-        self.signed(vote.validator, vote.claim(self.network, bundle)?)?;
+        self.signed(vote.validator, vote.signature_check(self.network, bundle)?)?;
         let logged =
             record.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions);
         Ok(record.header().sequence == vote.sequence && !logged)
@@ -175,22 +176,22 @@ impl Court<'_> {
         let id = cast.payment.id(self.network);
         let place = Place { signature: cast.payment.signature, path: cast.path.clone() };
         let bundle = place.bundle(&id)?;
-        self.signed(cast.vote.validator, cast.vote.claim(self.network, &bundle)?)?;
+        self.signed(cast.vote.validator, cast.vote.signature_check(self.network, &bundle)?)?;
         cast.vote.covers(place.index()).then_some((id, bundle)).ok_or(ProofError::Excluded(self.accused))
     }
 
-    fn uttered(&self, utterance: &Utterance) -> Result<Claim, ProofError> {
-        let claim = match utterance {
-            Utterance::Seal(seal) => seal.claim(self.network),
-            Utterance::Vote(bundle, vote) => vote.claim(self.network, bundle),
+    fn verified(&self, shown: &SealOrVote) -> Result<SignatureCheck, ProofError> {
+        let check = match shown {
+            SealOrVote::Seal(seal) => seal.signature_check(self.network),
+            SealOrVote::Vote(bundle, vote) => vote.signature_check(self.network, bundle),
         };
-        self.signed(utterance.position().0, claim?)
+        self.signed(shown.position().0, check?)
     }
 
-    fn signed(&self, signer: ValidatorIndex, claim: Claim) -> Result<Claim, ProofError> {
+    fn signed(&self, signer: ValidatorIndex, check: SignatureCheck) -> Result<SignatureCheck, ProofError> {
         if signer != self.accused {
             return Err(ProofError::NoContradiction);
         }
-        claim.holds().then_some(claim).ok_or(ProofError::BadSignature(signer))
+        check.holds().then_some(check).ok_or(ProofError::BadSignature(signer))
     }
 }

@@ -6,10 +6,12 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Place;
 use crate::hash::BundleRoot;
 use crate::network::Network;
 use crate::payment::{Payment, Terms};
-use crate::receipt::{Confirmation, Place, ProofError};
+use crate::proof_error::ProofError;
+use crate::receipt::Confirmation;
 use crate::seal::{Record, SealHeader};
 use crate::stamp::Exclusions;
 

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::death::{Death, DeathProof};
+use crate::encoding;
 use crate::evidence::{Conviction, Evidence};
 use crate::hash::NetworkId;
 use crate::network::Network;
 use crate::packed::PackedReceipt;
-use crate::receipt::{Confirmation, ProofError, Receipt};
+use crate::proof_error::ProofError;
+use crate::receipt::{Confirmation, Receipt};
 use crate::release::{Release, ReleaseProof};
-use crate::wire;
 
 const MAGIC: [u8; 4] = *b"TLY1";
 
@@ -47,23 +48,23 @@ pub enum FileError {
     #[error("the proof is for another network, {0}")]
     WrongNetwork(NetworkId),
     #[error("the proof is damaged: {0}")]
-    Damaged(#[from] wire::DecodeError),
+    Damaged(#[from] encoding::DecodeError),
 }
 
 impl ProofFile {
     /// The file's bytes.
     pub fn encode(&self, network: &Network) -> bytes::Bytes {
-        wire::encode(&(MAGIC, network.id(), self))
+        encoding::encode(&(MAGIC, network.id(), self))
     }
 
     /// Reads a file. A proof has one encoding, so no bit of it can change unnoticed.
     pub fn decode(network: &Network, bytes: &[u8]) -> Result<Self, FileError> {
         let rest = bytes.strip_prefix(&MAGIC).ok_or(FileError::NotAProof)?;
-        let (id, proof) = rest.split_first_chunk().ok_or(wire::DecodeError::Truncated)?;
+        let (id, proof) = rest.split_first_chunk().ok_or(encoding::DecodeError::Truncated)?;
         if *id != network.id().0 {
             return Err(FileError::WrongNetwork(NetworkId(*id)));
         }
-        Ok(wire::decode_canonical(proof)?)
+        Ok(encoding::decode_canonical(proof)?)
     }
 
     /// The receipt that it holds, packed or not, which is yet to be verified.

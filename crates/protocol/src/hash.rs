@@ -3,8 +3,8 @@
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 
+use crate::encoding;
 use crate::fixed::fixed_bytes;
-use crate::wire;
 
 fixed_bytes! {
     /// A SHA-256 hash.
@@ -96,7 +96,7 @@ impl Domain {
         // Everything hashed once for each payment or vote fits on the stack.
         match postcard::to_slice(value, &mut [0; 320]) {
             Ok(bytes) => self.hash_bytes(&[bytes]),
-            Err(_) => self.hash_bytes(&[&wire::encode(value)]),
+            Err(_) => self.hash_bytes(&[&encoding::encode(value)]),
         }
     }
 }

@@ -9,7 +9,8 @@
 //! 5. Votes for rivals make a [`DeathProof`]; votes that contradict each other make [`Evidence`].
 //! 6. Votes for cancels and dead payments make a [`ReleaseProof`], on which the bank gives the money back.
 //!
-//! [`Fate`] says which of these a payment has come to, from the votes that a reader holds.
+//! [`Fate`] says which of these a payment has come to, from the votes that a reader holds. An [`Amendment`] adds a bank to the
+//! network, or suspends one.
 //!
 //! Types that arrive from a peer are plain data and promise nothing. Verification returns a different
 //! type, which only verification can make.
@@ -22,6 +23,7 @@ mod bundle;
 mod currency;
 mod death;
 mod drafts;
+mod encoding;
 mod evidence;
 mod extract;
 mod fate;
@@ -35,6 +37,7 @@ mod network;
 mod packed;
 mod payback;
 mod payment;
+mod proof_error;
 mod range;
 mod receipt;
 mod release;
@@ -49,14 +52,14 @@ mod vote;
 pub mod wire;
 
 pub use account::{Account, AddressError};
-pub use amendment::{Amendment, AmendmentError, BankRefusal, Consent, SignedAmendment};
+pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, ValidatorSignature};
 pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
-pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, ValidBundle};
+pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place, ValidBundle};
 pub use currency::Currency;
 pub use death::{Death, DeathProof};
 pub use drafts::{DraftError, Drafts};
-pub use evidence::{Conviction, Evidence, PaymentVote, Utterance};
+pub use evidence::{Conviction, Evidence, PaymentVote, SealOrVote};
 pub use extract::Extract;
 pub use fate::{CastVote, Fate, FirstVotes, Obstacle, Opposition};
 pub use file::{FileError, ProofFile, Verdict};
@@ -67,12 +70,13 @@ pub use network::{BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, Servi
 pub use packed::{PackedReceipt, PackedVote};
 pub use payback::PayBack;
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};
+pub use proof_error::ProofError;
 pub use range::{Range, RangeSet};
-pub use receipt::{Confirmation, Endorsement, Part, Place, ProofError, Receipt};
+pub use receipt::{Confirmation, Endorsement, Part, Receipt};
 pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Stamped, Void, VoidVotes, releasable};
 pub use request::{PaymentRequest, RequestError};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
-pub use signature::{BatchLibrary, Claim, PublicKey, SecretKey, Signature};
+pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Exclusions, Stamp};
 pub use units::{Amount, BankIndex, Offset, Sequence, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;

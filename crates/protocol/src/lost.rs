@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::bundle::MAX_BUNDLE_PAYMENTS;
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::network::Network;
-use crate::receipt::ProofError;
-use crate::signature::{Claim, SecretKey, Signature};
+use crate::proof_error::ProofError;
+use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 
 /// A stamp whose body its validator no longer has.
@@ -58,9 +58,13 @@ impl LossNotice {
     pub fn verify(&self, network: &Network) -> Result<&LostBody, ProofError> {
         let (lost, validator) = (&self.lost, self.lost.validator);
         let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
-        let claim =
-            || Claim { key, domain: Domain::Loss, digest: lost.hash(network), signature: self.signature };
-        let holds = lost.ids.len() <= MAX_BUNDLE_PAYMENTS && claim().holds();
+        let check = || SignatureCheck {
+            key,
+            domain: Domain::Loss,
+            digest: lost.hash(network),
+            signature: self.signature,
+        };
+        let holds = lost.ids.len() <= MAX_BUNDLE_PAYMENTS && check().holds();
         holds.then_some(lost).ok_or(ProofError::BadSignature(validator))
     }
 }

@@ -12,7 +12,7 @@ use crate::amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
-use crate::signature::{Claim, PublicKey};
+use crate::signature::{PublicKey, SignatureCheck};
 use crate::units::{BankIndex, ValidatorIndex};
 
 pub(crate) const MAX_VALIDATORS: usize = 1024;
@@ -287,16 +287,17 @@ impl Network {
     /// Checks an amendment and whatever signatures it has so far.
     pub fn check_signatures(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
         self.check_amendment(&signed.amendment)?;
-        let (digest, mut seen, mut claims) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
-        for consent in &signed.signatures {
-            let (validator, signature) = (consent.validator, consent.signature);
+        let (digest, mut seen, mut checks) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
+        for signed_by in &signed.signatures {
+            let (validator, signature) = (signed_by.validator, signed_by.signature);
             let key = self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?.key;
             if !seen.insert(validator) {
                 return Err(AmendmentError::RepeatedValidator(validator));
             }
-            claims.push(Claim { key, domain: Domain::Amendment, digest, signature });
+            checks.push(SignatureCheck { key, domain: Domain::Amendment, digest, signature });
         }
-        let bad = Claim::failures(&claims).first().map(|&position| signed.signatures[position].validator);
+        let bad =
+            SignatureCheck::failures(&checks).first().map(|&position| signed.signatures[position].validator);
         bad.map_or(Ok(()), |validator| Err(AmendmentError::BadSignature(validator)))
     }
 

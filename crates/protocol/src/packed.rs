@@ -8,11 +8,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Place;
 use crate::hash::{BundleRoot, Digest, SealHash};
 use crate::merkle::Tree;
 use crate::network::Network;
 use crate::payment::Payment;
-use crate::receipt::{Endorsement, Part, Place, ProofError, Receipt};
+use crate::proof_error::ProofError;
+use crate::receipt::{Endorsement, Part, Receipt};
 use crate::seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader};
 use crate::signature::Signature;
 use crate::stamp::{Exclusions, Stamp};

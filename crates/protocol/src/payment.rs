@@ -13,7 +13,7 @@ use crate::amendment::BankRefusal;
 use crate::hash::{Digest, Domain, PaymentId};
 use crate::network::{MAX_BANKS, Network};
 use crate::range::Range;
-use crate::signature::{Claim, SecretKey, Signature};
+use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
@@ -96,9 +96,9 @@ pub enum Invalid {
 }
 
 impl Invalid {
-    /// What it means that one of a payment's [claims](Payment::claims) does not hold.
-    pub(crate) fn forged(claim: &Claim) -> Self {
-        if claim.domain == Domain::Payment { Self::ForgedPayment } else { Self::ForgedAllowance }
+    /// What it means that one of a payment's [signatures](Payment::signature_checks) does not hold.
+    pub(crate) fn forged(check: &SignatureCheck) -> Self {
+        if check.domain == Domain::Payment { Self::ForgedPayment } else { Self::ForgedAllowance }
     }
 }
 
@@ -109,10 +109,10 @@ impl Allowance {
     }
 
     /// The signature to check for `account`.
-    pub fn claim(&self, network: &Network, account: &Account) -> Result<Claim, Invalid> {
+    pub fn signature_check(&self, network: &Network, account: &Account) -> Result<SignatureCheck, Invalid> {
         let key = network.bank(account.bank).ok_or(Invalid::UnknownBank)?.key;
         let digest = Self::digest(network, account, self.limit);
-        Ok(Claim { key, domain: Domain::Allowance, digest, signature: self.signature })
+        Ok(SignatureCheck { key, domain: Domain::Allowance, digest, signature: self.signature })
     }
 
     fn digest(network: &Network, account: &Account, limit: Offset) -> Digest {
@@ -169,35 +169,37 @@ impl Payment {
 
     /// Checks the terms, and returns the payer's signature and then a founding bank's, for checking in a batch.
     /// `id` must be this payment's.
-    pub fn claims(
+    pub fn signature_checks(
         &self,
         network: &Network,
         id: PaymentId,
-    ) -> Result<impl Iterator<Item = Claim> + use<>, Invalid> {
+    ) -> Result<impl Iterator<Item = SignatureCheck> + use<>, Invalid> {
         let Terms { payer, allowance, .. } = &self.terms;
         self.terms.check(network)?;
-        let own = Claim {
+        let own = SignatureCheck {
             key: payer.key,
             domain: Domain::Payment,
             digest: Digest(id.0),
             signature: self.signature,
         };
-        let banks = network.is_founder(payer.bank).then(|| allowance.claim(network, payer)).transpose()?;
+        let banks =
+            network.is_founder(payer.bank).then(|| allowance.signature_check(network, payer)).transpose()?;
         Ok([own].into_iter().chain(banks))
     }
 
     /// Which of these payments a validator that knows `network` refuses because of their banks, by position.
     pub fn bank_refusals(network: &Network, payments: &[Self]) -> Vec<(usize, BankRefusal)> {
-        let (mut refusals, mut claims, mut owners) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut refusals, mut checks, mut owners) = (Vec::new(), Vec::new(), Vec::new());
         for (position, Self { terms, .. }) in payments.iter().enumerate() {
             if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
                 refusals.push((position, refusal));
             } else if !network.is_founder(terms.payer.bank) {
-                claims.push(terms.allowance.claim(network, &terms.payer).expect("the bank is known"));
+                checks
+                    .push(terms.allowance.signature_check(network, &terms.payer).expect("the bank is known"));
                 owners.push(position);
             }
         }
-        let forged = Claim::failures(&claims).into_iter().map(|failed| owners[failed]);
+        let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
         refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
         refusals.sort_unstable_by_key(|&(position, _)| position);
         refusals
@@ -210,19 +212,19 @@ impl Payment {
 
     /// [`Self::verify`] for many payments, with the signatures checked in one batch.
     pub fn verify_each(network: &Network, payments: &[Self]) -> Vec<Result<PaymentId, Invalid>> {
-        let (mut claims, mut owners) = (Vec::with_capacity(2 * payments.len()), Vec::new());
+        let (mut checks, mut owners) = (Vec::with_capacity(2 * payments.len()), Vec::new());
         let mut verdicts = Vec::with_capacity(payments.len());
         for (position, payment) in payments.iter().enumerate() {
             let id = payment.id(network);
-            verdicts.push(payment.claims(network, id).map(|own| {
-                claims.extend(own);
-                owners.resize(claims.len(), position);
+            verdicts.push(payment.signature_checks(network, id).map(|own| {
+                checks.extend(own);
+                owners.resize(checks.len(), position);
                 id
             }));
         }
         // In reverse, so that where both signatures fail the payer's is the one reported.
-        for failed in Claim::failures(&claims).into_iter().rev() {
-            verdicts[owners[failed]] = Err(Invalid::forged(&claims[failed]));
+        for failed in SignatureCheck::failures(&checks).into_iter().rev() {
+            verdicts[owners[failed]] = Err(Invalid::forged(&checks[failed]));
         }
         verdicts
     }

@@ -3,23 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Quorum, Sway};
-use crate::bundle::payment_leaf;
-use crate::hash::{BundleRoot, PaymentId};
-use crate::merkle::Path;
+use crate::bundle::Place;
+use crate::hash::PaymentId;
 use crate::network::Network;
-use crate::payment::{Invalid, Payment};
-use crate::signature::Signature;
-use crate::units::{Timestamp, ValidatorIndex};
+use crate::payment::Payment;
+use crate::proof_error::ProofError;
+use crate::units::Timestamp;
 use crate::vote::Vote;
-
-/// Where a payment sits in one bundle.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// The payer's signature in that bundle. A payer can sign the same terms in many ways.
-    pub signature: Signature,
-    /// From the payment to the bundle's root.
-    pub path: Path,
-}
 
 /// The votes that a payment got in one bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,55 +40,6 @@ pub struct Confirmation {
     pub(crate) id: PaymentId,
     timestamp: Timestamp,
     sway: Sway,
-}
-
-/// Why a proof proves nothing. Checking it again cannot help; fetching it from someone else may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum ProofError {
-    #[error(transparent)]
-    Invalid(#[from] Invalid),
-    #[error("validator {0} is not in the network")]
-    UnknownValidator(ValidatorIndex),
-    #[error("validator {0} is counted more than once")]
-    RepeatedValidator(ValidatorIndex),
-    #[error("the signature of validator {0} does not hold")]
-    BadSignature(ValidatorIndex),
-    #[error("the stamps are not the ones that validator {0} sealed")]
-    WrongStamps(ValidatorIndex),
-    #[error("the vote of validator {0} leaves the payment out")]
-    Excluded(ValidatorIndex),
-    #[error("a Merkle path does not lead to its root")]
-    BadPath,
-    #[error("the receipt is not packed as it must be")]
-    BadPacking,
-    #[error("this proof is not a receipt")]
-    NotAReceipt,
-    #[error("a payment or bundle is listed with no votes")]
-    NoVotes,
-    #[error("{held} votes are too few: {needed} are needed")]
-    TooFewVotes { held: usize, needed: usize },
-    #[error("a payment offered as a rival does not compete for the same money")]
-    NotARival,
-    #[error("an honest validator could have signed all of this")]
-    NoContradiction,
-    #[error("the proof has more votes than any proof needs")]
-    TooManyVotes,
-    #[error("these votes show no point to be releasable")]
-    NothingToRelease,
-}
-
-impl Place {
-    /// The root of the bundle that has the payment `id` at this place.
-    pub fn bundle(&self, id: &PaymentId) -> Result<BundleRoot, ProofError> {
-        let root = self.path.root(payment_leaf(id, &self.signature)).ok_or(ProofError::BadPath)?;
-        Ok(BundleRoot(root.0))
-    }
-
-    /// The payment's position in that bundle.
-    pub fn index(&self) -> usize {
-        usize::from(self.path.index)
-    }
 }
 
 impl Endorsement {

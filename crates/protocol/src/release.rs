@@ -18,8 +18,9 @@ use crate::death::DeathProof;
 use crate::hash::PaymentId;
 use crate::network::Network;
 use crate::payment::Terms;
+use crate::proof_error::ProofError;
 use crate::range::{Range, RangeSet};
-use crate::receipt::{Endorsement, ProofError};
+use crate::receipt::Endorsement;
 use crate::units::ValidatorIndex;
 use crate::validator_set::ValidatorSet;
 

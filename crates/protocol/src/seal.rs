@@ -5,11 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::hash::{Digest, Domain, SealHash};
 use crate::merkle::Tree;
 use crate::network::Network;
-use crate::receipt::ProofError;
-use crate::signature::{Claim, SecretKey, Signature};
+use crate::proof_error::ProofError;
+use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::stamp::Stamp;
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
-use crate::vote::{Vote, VoteProof};
 
 /// No seal has more stamps than this.
 pub const MAX_SEAL_STAMPS: usize = 1024;
@@ -84,19 +83,19 @@ impl SealHeader {
 
 impl Seal {
     /// The signature to check. Its digest is the seal's hash.
-    pub fn claim(&self, network: &Network) -> Result<Claim, ProofError> {
+    pub fn signature_check(&self, network: &Network) -> Result<SignatureCheck, ProofError> {
         let validator = self.header.validator;
         let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
         let digest = Digest(self.header.hash(network).0);
-        Ok(Claim { key, domain: Domain::Seal, digest, signature: self.signature })
+        Ok(SignatureCheck { key, domain: Domain::Seal, digest, signature: self.signature })
     }
 
     /// Checks the signature.
     pub fn verify(&self, network: &Network) -> Result<SealHash, ProofError> {
-        let claim = self.claim(network)?;
-        claim
+        let check = self.signature_check(network)?;
+        check
             .holds()
-            .then_some(SealHash(claim.digest.0))
+            .then_some(SealHash(check.digest.0))
             .ok_or(ProofError::BadSignature(self.header.validator))
     }
 }
@@ -109,42 +108,30 @@ impl Record {
 
     /// [`Self::verify`] for many records, with the signatures checked in one batch.
     pub fn verify_each(network: &Network, records: Vec<Self>) -> Vec<Result<VerifiedRecord, ProofError>> {
-        let (mut claims, mut owners) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
+        let (mut checks, mut owners) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
         let mut verdicts = Vec::with_capacity(records.len());
         for (position, record) in records.into_iter().enumerate() {
-            verdicts.push(record.claim(network).map(|claim| {
-                claims.push(claim);
+            verdicts.push(record.signature_check(network).map(|check| {
+                checks.push(check);
                 owners.push((position, record.seal.header.validator));
-                VerifiedRecord { record, hash: SealHash(claim.digest.0) }
+                VerifiedRecord { record, hash: SealHash(check.digest.0) }
             }));
         }
-        for (position, validator) in Claim::failures(&claims).into_iter().map(|failed| owners[failed]) {
+        for (position, validator) in
+            SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed])
+        {
             verdicts[position] = Err(ProofError::BadSignature(validator));
         }
         verdicts
     }
 
-    /// The stamp at `index` as a vote that stands alone. There must be such a stamp, among at most
-    /// [`MAX_SEAL_STAMPS`], as in any record that has been verified.
-    pub fn vote(&self, index: usize) -> Vote {
-        let Seal { header, signature } = self.seal;
-        let path = Tree::new(self.stamps.iter().map(Stamp::leaf)).path(index);
-        Vote {
-            validator: header.validator,
-            sequence: header.sequence,
-            timestamp: header.timestamp,
-            exclusions: self.stamps[index].exclusions.clone(),
-            proof: VoteProof::Sealed { previous: header.previous, gap: header.gap, path, signature },
-        }
-    }
-
-    fn claim(&self, network: &Network) -> Result<Claim, ProofError> {
+    fn signature_check(&self, network: &Network) -> Result<SignatureCheck, ProofError> {
         if self.stamps.len() > MAX_SEAL_STAMPS
             || SealHeader::stamps_root(&self.stamps) != self.seal.header.stamps
         {
             return Err(ProofError::WrongStamps(self.seal.header.validator));
         }
-        self.seal.claim(network)
+        self.seal.signature_check(network)
     }
 }
 

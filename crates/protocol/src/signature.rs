@@ -120,7 +120,7 @@ impl BatchLibrary {
 
 /// "This key signed this hash", not yet checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claim {
+pub struct SignatureCheck {
     /// Who is said to have signed.
     pub key: PublicKey,
     /// What kind of thing was signed.
@@ -131,7 +131,7 @@ pub struct Claim {
     pub signature: Signature,
 }
 
-impl Claim {
+impl SignatureCheck {
     /// Checks one signature.
     #[must_use]
     pub fn holds(&self) -> bool {
@@ -142,49 +142,49 @@ impl Claim {
     /// Checks many signatures at once, several times faster than one by one, and faster still where keys
     /// repeat. The batch's random weights never show in the verdict.
     #[must_use]
-    pub fn all_hold(claims: &[Self]) -> bool {
-        Self::all_hold_with(BatchLibrary::fastest(), claims)
+    pub fn all_hold(checks: &[Self]) -> bool {
+        Self::all_hold_with(BatchLibrary::fastest(), checks)
     }
 
     /// [`Self::all_hold`] with the library named, so that the two can be compared on any CPU.
     #[must_use]
-    pub fn all_hold_with(library: BatchLibrary, claims: &[Self]) -> bool {
-        if claims.len() < 3 {
-            return claims.iter().all(Self::holds);
+    pub fn all_hold_with(library: BatchLibrary, checks: &[Self]) -> bool {
+        if checks.len() < 3 {
+            return checks.iter().all(Self::holds);
         }
-        if claims.iter().any(|claim| claim.key.has_small_order()) {
+        if checks.iter().any(|check| check.key.has_small_order()) {
             return false;
         }
         match library {
-            BatchLibrary::Commonware => Self::batch_with_commonware(claims),
-            BatchLibrary::Zebra => Self::batch_with_zebra(claims),
+            BatchLibrary::Commonware => Self::batch_with_commonware(checks),
+            BatchLibrary::Zebra => Self::batch_with_zebra(checks),
         }
     }
 
-    /// The positions of the claims that do not hold, ascending.
-    pub fn failures(claims: &[Self]) -> Vec<usize> {
-        // Halving finds a few bad claims cheaply, but costs a logarithm more than plain checking when most
+    /// The positions of the signatures that do not hold, ascending.
+    pub fn failures(checks: &[Self]) -> Vec<usize> {
+        // Halving finds a few bad signatures cheaply, but costs a logarithm more than plain checking when most
         // are bad, and a forger chooses which. Two levels bound the cost in both cases.
         const GROUP: usize = 16;
-        if Self::all_hold(claims) {
+        if Self::all_hold(checks) {
             return Vec::new();
         }
-        let suspect = |group: &[Self]| group.len() == claims.len() || !Self::all_hold(group);
-        (claims.chunks(GROUP).enumerate())
+        let suspect = |group: &[Self]| group.len() == checks.len() || !Self::all_hold(group);
+        (checks.chunks(GROUP).enumerate())
             .filter(|(_, group)| suspect(group))
             .flat_map(|(number, group)| (number * GROUP..).zip(group))
-            .filter_map(|(position, claim)| (!claim.holds()).then_some(position))
+            .filter_map(|(position, check)| (!check.holds()).then_some(position))
             .collect()
     }
 
-    fn batch_with_commonware(claims: &[Self]) -> bool {
-        let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode())).collect();
+    fn batch_with_commonware(checks: &[Self]) -> bool {
+        let decoded: Vec<_> = checks.iter().map(|check| (check, check.decode())).collect();
         signing::VerifyingKey::verify_batch(
             &mut rand::rng(),
             &decoded,
-            |_, (claim, (public_key, signature))| BatchEntry {
-                namespace: claim.domain.label(),
-                message: &claim.digest.0,
+            |_, (check, (public_key, signature))| BatchEntry {
+                namespace: check.domain.label(),
+                message: &check.digest.0,
                 public_key,
                 signature,
             },
@@ -192,18 +192,18 @@ impl Claim {
         )
     }
 
-    fn batch_with_zebra(claims: &[Self]) -> bool {
+    fn batch_with_zebra(checks: &[Self]) -> bool {
         let mut batch = ed25519_zebra::batch::Verifier::new();
         let mut message = Vec::new();
-        for claim in claims {
+        for check in checks {
             // The other library frames the namespace itself. A label is short, so its length takes one byte.
-            let label = claim.domain.label();
+            let label = check.domain.label();
             message.clear();
             message.push(label.len() as u8);
             message.extend_from_slice(label);
-            message.extend_from_slice(&claim.digest.0);
-            let key = ed25519_zebra::VerificationKeyBytes::from(claim.key.0);
-            batch.queue((key, ed25519_zebra::Signature::from_bytes(&claim.signature.0), &message));
+            message.extend_from_slice(&check.digest.0);
+            let key = ed25519_zebra::VerificationKeyBytes::from(check.key.0);
+            batch.queue((key, ed25519_zebra::Signature::from_bytes(&check.signature.0), &message));
         }
         batch.verify(rand::rng()).is_ok()
     }

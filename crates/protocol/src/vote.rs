@@ -8,11 +8,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::hash::{BundleRoot, Digest, Domain, SealHash};
-use crate::merkle::Path;
+use crate::merkle::{Path, Tree};
 use crate::network::Network;
-use crate::receipt::ProofError;
-use crate::seal::{Gap, Seal, SealHeader};
-use crate::signature::{Claim, SecretKey, Signature};
+use crate::proof_error::ProofError;
+use crate::seal::{Gap, Record, Seal, SealHeader};
+use crate::signature::{SecretKey, Signature, SignatureCheck};
 use crate::stamp::{Exclusions, Stamp};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 
@@ -69,26 +69,33 @@ impl Vote {
     }
 
     /// The signature that must hold for this to be a vote on `bundle`.
-    pub fn claim(&self, network: &Network, bundle: &BundleRoot) -> Result<Claim, ProofError> {
+    pub fn signature_check(
+        &self,
+        network: &Network,
+        bundle: &BundleRoot,
+    ) -> Result<SignatureCheck, ProofError> {
         let &Self { validator, sequence, timestamp, .. } = self;
         let leaf = self.exclusions.stamp_leaf(bundle);
         match self.proof {
             VoteProof::Signed(signature) => {
                 let key = network.validator(validator).ok_or(ProofError::UnknownValidator(validator))?.key;
                 let digest = signed_digest(network, (validator, sequence, timestamp), leaf);
-                Ok(Claim { key, domain: Domain::Vote, digest, signature })
+                Ok(SignatureCheck { key, domain: Domain::Vote, digest, signature })
             }
             VoteProof::Sealed { previous, gap, ref path, signature } => {
                 let stamps = path.root(leaf).ok_or(ProofError::BadPath)?;
                 let header = SealHeader { validator, sequence, timestamp, previous, stamps, gap };
-                Seal { header, signature }.claim(network)
+                Seal { header, signature }.signature_check(network)
             }
         }
     }
 
     /// Checks that this is a vote on `bundle`.
     pub fn verify(&self, network: &Network, bundle: &BundleRoot) -> Result<(), ProofError> {
-        self.claim(network, bundle)?.holds().then_some(()).ok_or(ProofError::BadSignature(self.validator))
+        self.signature_check(network, bundle)?
+            .holds()
+            .then_some(())
+            .ok_or(ProofError::BadSignature(self.validator))
     }
 
     /// Checks many votes, each on its own bundle, with one batch of signatures.
@@ -96,14 +103,30 @@ impl Vote {
         network: &Network,
         votes: impl Iterator<Item = (BundleRoot, &'a Self)>,
     ) -> Result<(), ProofError> {
-        let (mut claims, mut voters) = (Vec::new(), Vec::new());
+        let (mut checks, mut voters) = (Vec::new(), Vec::new());
         for (bundle, vote) in votes {
-            claims.push(vote.claim(network, &bundle)?);
+            checks.push(vote.signature_check(network, &bundle)?);
             voters.push(vote.validator);
         }
-        Claim::failures(&claims)
+        SignatureCheck::failures(&checks)
             .first()
             .map_or(Ok(()), |&failed| Err(ProofError::BadSignature(voters[failed])))
+    }
+}
+
+impl Record {
+    /// The stamp at `index` as a vote that stands alone. There must be such a stamp, among at most
+    /// [`MAX_SEAL_STAMPS`](crate::MAX_SEAL_STAMPS), as in any record that has been verified.
+    pub fn vote(&self, index: usize) -> Vote {
+        let Seal { header, signature } = self.seal;
+        let path = Tree::new(self.stamps.iter().map(Stamp::leaf)).path(index);
+        Vote {
+            validator: header.validator,
+            sequence: header.sequence,
+            timestamp: header.timestamp,
+            exclusions: self.stamps[index].exclusions.clone(),
+            proof: VoteProof::Sealed { previous: header.previous, gap: header.gap, path, signature },
+        }
     }
 }
 

@@ -99,13 +99,13 @@ proptest! {
         let (mut signers, mut in_effect) = (BTreeMap::new(), Vec::<Amendment>::new());
         for (version, owner, suspended, [asked, also_asked, told]) in offers {
             let amendment = Amendment { key: key(1, "rival", owner).public(), ..sample.amendment(ADDED, version, suspended) };
-            let consents: &mut BTreeMap<_, _> = signers.entry(amendment.digest()).or_default();
+            let collected: &mut BTreeMap<_, _> = signers.entry(amendment.digest()).or_default();
             for (index, (network, drafts)) in validators.iter_mut().enumerate() {
                 if index == 0 || (asked | also_asked) >> index & 1 == 1 && drafts.record(network, &amendment).is_ok() {
-                    consents.insert(index, amendment.sign(ValidatorIndex(index as u16), &sample.validators[index]));
+                    collected.insert(index, amendment.sign(ValidatorIndex(index as u16), &sample.validators[index]));
                 }
             }
-            let signed = SignedAmendment { amendment: amendment.clone(), signatures: consents.values().copied().collect() };
+            let signed = SignedAmendment { amendment: amendment.clone(), signatures: collected.values().copied().collect() };
             if sample.network.clone().amend(&signed).is_ok() {
                 for earlier in &in_effect {
                     prop_assert!(earlier.key == amendment.key && (earlier.version != version || *earlier == amendment));

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use tallyline_protocol::wire::{self, Attempt, Failure, ToValidator};
 use tallyline_protocol::{
-    BankRefusal, Body, Bundle, BundleRoot, Claim, Invalid, Network, Payment, Timestamp, ValidatorIndex,
+    BankRefusal, Body, Bundle, BundleRoot, Invalid, Network, Payment, SignatureCheck, Timestamp,
+    ValidatorIndex,
 };
 
 use crate::flight::{Ballot, FlightId, Key};
@@ -157,15 +158,15 @@ fn check(
     ballots: Vec<Ballot>,
     good: &mut Vec<Ballot>,
 ) -> Vec<ValidatorIndex> {
-    let (mut claims, mut liars) = (Vec::with_capacity(ballots.len()), Vec::new());
+    let (mut checks, mut liars) = (Vec::with_capacity(ballots.len()), Vec::new());
     for ballot in &ballots {
-        match ballot.vote.claim(network, root) {
-            Ok(claim) => claims.push((claim, ballot.vote.validator)),
+        match ballot.vote.signature_check(network, root) {
+            Ok(check) => checks.push((check, ballot.vote.validator)),
             Err(_) => liars.push(ballot.vote.validator),
         }
     }
-    let (claims, voters): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
-    liars.extend(Claim::failures(&claims).into_iter().map(|failed| voters[failed]));
+    let (checks, voters): (Vec<_>, Vec<_>) = checks.into_iter().unzip();
+    liars.extend(SignatureCheck::failures(&checks).into_iter().map(|failed| voters[failed]));
     good.extend(ballots.into_iter().filter(|ballot| !liars.contains(&ballot.vote.validator)));
     liars
 }

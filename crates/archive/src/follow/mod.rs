@@ -11,7 +11,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::ToValidator;
-use tallyline_protocol::{Evidence, Seal, SecretKey, Sequence, Timestamp, Utterance};
+use tallyline_protocol::{Evidence, Seal, SealOrVote, SecretKey, Sequence, Timestamp};
 use tallyline_reader::{ArchiveSeals, Begin, Followed, Follower, Links, Options, Resend};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
@@ -137,7 +137,7 @@ impl Following {
         while let Some(theirs @ Seal { header, .. }) = self.other_archives.poll() {
             let ours = self.store.records(header.validator, header.sequence, 1)?.pop();
             if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
-                let fork = Evidence::Fork(Utterance::Seal(ours.seal), Utterance::Seal(theirs));
+                let fork = Evidence::Fork(SealOrVote::Seal(ours.seal), SealOrVote::Seal(theirs));
                 batch.push(Followed::Evidence(Box::new(fork)));
             }
         }

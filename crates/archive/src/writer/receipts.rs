@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{BundleRoot, Evidence, Receipt, Utterance, Vote};
+use tallyline_protocol::{BundleRoot, Evidence, Receipt, SealOrVote, Vote};
 
 use super::Writer;
 use super::reviewing::Due;
@@ -87,19 +87,19 @@ impl Writer {
     /// Accuses the validator if its log contradicts the vote. Returns false if it is too soon to tell.
     fn compare(&mut self, (bundle, vote): &(BundleRoot, Vote)) -> Result<bool> {
         let Some(head) = self.store.summary.read().head(vote.validator) else { return Ok(false) };
-        let said = Utterance::Vote(*bundle, vote.clone());
+        let said = SealOrVote::Vote(*bundle, vote.clone());
         let evidence = if vote.sequence > head.header.sequence {
             if vote.timestamp >= head.header.timestamp {
                 return Ok(false);
             }
-            Evidence::TimeReversed(Utterance::Seal(head), said)
+            Evidence::TimeReversed(SealOrVote::Seal(head), said)
         } else {
             // The record is missing only if that part of the log was skipped.
             let Some(record) = self.store.records(vote.validator, vote.sequence, 1)?.pop() else {
                 return Ok(true);
             };
             if record.seal.header.timestamp != vote.timestamp {
-                Evidence::Fork(Utterance::Seal(record.seal), said)
+                Evidence::Fork(SealOrVote::Seal(record.seal), said)
             } else if record.stamps.iter().any(|it| it.bundle == *bundle && it.exclusions == vote.exclusions)
             {
                 return Ok(true);

@@ -3,8 +3,8 @@
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    BundleRoot, Evidence, Exclusions, Gap, MAX_BUNDLE_PAYMENTS, Network, Record, Seal, Sequence, Timestamp,
-    Utterance, ValidatorIndex,
+    BundleRoot, Evidence, Exclusions, Gap, MAX_BUNDLE_PAYMENTS, Network, Record, Seal, SealOrVote, Sequence,
+    Timestamp, ValidatorIndex,
 };
 
 use crate::chain::Chain;
@@ -92,7 +92,7 @@ impl Remarks {
             && previous.header.timestamp > seal.header.timestamp
             && self.reversals.is_empty()
         {
-            self.reversals.push(Evidence::TimeReversed(Utterance::Seal(previous), Utterance::Seal(seal)));
+            self.reversals.push(Evidence::TimeReversed(SealOrVote::Seal(previous), SealOrVote::Seal(seal)));
         }
         self.gaps.extend(seal.header.gap.map(|gap| (seal.header.validator, gap)));
     }

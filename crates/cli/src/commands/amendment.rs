@@ -19,11 +19,11 @@ use tallyline_service::api::client;
 use tallyline_service::{NodeConfig, config, load_network, write_atomic};
 use tokio::time::timeout;
 
-use super::network::Part;
+use super::network::PublicPart;
 use crate::exit::Usage;
 
 /// A connection, a check and a sync, at a node on the other side of the world.
-const PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const EXAMPLES: &str = "Examples:
   tallyline amendment propose --network network.toml --add west/public.toml --out draft.json
@@ -111,11 +111,13 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             let config = tallyline_validator::Config::load(&config)?;
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
-            let signing =
-                timeout(PATIENCE, tallyline_validator::sign_amendment(&config, &network, &signed.amendment));
-            let consent = signing.await.context("the witness did not answer, so nothing was signed")??;
-            signed.signatures.retain(|earlier| earlier.validator != consent.validator);
-            signed.signatures.push(consent);
+            let signing = timeout(
+                REQUEST_TIMEOUT,
+                tallyline_validator::sign_amendment(&config, &network, &signed.amendment),
+            );
+            let signature = signing.await.context("the witness did not answer, so nothing was signed")??;
+            signed.signatures.retain(|earlier| earlier.validator != signature.validator);
+            signed.signatures.push(signature);
             write(&network, &signed, &out.unwrap_or(draft), json)
         }
         Step::Publish { network, copies } => {
@@ -145,7 +147,7 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
 impl Proposal {
     fn draft(&self, network: &Network) -> Result<Amendment> {
         let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
-            let Ok([info]) = <[_; 1]>::try_from(config::load::<Part>(path)?.banks) else {
+            let Ok([info]) = <[_; 1]>::try_from(config::load::<PublicPart>(path)?.banks) else {
                 bail!(Usage(format!("{} must have exactly one bank", path.display())));
             };
             let known = network.banks().find(|(_, known)| known.key == info.key).map(|(index, _)| index);
@@ -209,7 +211,7 @@ fn join(network: &Network, copies: &[PathBuf]) -> Result<SignedAmendment> {
             path.display(),
             copies[0].display()
         );
-        signatures.extend(copy.signatures.into_iter().map(|consent| (consent.validator, consent)));
+        signatures.extend(copy.signatures.into_iter().map(|signature| (signature.validator, signature)));
     }
     Ok(SignedAmendment { amendment, signatures: signatures.into_values().collect() })
 }
@@ -218,10 +220,10 @@ async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Res
     let (http, file) = (client::new()?, network.file());
     let to_archives = file.archives.iter().map(async |archive| {
         let request = http.post(format!("{}/v1/amendments", archive.http)).json(signed);
-        anyhow::Ok(client::call::<Amended>(request, PATIENCE).await?.version)
+        anyhow::Ok(client::call::<Amended>(request, REQUEST_TIMEOUT).await?.version)
     });
     let to_validators = file.validators.iter().map(async |validator| {
-        timeout(PATIENCE, give(validator, signed))
+        timeout(REQUEST_TIMEOUT, give(validator, signed))
             .await
             .unwrap_or_else(|_| bail!("no answer; it or its witness is down"))
     });

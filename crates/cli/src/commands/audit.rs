@@ -64,28 +64,28 @@ struct Report {
     dead: u64,
     past_perfect: Timestamp,
     evidence: usize,
-    convictions: Vec<Conviction>,
-    gaps: Vec<Gap>,
-    cut_short: Vec<Shortfall>,
+    convictions: Vec<ConvictionRow>,
+    gaps: Vec<GapRow>,
+    cut_short: Vec<ShortLog>,
     #[serde(skip_serializing_if = "Option::is_none")]
     order: Option<Order>,
 }
 
 #[derive(Serialize)]
-struct Conviction {
+struct ConvictionRow {
     validator: ValidatorIndex,
     offence: &'static str,
 }
 
 #[derive(Serialize)]
-struct Gap {
+struct GapRow {
     validator: ValidatorIndex,
     from: Timestamp,
     to: Timestamp,
 }
 
 #[derive(Serialize)]
-struct Shortfall {
+struct ShortLog {
     validator: ValidatorIndex,
     sequence: Sequence,
     reason: String,
@@ -125,8 +125,9 @@ fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>)
 
 impl Report {
     fn new(log: &Log, evidence: &[&Evidence], flaws: &[Flaw], order: Option<Order>) -> Self {
-        let conviction = |found: &&Evidence| Conviction { validator: found.accused(), offence: found.kind() };
-        let shortfall = |&Flaw { validator, sequence, ref fault }: &Flaw| Shortfall {
+        let conviction =
+            |found: &&Evidence| ConvictionRow { validator: found.accused(), offence: found.kind() };
+        let shortfall = |&Flaw { validator, sequence, ref fault }: &Flaw| ShortLog {
             validator,
             sequence,
             reason: fault.to_string(),
@@ -143,7 +144,7 @@ impl Report {
             gaps: log
                 .gaps()
                 .iter()
-                .map(|&(validator, gap)| Gap { validator, from: gap.from, to: gap.to })
+                .map(|&(validator, gap)| GapRow { validator, from: gap.from, to: gap.to })
                 .collect(),
             cut_short: flaws.iter().map(shortfall).collect(),
             order,
@@ -161,7 +162,7 @@ impl Report {
             self.gaps.len()
         );
         println!("  evidence      {evidence}");
-        for Conviction { validator, offence } in &self.convictions {
+        for ConvictionRow { validator, offence } in &self.convictions {
             println!("    validator {validator}: {offence}");
         }
         match self.order {

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::devnet;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const PAYMENTS: u64 = 2;
 
 #[derive(clap::Args)]
@@ -106,7 +106,7 @@ impl Stage<'_> {
 
     /// Runs a command out of sight until a number in its JSON reaches `at_least`.
     async fn wait_for(&self, line: &str, field: &str, at_least: u64) -> Result<Value> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + STEP_TIMEOUT;
         while Instant::now() < deadline {
             let result: Value = serde_json::from_str(&self.run(&format!("{line} --json")).await?)?;
             if result[field].as_u64() >= Some(at_least) {
@@ -120,8 +120,9 @@ impl Stage<'_> {
     async fn run(&self, line: &str) -> Result<String> {
         let mut command = Command::new(self.program);
         command.args(line.split(' ')).current_dir(self.dir).stdin(Stdio::null()).kill_on_drop(true);
-        let output =
-            timeout(PATIENCE, command.output()).await.with_context(|| format!("`tallyline {line}`"))??;
+        let output = timeout(STEP_TIMEOUT, command.output())
+            .await
+            .with_context(|| format!("`tallyline {line}`"))??;
         ensure!(output.status.success(), "`tallyline {line}`: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }

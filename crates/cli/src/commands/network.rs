@@ -62,7 +62,7 @@ pub struct Assemble {
 /// What one member contributes to the network file. Parts can be concatenated.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Part {
+pub struct PublicPart {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub validators: Vec<ValidatorInfo>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn assemble(args: &Assemble) -> Result<Network> {
-    let Part { validators, banks, gateways, archives } = join(&args.parts)?;
+    let PublicPart { validators, banks, gateways, archives } = join(&args.parts)?;
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
@@ -104,10 +104,10 @@ fn assemble(args: &Assemble) -> Result<Network> {
     })?)
 }
 
-fn join(paths: &[PathBuf]) -> Result<Part> {
-    let mut all = Part::default();
+fn join(paths: &[PathBuf]) -> Result<PublicPart> {
+    let mut all = PublicPart::default();
     for path in paths {
-        let part: Part = config::load(path)?;
+        let part: PublicPart = config::load(path)?;
         all.validators.extend(part.validators);
         all.banks.extend(part.banks);
         all.gateways.extend(part.gateways);

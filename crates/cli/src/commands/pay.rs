@@ -11,7 +11,7 @@ use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Declined, Error, Fate, Wallet};
 
 use crate::exit::Usage;
-use crate::wallets::{Place, RouteArgs};
+use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
 const LONG_WAIT: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct Paying {
     #[command(flatten)]
-    pub place: Place,
+    pub location: WalletLocation,
     /// Write the receipt to this file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -57,12 +57,12 @@ pub struct Paying {
 }
 
 pub async fn run(Args { to, amount, reference, request, paying }: Args) -> Result<()> {
-    let network = paying.place.network()?;
+    let network = paying.location.network()?;
     let read =
         |uri: String| PaymentRequest::from_uri(&network, &uri).map_err(|error| Usage(error.to_string()));
     let (request, payee) =
-        (request.map(read).transpose()?, to.as_ref().map(|to| paying.place.account(to)).transpose()?);
-    let wallet = paying.place.open(&network, paying.sending.options(&network)).await?;
+        (request.map(read).transpose()?, to.as_ref().map(|to| paying.location.account(to)).transpose()?);
+    let wallet = paying.location.open(&network, paying.sending.options(&network)).await?;
     let began = (SystemClock.now(), Instant::now());
     let id = match (request, payee.zip(amount)) {
         (Some(request), _) => wallet.begin_request(&request).await,

@@ -31,10 +31,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = args.paying.place.network()?;
+    let network = args.paying.location.network()?;
     // An unfinished refund must still be so when it is looked for.
     let options = WalletOptions { resume: false, ..args.paying.sending.options(&network) };
-    let wallet = args.paying.place.open(&network, options).await?;
+    let wallet = args.paying.location.open(&network, options).await?;
     let began = (SystemClock.now(), Instant::now());
     let original = wallet.fetch_receipt(args.payment).await?;
     let id = wallet

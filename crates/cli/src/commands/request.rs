@@ -16,7 +16,7 @@ use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Till};
 use super::pay::{explain, reference};
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::Place;
+use crate::wallets::WalletLocation;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -30,7 +30,7 @@ The till hears of payments only while it runs, in `request --wait` or in `wallet
 payment that names a request but comes late, twice or in the wrong amount.")]
 pub struct Args {
     #[command(flatten)]
-    place: Place,
+    location: WalletLocation,
     /// How much, in minor units
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     amount: u64,
@@ -52,8 +52,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = args.place.network()?;
-    let requests = tills::requests(&args.place, &network)?;
+    let network = args.location.network()?;
+    let requests = tills::requests(&args.location, &network)?;
     let expires_in = Duration::from_secs(args.expires_in_s.into());
     let request = match requests.open(Amount(args.amount), args.reference, expires_in).await {
         Err(Error::Request(_)) => {
@@ -82,7 +82,7 @@ pub async fn run(args: Args) -> Result<()> {
             let mut till = None;
             let outcome = tokio::select! {
                 outcome = requests.outcome(args.reference) => outcome?,
-                Err(error) = run_till(&args.place, &network, &mut till) => return Err(error),
+                Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
             };
             show(&args, &network, &request, outcome);
             if let Some(till) = till {
@@ -106,14 +106,18 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Takes over whenever no other process has the till open.
-async fn run_till(place: &Place, network: &Arc<Network>, till: &mut Option<Till>) -> Result<Infallible> {
+async fn run_till(
+    location: &WalletLocation,
+    network: &Arc<Network>,
+    till: &mut Option<Till>,
+) -> Result<Infallible> {
     let meanwhile = async {
         warn_if_cut_off(network).await;
         std::future::pending::<Infallible>().await
     };
     let till = tokio::select! {
         biased;
-        opened = tills::open(place, network, Mark::START, None) => till.insert(opened?),
+        opened = tills::open(location, network, Mark::START, None) => till.insert(opened?),
         never = meanwhile => match never {},
     };
     let report = tills::report_archives(till);

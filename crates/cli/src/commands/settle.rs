@@ -13,8 +13,8 @@ use tallyline_service::load_network;
 
 use crate::exit::Usage;
 use crate::log_source::{LogSource, LogSources, with_progress};
-use crate::overdue::Overdue;
-use crate::statements::Folder;
+use crate::overdue::ArchiveLookups;
+use crate::statements::StatementFolder;
 use crate::table::{self, Align::Left, Align::Right};
 
 #[derive(clap::Args)]
@@ -53,7 +53,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
-    let folder = if args.check { Folder::open } else { Folder::open_for_writing }(&args.statements)?;
+    let folder =
+        if args.check { StatementFolder::open } else { StatementFolder::open_for_writing }(&args.statements)?;
     let work = if args.check { check } else { add };
     let statement = with_progress(|progress| work(&args, &network, &folder, progress))?;
 
@@ -94,7 +95,7 @@ pub struct Summary<'a> {
     pub positions: &'a [tallyline_audit::Position],
 }
 
-fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> Result<Statement> {
+fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (sources, log) = (LogSources::new(&args.from, LogSource::Network), folder.log());
@@ -112,7 +113,7 @@ fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
-        let mut overdue = Overdue::new(network, &archives);
+        let mut overdue = ArchiveLookups::new(network, &archives);
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         books.draw_up((cut, &receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };
@@ -135,7 +136,7 @@ fn add(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> 
     Ok(statement)
 }
 
-fn check(args: &Args, network: &Network, folder: &Folder, progress: &Progress) -> Result<Statement> {
+fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let last = folder.last()?.ok_or(Usage(format!("{} has no statements", args.statements.display())))?;
     let sources = LogSources::new(&args.from, LogSource::Folder(folder.log()));
     let fetched = sources.fetch(network, Some(&last.cut), None, progress)?;

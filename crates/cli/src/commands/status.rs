@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use crate::table::{self, Align};
 
 /// Many heartbeats, and a handshake with the other side of the world.
-const PATIENCE: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -47,7 +47,7 @@ struct Row {
     name: String,
     ready: bool,
     version: Option<String>,
-    witness: Option<Witness>,
+    witness: Option<WitnessCell>,
     sequence: Option<Sequence>,
     lag_ms: Option<i64>,
     round_trip_ms: Option<u128>,
@@ -55,7 +55,7 @@ struct Row {
 }
 
 #[derive(Serialize)]
-struct Witness {
+struct WitnessCell {
     connected: bool,
     version: Option<String>,
 }
@@ -123,8 +123,8 @@ impl Row {
 
 async fn validator(network: &Network, probe: &Probe, index: ValidatorIndex, info: &ValidatorInfo) -> Row {
     let mut row = Row::new("validator", index.as_usize(), &info.name);
-    let asked = timeout(PATIENCE, ask_validator(network, index, info, &mut row)).await;
-    match asked.unwrap_or_else(|_| bail!("no new seal in {} s", PATIENCE.as_secs())) {
+    let asked = timeout(PROBE_TIMEOUT, ask_validator(network, index, info, &mut row)).await;
+    match asked.unwrap_or_else(|_| bail!("no new seal in {} s", PROBE_TIMEOUT.as_secs())) {
         Ok(()) => row.ready = true,
         Err(error) => {
             row.reason = Some(error.to_string());
@@ -153,7 +153,7 @@ async fn ask_validator(
     let Description { version, ready, witness } = receiver.next().await?;
     let connected = witness.is_some();
     row.round_trip_ms = Some(asked.elapsed().as_millis());
-    (row.version, row.witness) = (Some(version), Some(Witness { connected, version: witness }));
+    (row.version, row.witness) = (Some(version), Some(WitnessCell { connected, version: witness }));
     ensure!(connected, "it is waiting for its witness");
     // With a full disk it would still seal heartbeats.
     ensure!(ready, "it is not ready, and its own /ready says why");
@@ -176,7 +176,7 @@ async fn ask_validator(
 /// Some wallets use a gateway's links and others its HTTP, so both must answer. The same goes for an archive.
 async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceInfo) -> Row {
     let link = async {
-        let link = timeout(PATIENCE, connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES));
+        let link = timeout(PROBE_TIMEOUT, connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES));
         anyhow::Ok(link.await.context("no answer")??)
     };
     let (mut row, link) = tokio::join!(own_word(probe, Row::new(role, index, &info.name), &info.http), link);

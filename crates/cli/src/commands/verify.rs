@@ -37,7 +37,7 @@ pub struct Args {
     /// The receipt, proof of death, release proof, evidence or statement. An archive's JSON answer will do
     file: PathBuf,
     #[command(flatten)]
-    bill: Bill,
+    expected: Expected,
     /// For a statement, also check that it follows this one
     #[arg(long, value_name = "FILE")]
     previous: Option<PathBuf>,
@@ -48,7 +48,7 @@ pub struct Args {
 
 /// What the proof must show to have been paid.
 #[derive(clap::Args, Default, PartialEq)]
-struct Bill {
+struct Expected {
     /// Pass only a receipt for a payment to this address
     #[arg(long, value_name = "ADDRESS")]
     payee: Option<Account>,
@@ -60,8 +60,8 @@ struct Bill {
     reference: Option<Reference>,
 }
 
-impl Bill {
-    fn check(&self, finding: Finding) -> Result<Finding> {
+impl Expected {
+    fn check(&self, finding: Explanation) -> Result<Explanation> {
         if *self == Self::default() {
             return Ok(finding);
         }
@@ -77,7 +77,7 @@ impl Bill {
 }
 
 /// What a proof showed, for people and for programs.
-struct Finding {
+struct Explanation {
     text: String,
     json: String,
     /// The payment, if the proof is its receipt.
@@ -93,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
         None => check(&network, &bytes),
     };
     let failure = if outcome.is_ok() { "does not show that this bill is paid" } else { "proves nothing" };
-    match outcome.and_then(|finding| args.bill.check(finding)) {
+    match outcome.and_then(|finding| args.expected.check(finding)) {
         Ok(finding) if args.json => println!("{}", finding.json),
         Ok(finding) => println!("{}", finding.text),
         Err(error) => {
@@ -121,14 +121,14 @@ fn is_statement(bytes: &[u8]) -> bool {
     bytes.trim_ascii_start().starts_with(b"{")
 }
 
-fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
+fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
     match ProofFile::decode(network, bytes)? {
         ProofFile::Receipt(receipt) => confirmed(network, &receipt),
         ProofFile::Packed(packed) => confirmed(network, &packed.unpack(network)?),
         ProofFile::Death(proof) => {
             let id = proof.verify(network)?.id();
             let text = format!("Dead: payment {id} can never be confirmed. It paid nobody.");
-            Ok(Finding {
+            Ok(Explanation {
                 text,
                 json: json!({"valid": true, "kind": "dead", "id": id}).to_string(),
                 confirmed: None,
@@ -139,13 +139,13 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Finding> {
             let name = network.validator(validator).map_or("", |validator| &validator.name);
             let text = format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.");
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
-            Ok(Finding { text, json: json.to_string(), confirmed: None })
+            Ok(Explanation { text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Release(proof) => Ok(releasable(&proof.verify(network)?)),
     }
 }
 
-fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
+fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
     let confirmation = receipt.verify(network)?;
     let (id, timestamp, sway) = (confirmation.id(), confirmation.timestamp(), confirmation.sway());
     let terms = &receipt.payment().terms;
@@ -168,10 +168,10 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Finding> {
         "offset": terms.offset, "reference": terms.reference, "votes": votes,
         "timestamp": timestamp, "min": sway.min, "max": sway.max,
     });
-    Ok(Finding { text, json: json.to_string(), confirmed: Some(*terms) })
+    Ok(Explanation { text, json: json.to_string(), confirmed: Some(*terms) })
 }
 
-fn releasable(release: &Release) -> Finding {
+fn releasable(release: &Release) -> Explanation {
     let (account, amount, ranges) =
         (release.account().to_string(), release.points().amount(), release.points().ranges());
     let points: Vec<_> = ranges.iter().map(|range| format!("{} up to {}", range.start, range.end)).collect();
@@ -185,10 +185,10 @@ Its bank gives each point back once. The proof does not say whether it has.",
     );
     let json =
         json!({"valid": true, "kind": "release", "account": account, "amount": amount, "points": ranges});
-    Finding { text, json: json.to_string(), confirmed: None }
+    Explanation { text, json: json.to_string(), confirmed: None }
 }
 
-fn statement(network: &Network, args: &Args, bytes: &[u8], previous: Option<&[u8]>) -> Result<Finding> {
+fn statement(network: &Network, args: &Args, bytes: &[u8], previous: Option<&[u8]>) -> Result<Explanation> {
     let verify = |bytes| {
         let statement: Statement = serde_json::from_slice(bytes).context("this is not a statement")?;
         anyhow::Ok(statement.verify(network).map(|()| statement)?)
@@ -226,5 +226,5 @@ Nobody signs a statement, so one with false figures can get this far. Compare th
         "valid": true, "kind": "statement", "recomputed": false, "number": number, "hash": hash,
         "payments": payments, "checked": checked, "not_checked": unchecked, "recheck": recheck,
     });
-    Ok(Finding { text, json: serde_json::to_string(&Summary { summary, positions })?, confirmed: None })
+    Ok(Explanation { text, json: serde_json::to_string(&Summary { summary, positions })?, confirmed: None })
 }

@@ -16,7 +16,7 @@ use tallyline_wallet::{
 use super::pay::explain;
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::{DEFAULT_TIMEOUT_S, LOCK_WAIT, Place, RouteArgs};
+use crate::wallets::{DEFAULT_TIMEOUT_S, LOCK_WAIT, RouteArgs, WalletLocation};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
@@ -33,19 +33,19 @@ pub enum Args {
     /// Make a wallet with a new key, and print the account for its bank to open
     Create {
         #[command(flatten)]
-        common: Common,
+        common: CommonArgs,
         /// The bank's index in the network file
         #[arg(long)]
         bank: u16,
     },
     /// Show the account and what it can spend
-    Balance(Common),
+    Balance(CommonArgs),
     /// List the payments made, and where each stands
-    List(Common),
+    List(CommonArgs),
     /// Write a payment's receipt, or its proof of death, to a file
     Proof {
         #[command(flatten)]
-        common: Common,
+        common: CommonArgs,
         /// The payment's id
         id: PaymentId,
         /// The file to write
@@ -70,7 +70,7 @@ pub enum Args {
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
         #[command(flatten)]
-        common: Common,
+        common: CommonArgs,
         /// The receipt. Accepting it again changes nothing: `watch` prints each payment once
         file: PathBuf,
         /// How long to wait for the archives. After that, `watch` or the next `accept` hands it to them
@@ -80,7 +80,7 @@ pub enum Args {
     /// Run the till until Ctrl-C: print each payment received, decide requests, and pay back what they do not want
     Watch {
         #[command(flatten)]
-        common: Common,
+        common: CommonArgs,
         /// The `mark` of the last payment that was acted on, or just the number of the first to print. With a mark, any
         /// old copy of the folder is refused
         #[arg(long, default_value = "0")]
@@ -92,9 +92,9 @@ pub enum Args {
 }
 
 #[derive(clap::Args)]
-pub struct Common {
+pub struct CommonArgs {
     #[command(flatten)]
-    place: Place,
+    location: WalletLocation,
     /// Print the result as JSON, one line for each payment
     #[arg(long)]
     json: bool,
@@ -104,7 +104,7 @@ pub struct Common {
 #[derive(clap::Args)]
 pub struct SendArgs {
     #[command(flatten)]
-    common: Common,
+    common: CommonArgs,
     #[command(flatten)]
     sending: RouteArgs,
 }
@@ -129,7 +129,8 @@ pub async fn run(args: Args) -> Result<()> {
             send_args.see_out(&wallet, wallet.reclaim().await?).await
         }
         Args::Restore(send_args) => {
-            tills::requests(&send_args.common.place, &send_args.common.place.network()?)?.mark_restored()?;
+            tills::requests(&send_args.common.location, &send_args.common.location.network()?)?
+                .mark_restored()?;
             let wallet = send_args.open(true).await?;
             wallet.restore().await?;
             send_args.see_out(&wallet, unsettled(&wallet)).await?;
@@ -142,8 +143,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-fn create(common: &Common, bank: BankIndex) -> Result<()> {
-    let network = common.place.network()?;
+fn create(common: &CommonArgs, bank: BankIndex) -> Result<()> {
+    let network = common.location.network()?;
     let name = &network
         .bank(bank)
         .ok_or_else(|| {
@@ -152,12 +153,12 @@ fn create(common: &Common, bank: BankIndex) -> Result<()> {
             ))
         })?
         .name;
-    let account = Wallet::create(common.place.folder(), bank, &SecretKey::generate())?.to_string();
+    let account = Wallet::create(common.location.folder(), bank, &SecretKey::generate())?.to_string();
     common.print(json!({"account": account}), format!("{account}\nAsk {name} to open this account."));
     Ok(())
 }
 
-async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
+async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     let (account, balance) = (wallet.account().to_string(), wallet.refresh().await?);
     let (spendable, in_flight, unclaimed) = (balance.spendable, balance.in_flight, balance.unclaimed);
     let money = |amount| wallet.network().currency().format(amount);
@@ -174,7 +175,7 @@ async fn balance(common: &Common, wallet: &Wallet) -> Result<()> {
     Ok(())
 }
 
-async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
+async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
     let wallet = common.look().await?;
     let outgoing = wallet.payment(id).ok_or(Declined::Unknown(id))?;
     if outgoing.state.is_open() {
@@ -185,7 +186,7 @@ async fn proof(common: &Common, id: PaymentId, file: &std::path::Path, release: 
         .await
         .map_err(|error| explain(wallet.network(), error))?;
     let outgoing = wallet.payment(id).unwrap_or(outgoing);
-    let network = common.place.network()?;
+    let network = common.location.network()?;
     let proof = match release {
         true => release_proof(&network, &wallet, &outgoing.payment.terms).await?,
         false => wallet.fate(id).await?.proof(),
@@ -222,9 +223,9 @@ async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     }
 }
 
-async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> Result<()> {
-    let (folder, network) = (common.place.folder(), common.place.network()?);
-    let (account, folder) = (Wallet::account_in(&folder)?, common.place.till());
+async fn accept(common: &CommonArgs, file: &std::path::Path, patience: Duration) -> Result<()> {
+    let (folder, network) = (common.location.folder(), common.location.network()?);
+    let (account, folder) = (Wallet::account_in(&folder)?, common.location.till());
     let receipt =
         std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
     let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
@@ -247,11 +248,11 @@ async fn accept(common: &Common, file: &std::path::Path, patience: Duration) -> 
     Ok(())
 }
 
-async fn watch(common: &Common, start: Mark, count: Option<u64>) -> Result<()> {
-    let network = common.place.network()?;
+async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) -> Result<()> {
+    let network = common.location.network()?;
     // Another command may have the till open for a moment.
     let deadline = Instant::now() + LOCK_WAIT;
-    let mut till = tills::open(&common.place, &network, start, Some(deadline)).await?;
+    let mut till = tills::open(&common.location, &network, start, Some(deadline)).await?;
     let mut report = std::pin::pin!(tills::report_archives(&till));
     for _ in 0..count.unwrap_or(u64::MAX) {
         let taking = tokio::select! {
@@ -309,11 +310,11 @@ fn purpose(terms: &Terms) -> String {
     }
 }
 
-impl Common {
+impl CommonArgs {
     /// Opens the wallet without sending anything.
     async fn look(&self) -> Result<Wallet> {
-        self.place
-            .open(&self.place.network()?, WalletOptions { resume: false, ..WalletOptions::default() })
+        self.location
+            .open(&self.location.network()?, WalletOptions { resume: false, ..WalletOptions::default() })
             .await
     }
 
@@ -336,8 +337,8 @@ impl Common {
 
 impl SendArgs {
     async fn open(&self, resume: bool) -> Result<Wallet> {
-        let network = self.common.place.network()?;
-        self.common.place.open(&network, WalletOptions { resume, ..self.sending.options(&network) }).await
+        let network = self.common.location.network()?;
+        self.common.location.open(&network, WalletOptions { resume, ..self.sending.options(&network) }).await
     }
 
     /// Waits for these payments and shows each. It fails if any is still unsettled at the timeout.

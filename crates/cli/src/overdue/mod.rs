@@ -9,13 +9,13 @@ use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_wallet::Fate;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ASKED_AT_ONCE: usize = 8;
 const NOT_FOUND: u16 = 404;
 const MAX_NAMED: usize = 20;
 
 /// One settlement's questions, and what is left unanswered.
-pub struct Overdue<'a> {
+pub struct ArchiveLookups<'a> {
     network: &'a Network,
     /// Those that have neither lied nor failed to answer.
     archives: Vec<&'a ServiceInfo>,
@@ -23,7 +23,7 @@ pub struct Overdue<'a> {
     named: Vec<String>,
 }
 
-impl<'a> Overdue<'a> {
+impl<'a> ArchiveLookups<'a> {
     pub fn new(network: &'a Network, archives: &'a [ServiceInfo]) -> Self {
         Self { network, archives: archives.iter().collect(), stuck: 0, named: Vec::new() }
     }
@@ -67,7 +67,8 @@ async fn ask(
     found: &mut BTreeMap<PaymentId, ProofFile>,
 ) -> Result<(), CallError> {
     let http = client::new()?;
-    let ask = |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), PATIENCE);
+    let ask =
+        |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), REQUEST_TIMEOUT);
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
     let mut outcome = Ok(());
     while let Some((answer, &id)) = answers.next().await {

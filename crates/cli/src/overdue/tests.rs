@@ -11,7 +11,7 @@ use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::text::Base64;
 
-use super::Overdue;
+use super::ArchiveLookups;
 
 fn receipt(sample: &Sample, payer: u64, votes: u16) -> (PaymentId, Receipt) {
     let bundle = Bundle::new(&sample.network, vec![sample.payment(payer, 0, 0, 10)]);
@@ -38,7 +38,10 @@ async fn a_stuck_payment_does_not_hide_the_final_ones_after_it() {
     let sample = Sample::new(1, 6);
     let ((stuck, _), (id, right)) = (receipt(&sample, 1, 4), receipt(&sample, 2, 5));
     let archives = [archive(&sample, &[(id, right.clone())]).await];
-    assert_eq!(Overdue::new(&sample.network, &archives).ask(&[stuck, id]).await, [ProofFile::Receipt(right)]);
+    assert_eq!(
+        ArchiveLookups::new(&sample.network, &archives).ask(&[stuck, id]).await,
+        [ProofFile::Receipt(right)]
+    );
 }
 
 #[tokio::test]
@@ -49,5 +52,5 @@ async fn a_short_receipt_or_another_payments_is_passed_over() {
     for answer in [receipt(&sample, 1, 4).1, receipt(&sample, 2, 5).1, right.clone()] {
         archives.push(archive(&sample, &[(id, answer)]).await);
     }
-    assert_eq!(Overdue::new(&sample.network, &archives).ask(&[id]).await, [ProofFile::Receipt(right)]);
+    assert_eq!(ArchiveLookups::new(&sample.network, &archives).ask(&[id]).await, [ProofFile::Receipt(right)]);
 }

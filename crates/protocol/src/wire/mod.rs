@@ -1,55 +1,17 @@
-//! What nodes say to each other, and how it is encoded.
-//!
-//! The encoding is [postcard](https://postcard.jamesmunns.com/wire-format): fields in order, integers and
-//! lengths as LEB128, enums as a variant number and its fields. Variants are only ever added at the end.
+//! What nodes say to each other, and how it is encoded: as [postcard](https://postcard.jamesmunns.com/wire-format).
 
 mod archive;
 mod gateway;
 mod validator;
 
 pub use archive::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
-use bytes::Bytes;
 pub use gateway::{Attempt, Failure, FromGateway, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway};
-use serde::{Deserialize, Serialize};
 pub use validator::{
     Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, Refusal, STRANGER_CREDIT,
     Start, ToValidator,
 };
 
+pub use crate::encoding::{DecodeError, decode, decode_canonical, encode};
+
 /// No frame on a public link is longer than this.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
-
-/// Why bytes are not a message. Sending them again cannot help.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum DecodeError {
-    #[error("it ends too soon")]
-    Truncated,
-    #[error("it is malformed")]
-    Malformed,
-    #[error("it has bytes after its end")]
-    TrailingBytes,
-    #[error("it is not in its shortest encoding")]
-    NotCanonical,
-}
-
-/// Encodes a value.
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, Vec::with_capacity(256)).expect("our types always encode").into()
-}
-
-/// Decodes a value that fills `bytes` exactly. Memory use is proportional to the input's length.
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok(_) => Err(DecodeError::TrailingBytes),
-        Err(postcard::Error::DeserializeUnexpectedEnd) => Err(DecodeError::Truncated),
-        Err(_) => Err(DecodeError::Malformed),
-    }
-}
-
-/// [`decode`], also refusing any encoding but the one that [`encode`] gives.
-pub fn decode_canonical<'a, T: Deserialize<'a> + Serialize>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    let value = decode(bytes)?;
-    if encode(&value) == bytes { Ok(value) } else { Err(DecodeError::NotCanonical) }
-}

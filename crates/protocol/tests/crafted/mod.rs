@@ -3,7 +3,7 @@
 use curve25519_dalek::Scalar;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use sha2::{Digest as _, Sha512};
-use tallyline_protocol::{Claim, Digest, Domain, PublicKey, SecretKey, Signature};
+use tallyline_protocol::{Digest, Domain, PublicKey, SecretKey, Signature, SignatureCheck};
 
 /// The y coordinates of the points of small order, and the two that can be written unreduced.
 const SMALL_ORDER: [&str; 7] = [
@@ -33,31 +33,36 @@ pub fn point(multiple: u64, torsion: [u8; 32]) -> [u8; 32] {
 }
 
 /// A signature that holds once the cofactor is cleared.
-pub fn claim((secret, key): (u64, [u8; 32]), (nonce, commitment): (u64, [u8; 32])) -> Claim {
-    let mut claim = Claim { key: PublicKey(key), ..honest(0) };
-    let challenge = Sha512::new().chain_update(commitment).chain_update(key).chain_update(message(&claim));
+pub fn check((secret, key): (u64, [u8; 32]), (nonce, commitment): (u64, [u8; 32])) -> SignatureCheck {
+    let mut check = SignatureCheck { key: PublicKey(key), ..honest(0) };
+    let challenge = Sha512::new().chain_update(commitment).chain_update(key).chain_update(message(&check));
     let challenge = Scalar::from_bytes_mod_order_wide(&challenge.finalize().into());
     let response = Scalar::from(nonce) + challenge * Scalar::from(secret);
-    claim.signature = Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
-    claim
+    check.signature = Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+    check
 }
 
 /// The same signature with the group's order added to its scalar.
-pub fn unreduced(mut claim: Claim) -> Claim {
+pub fn unreduced(mut check: SignatureCheck) -> SignatureCheck {
     let mut carry = 1;
-    for (byte, order_less_one) in claim.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+    for (byte, order_less_one) in check.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
         let sum = u16::from(*byte) + u16::from(order_less_one) + carry;
         (*byte, carry) = (sum as u8, sum >> 8);
     }
-    claim
+    check
 }
 
-pub fn honest(number: u8) -> Claim {
+pub fn honest(number: u8) -> SignatureCheck {
     let (key, digest) = (SecretKey::from_seed([number; 32]), Digest([number; 32]));
-    Claim { key: key.public(), domain: Domain::Vote, digest, signature: key.sign(Domain::Vote, &digest) }
+    SignatureCheck {
+        key: key.public(),
+        domain: Domain::Vote,
+        digest,
+        signature: key.sign(Domain::Vote, &digest),
+    }
 }
 
-pub fn message(claim: &Claim) -> Vec<u8> {
-    let label = claim.domain.label();
-    [&[label.len() as u8], label, &claim.digest.0].concat()
+pub fn message(check: &SignatureCheck) -> Vec<u8> {
+    let label = check.domain.label();
+    [&[label.len() as u8], label, &check.digest.0].concat()
 }

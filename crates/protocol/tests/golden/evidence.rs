@@ -4,7 +4,7 @@ use serde_json::Value;
 use tallyline_protocol::Evidence::{
     BrokenLink, DoubleVote, Fork, InvalidVote, OverlappingVotes, TimeReversed, UnloggedVote,
 };
-use tallyline_protocol::{Evidence, Payment, PaymentVote, ProofFile, Record, Utterance};
+use tallyline_protocol::{Evidence, Payment, PaymentVote, ProofFile, Record, SealOrVote};
 
 use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp};
 
@@ -23,10 +23,10 @@ pub fn about_seals() -> Vec<Value> {
     let twin = SAMPLE.record(3, None, at(10), Vec::new());
     let neighbour = SAMPLE.record(4, None, at(11), Vec::new());
     let next = |previous: &Record, time| SAMPLE.record(3, Some(previous), at(time), Vec::new());
-    let seal = |record: &Record| Utterance::Seal(record.seal);
+    let seal = |record: &Record| SealOrVote::Seal(record.seal);
     let vote = |sequence, time, stamp| SAMPLE.vote(3, sequence, at(time), stamp);
-    let signed = |sequence, time, stamp| Utterance::Vote(root, vote(sequence, time, stamp));
-    let sealed = || Utterance::Vote(root, first.vote(0));
+    let signed = |sequence, time, stamp| SealOrVote::Vote(root, vote(sequence, time, stamp));
+    let sealed = || SealOrVote::Vote(root, first.vote(0));
     let mut forged = first.clone();
     forged.seal.header.timestamp = at(11);
     let emptied = Record { stamps: Vec::new(), ..first.clone() };

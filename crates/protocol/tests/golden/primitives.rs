@@ -3,7 +3,9 @@
 use serde_json::json;
 use tallyline_protocol::merkle::Tree;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankIndex, Claim, Digest, Domain, Network, NetworkFile, PublicKey, Signature};
+use tallyline_protocol::{
+    BankIndex, Digest, Domain, Network, NetworkFile, PublicKey, Signature, SignatureCheck,
+};
 
 use crate::{code, crafted, encoded, network, pin, pinned};
 
@@ -47,9 +49,9 @@ fn networks() {
 
 #[test]
 fn signatures() {
-    let case = |name: &str, holds: bool, claim: Claim| {
-        assert_eq!(claim.holds(), holds, "{name}");
-        let Claim { key, domain, digest, signature } = claim;
+    let case = |name: &str, holds: bool, check: SignatureCheck| {
+        assert_eq!(check.holds(), holds, "{name}");
+        let SignatureCheck { key, domain, digest, signature } = check;
         let label = str::from_utf8(domain.label()).unwrap();
         json!({"name": name, "key": key, "label": label, "digest": digest, "signature": signature, "holds": holds})
     };
@@ -58,14 +60,14 @@ fn signatures() {
     off_curve[0] = 2;
     let mut cases = vec![
         case("honest", true, honest),
-        case("another label", false, Claim { domain: Domain::Seal, ..honest }),
-        case("another digest", false, Claim { digest: Digest([2; 32]), ..honest }),
+        case("another label", false, SignatureCheck { domain: Domain::Seal, ..honest }),
+        case("another digest", false, SignatureCheck { digest: Digest([2; 32]), ..honest }),
         case("s is not reduced", false, crafted::unreduced(honest)),
-        case("R is off the curve", false, Claim { signature: Signature(off_curve), ..honest }),
+        case("R is off the curve", false, SignatureCheck { signature: Signature(off_curve), ..honest }),
         case(
             "A is off the curve",
             false,
-            Claim { key: PublicKey(*off_curve.first_chunk().unwrap()), ..honest },
+            SignatureCheck { key: PublicKey(*off_curve.first_chunk().unwrap()), ..honest },
         ),
     ];
     let torsion = crafted::small_order_encodings();
@@ -73,10 +75,10 @@ fn signatures() {
     let (key, commitment) = (point(7, torsion[2]), point(11, torsion[2]));
     for small in torsion {
         cases.extend([
-            case("R has small order", true, crafted::claim(key, point(0, small))),
-            case("R has mixed order", true, crafted::claim(key, point(11, small))),
-            case("A has mixed order", true, crafted::claim(point(7, small), commitment)),
-            case("A is weak", false, crafted::claim(point(0, small), commitment)),
+            case("R has small order", true, crafted::check(key, point(0, small))),
+            case("R has mixed order", true, crafted::check(key, point(11, small))),
+            case("A has mixed order", true, crafted::check(point(7, small), commitment)),
+            case("A is weak", false, crafted::check(point(0, small), commitment)),
         ]);
     }
     pin("signatures.jsonl", &cases);

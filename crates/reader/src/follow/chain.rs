@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::Start;
 use tallyline_protocol::{
-    BundleRoot, Evidence, Record, Seal, SealHash, Sequence, Timestamp, Utterance, ValidatorIndex,
+    BundleRoot, Evidence, Record, Seal, SealHash, SealOrVote, Sequence, Timestamp, ValidatorIndex,
     VerifiedRecord,
 };
 
@@ -220,7 +220,7 @@ impl Chain {
                 evidence.push(Evidence::BrokenLink(last, seal));
             }
             if last.header.sequence < seal.header.sequence && last.header.timestamp > seal.header.timestamp {
-                evidence.push(Evidence::TimeReversed(Utterance::Seal(last), Utterance::Seal(seal)));
+                evidence.push(Evidence::TimeReversed(SealOrVote::Seal(last), SealOrVote::Seal(seal)));
             }
         }
         self.to_accept = Start::At(seal.header.sequence.next());

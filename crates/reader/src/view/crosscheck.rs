@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use tallyline_protocol::{
-    Evidence, Network, Seal, Sequence, Timestamp, Utterance, ValidatorIndex, VerifiedRecord, VoteProof,
+    Evidence, Network, Seal, SealOrVote, Sequence, Timestamp, ValidatorIndex, VerifiedRecord, VoteProof,
 };
 
 use super::report::Report;
@@ -23,14 +23,14 @@ pub(super) struct Crosscheck {
 struct Log {
     /// By ascending sequence. A record with stamps is there for as long as the view has a use for it.
     recent: VecDeque<(Seal, Weak<VerifiedRecord>)>,
-    /// Utterances from seals that the log has not reached, by ascending sequence.
-    awaited: VecDeque<Utterance>,
+    /// Seals, and votes from seals, that the log has not reached, by ascending sequence.
+    awaited: VecDeque<SealOrVote>,
 }
 
-fn position(utterance: &Utterance) -> (ValidatorIndex, Sequence, Timestamp) {
-    match utterance {
-        Utterance::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
-        Utterance::Vote(_, vote) => (vote.validator, vote.sequence, vote.timestamp),
+fn position(shown: &SealOrVote) -> (ValidatorIndex, Sequence, Timestamp) {
+    match shown {
+        SealOrVote::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
+        SealOrVote::Vote(_, vote) => (vote.validator, vote.sequence, vote.timestamp),
     }
 }
 
@@ -46,8 +46,8 @@ impl Crosscheck {
             log.recent.pop_front();
         }
         log.recent.push_back((record.seal, Arc::downgrade(record)));
-        while let Some(utterance) = log.awaited.pop_front_if(|next| position(next).1 <= header.sequence) {
-            compare(&self.network, &record.seal, Some(record), &utterance, report);
+        while let Some(shown) = log.awaited.pop_front_if(|next| position(next).1 <= header.sequence) {
+            compare(&self.network, &record.seal, Some(record), &shown, report);
         }
     }
 
@@ -59,23 +59,23 @@ impl Crosscheck {
         })
     }
 
-    /// `utterance` must have been verified.
-    pub(super) fn handle_utterance(&mut self, utterance: Utterance, report: &mut Report) {
-        let (validator, sequence, _) = position(&utterance);
+    /// `shown` must have been verified.
+    pub(super) fn handle_seal_or_vote(&mut self, shown: SealOrVote, report: &mut Report) {
+        let (validator, sequence, _) = position(&shown);
         let log = &mut self.logs[validator.as_usize()];
         let at = log.recent.partition_point(|(seal, _)| seal.header.sequence < sequence);
         if let Some((seal, record)) = log.recent.get(at).or(log.recent.back()) {
-            compare(&self.network, seal, record.upgrade().as_deref(), &utterance, report);
+            compare(&self.network, seal, record.upgrade().as_deref(), &shown, report);
         }
-        if at == log.recent.len() && !log.awaited.contains(&utterance) {
+        if at == log.recent.len() && !log.awaited.contains(&shown) {
             // Two others may have been shown different seals that this reader is never shown at all.
             for other in &log.awaited {
-                if let Utterance::Seal(seal) = other {
-                    compare(&self.network, seal, None, &utterance, report);
+                if let SealOrVote::Seal(seal) = other {
+                    compare(&self.network, seal, None, &shown, report);
                 }
             }
             let at = log.awaited.partition_point(|other| position(other).1 <= sequence);
-            log.awaited.insert(at, utterance);
+            log.awaited.insert(at, shown);
             log.awaited.truncate(MAX_AWAITED);
         }
     }
@@ -85,10 +85,10 @@ fn compare(
     network: &Network,
     seal: &Seal,
     record: Option<&VerifiedRecord>,
-    other: &Utterance,
+    other: &SealOrVote,
     report: &mut Report,
 ) {
-    let (header, own) = (&seal.header, Utterance::Seal(*seal));
+    let (header, own) = (&seal.header, SealOrVote::Seal(*seal));
     let (_, sequence, timestamp) = position(other);
     let evidence = if sequence < header.sequence && timestamp > header.timestamp {
         Evidence::TimeReversed(other.clone(), own)
@@ -98,7 +98,7 @@ fn compare(
         return;
     } else if timestamp != header.timestamp || is_another_seal(network, seal, other) {
         Evidence::Fork(own, other.clone())
-    } else if let (Some(record), Utterance::Vote(root, vote)) = (record, other)
+    } else if let (Some(record), SealOrVote::Vote(root, vote)) = (record, other)
         && !record.stamps.iter().any(|stamp| stamp.bundle == *root && stamp.exclusions == vote.exclusions)
     {
         Evidence::UnloggedVote((**record).clone(), *root, vote.clone())
@@ -108,12 +108,14 @@ fn compare(
     report.accuse(evidence);
 }
 
-fn is_another_seal(network: &Network, seal: &Seal, other: &Utterance) -> bool {
+fn is_another_seal(network: &Network, seal: &Seal, other: &SealOrVote) -> bool {
     match other {
-        Utterance::Seal(other) => other.header != seal.header,
-        Utterance::Vote(root, vote) => {
+        SealOrVote::Seal(other) => other.header != seal.header,
+        SealOrVote::Vote(root, vote) => {
             matches!(vote.proof, VoteProof::Sealed { .. })
-                && vote.claim(network, root).is_ok_and(|claim| claim.digest.0 != seal.header.hash(network).0)
+                && vote
+                    .signature_check(network, root)
+                    .is_ok_and(|check| check.digest.0 != seal.header.hash(network).0)
         }
     }
 }

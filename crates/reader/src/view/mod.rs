@@ -31,7 +31,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, CastVote, Confirmation, DeathProof, Evidence, Fate, LostBody, Network, Order,
-    PaymentId, Place, ProofError, Quorum, Receipt, Seal, Sway, Timestamp, Utterance, ValidatorIndex,
+    PaymentId, Place, ProofError, Quorum, Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorIndex,
     ValidatorSet, VerifiedRecord,
 };
 
@@ -178,7 +178,7 @@ impl View {
     /// Compares a seal that someone else was shown with the log that this reader is shown. It may be forged.
     pub fn handle_seal(&mut self, seal: Seal) {
         if !self.crosscheck.has_taken(&seal) && seal.verify(&self.network).is_ok() {
-            self.crosscheck.handle_utterance(Utterance::Seal(seal), &mut self.report);
+            self.crosscheck.handle_seal_or_vote(SealOrVote::Seal(seal), &mut self.report);
         }
     }
 
@@ -343,7 +343,7 @@ impl View {
             self.store.charge(bundle, part.votes.len() * Cast::SHOWN_BYTES);
             for vote in &part.votes {
                 self.take_stamp(bundle, vote.validator, &Cast::shown(vote, whole.is_none()), now);
-                self.crosscheck.handle_utterance(Utterance::Vote(root, vote.clone()), &mut self.report);
+                self.crosscheck.handle_seal_or_vote(SealOrVote::Vote(root, vote.clone()), &mut self.report);
             }
         }
     }

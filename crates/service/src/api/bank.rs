@@ -76,6 +76,10 @@ impl AccountState {
     /// The allowance, if `account`'s bank signed it for `account`.
     pub fn allowance(&self, network: &Network, account: &Account) -> Result<Allowance, Invalid> {
         let allowance = Allowance { limit: Offset(self.limit), signature: self.signature };
-        allowance.claim(network, account)?.holds().then_some(allowance).ok_or(Invalid::ForgedAllowance)
+        allowance
+            .signature_check(network, account)?
+            .holds()
+            .then_some(allowance)
+            .ok_or(Invalid::ForgedAllowance)
     }
 }

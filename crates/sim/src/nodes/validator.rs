@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, KnownValid, Sequence, Utterance, ValidBundle, ValidatorIndex,
+    Body, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
 };
 use tallyline_validator::rules::{
     Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
@@ -211,8 +211,8 @@ impl Validator {
     fn welcome(&mut self, context: &mut Context) -> Result<(), Exit> {
         let released = self.stamper().released();
         for (link, greeting) in std::mem::take(&mut self.at_the_door) {
-            let vote = greeting.newest_vote.map(|(bundle, vote)| Utterance::Vote(bundle, vote));
-            for shown in greeting.newest_seal.map(Utterance::Seal).into_iter().chain(vote) {
+            let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
+            for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
                 if check_shown(&self.identity, self.chain.history(), released, &shown)?.is_some() {
                     return Err(Exit::Fenced);
                 }

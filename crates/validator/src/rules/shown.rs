@@ -1,7 +1,7 @@
 //! The backstop for losing both disks: clients and archives show the validator what it once signed.
 
 use tallyline_chain::{Error, History};
-use tallyline_protocol::{Sequence, Utterance};
+use tallyline_protocol::{SealOrVote, Sequence};
 
 use super::Identity;
 
@@ -19,13 +19,13 @@ pub fn check_shown(
     identity: &Identity,
     history: &History,
     released: Sequence,
-    shown: &Utterance,
+    shown: &SealOrVote,
 ) -> Result<Option<Amnesia>, Error> {
     let (validator, sequence, genuine) = match shown {
-        Utterance::Seal(seal) => {
+        SealOrVote::Seal(seal) => {
             (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
         }
-        Utterance::Vote(bundle, vote) => {
+        SealOrVote::Vote(bundle, vote) => {
             (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
         }
     };
@@ -37,8 +37,8 @@ pub fn check_shown(
     }
     let Some(head) = history.head_if_whole(sequence)? else { return Ok(None) };
     let remembered = match shown {
-        Utterance::Seal(seal) => seal.header == head.header,
-        Utterance::Vote(bundle, vote) => {
+        SealOrVote::Seal(seal) => seal.header == head.header,
+        SealOrVote::Vote(bundle, vote) => {
             vote.timestamp == head.header.timestamp
                 && head
                     .stamps

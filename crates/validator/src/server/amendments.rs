@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
-use tallyline_protocol::{Amendment, Consent, DraftError, Drafts, Network, SecretKey, SignedAmendment};
+use tallyline_protocol::{
+    Amendment, DraftError, Drafts, Network, SecretKey, SignedAmendment, ValidatorSignature,
+};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tallyline_service::{ConfigError, NodeKeys};
 use tokio::sync::watch;
@@ -37,7 +39,7 @@ pub async fn sign_amendment(
     config: &Config,
     network: &Network,
     draft: &Amendment,
-) -> Result<Consent, SigningError> {
+) -> Result<ValidatorSignature, SigningError> {
     let keys = NodeKeys::load(&config.keys)?;
     let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
     let (index, _) =

@@ -7,7 +7,7 @@ use tallyline_link::{Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
     self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, STRANGER_CREDIT, Start, ToValidator,
 };
-use tallyline_protocol::{BundleRoot, PublicKey, Sequence, SignedAmendment, Utterance};
+use tallyline_protocol::{BundleRoot, PublicKey, SealOrVote, Sequence, SignedAmendment};
 use tokio::sync::{mpsc, watch};
 
 use super::amendments::Witnessed;
@@ -157,8 +157,8 @@ impl Connection {
         if greeting.network != feed.identity.network.id() {
             return Err(Hangup::malformed("the greeting is for another network"));
         }
-        let vote = greeting.newest_vote.map(|(bundle, vote)| Utterance::Vote(bundle, vote));
-        for shown in greeting.newest_seal.map(Utterance::Seal).into_iter().chain(vote) {
+        let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
+        for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
             if let Some(amnesia) = feed.check_shown(shown, self.kind()).await? {
                 return Err(Hangup::Fatal(amnesia.into()));
             }

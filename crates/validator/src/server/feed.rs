@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, Sequence, Utterance};
+use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
@@ -126,7 +126,7 @@ impl Feed {
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
     pub(super) async fn check_shown(
         &self,
-        shown: Utterance,
+        shown: SealOrVote,
         kind: ClientKind,
     ) -> Result<Option<Amnesia>, tallyline_chain::Error> {
         let (identity, released) = (self.identity.clone(), self.released());

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
 use tallyline_link::{Backoff, Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Network, PublicKey, SecretKey, ServiceInfo, Utterance};
+use tallyline_protocol::{Network, PublicKey, SealOrVote, SecretKey, ServiceInfo};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
@@ -203,7 +203,7 @@ async fn ask_archives(identity: &Identity, link_key: &SecretKey, feed: &Feed, ev
     let ask = async |archive| {
         if let Ok(Some(seal)) = tokio::time::timeout(2 * listening_time(), newest_seal(archive)).await
             && let Some(failure) =
-                feed.check_shown(Utterance::Seal(*seal), ClientKind::Listed).await.transpose()
+                feed.check_shown(SealOrVote::Seal(*seal), ClientKind::Listed).await.transpose()
         {
             let failure = failure.map_or_else(Error::from, Error::from);
             let _ = events.send(Event::Failed(failure)).await;

@@ -1,7 +1,7 @@
 //! Crashes, lost disks and second copies.
 
 use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
-use tallyline_protocol::{Sequence, Utterance};
+use tallyline_protocol::{SealOrVote, Sequence};
 use tallyline_store::MemoryDisk;
 use tallyline_validator::rules::{
     Amnesia, Memory, Phase, ReconcileError, Reconciler, Release, RivalWatch, check_shown, loss_notice,
@@ -163,9 +163,11 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
     let mut running = site.start().unwrap();
     let release = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
     let answer = &release.answers[0].1;
-    let signed =
-        [Utterance::Seal(release.record.seal), Utterance::Vote(answer.bundle, answer.vote.clone().unwrap())];
-    let verdicts = |site: &Site, running: &Running, shown: &[Utterance; 2]| {
+    let signed = [
+        SealOrVote::Seal(release.record.seal),
+        SealOrVote::Vote(answer.bundle, answer.vote.clone().unwrap()),
+    ];
+    let verdicts = |site: &Site, running: &Running, shown: &[SealOrVote; 2]| {
         let (history, released) = (running.chain.history(), running.stamper.released());
         shown.clone().map(|shown| check_shown(&site.identity, history, released, &shown).unwrap())
     };
@@ -174,7 +176,10 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
     let mut forged = release.record.seal;
     forged.header.sequence = Sequence(99);
     let foreign = site.sample.record(3, Some(&release.record), site.now.wall, Vec::new()).seal;
-    assert_eq!(verdicts(&site, &running, &[Utterance::Seal(forged), Utterance::Seal(foreign)]), [None, None]);
+    assert_eq!(
+        verdicts(&site, &running, &[SealOrVote::Seal(forged), SealOrVote::Seal(foreign)]),
+        [None, None]
+    );
 
     site.disk.restore(&old);
     site.witness_disk.restore(&old_witness);

@@ -53,7 +53,7 @@ pub(super) fn replay(log: &LogReader, network: &Network, state: &mut WalletState
         };
         // Ids depend on the network, so this must be settled before the first payment is taken.
         if let Some(first) = allowance.filter(|_| state.allowance().is_none())
-            && !first.claim(network, &state.account()).is_ok_and(|claim| claim.holds())
+            && !first.signature_check(network, &state.account()).is_ok_and(|check| check.holds())
         {
             return Err(Error::WrongNetwork);
         }

@@ -17,13 +17,13 @@ import {
   verifyVote,
 } from "./vote.js";
 
-const Utterance = variants({ seal: { seal: Seal }, vote: { bundle: hash, vote: Vote } });
+const SealOrVote = variants({ seal: { seal: Seal }, vote: { bundle: hash, vote: Vote } });
 const PaymentVote = struct({ payment: Payment, path: Path, vote: Vote });
 
 export const Evidence = variants({
-  fork: { first: Utterance, second: Utterance },
+  fork: { first: SealOrVote, second: SealOrVote },
   broken_link: { first: Seal, second: Seal },
-  time_reversed: { first: Utterance, second: Utterance },
+  time_reversed: { first: SealOrVote, second: SealOrVote },
   double_vote: { first: PaymentVote, second: PaymentVote },
   overlapping_votes: { first: PaymentVote, second: PaymentVote },
   invalid_vote: { only: PaymentVote },
@@ -54,7 +54,7 @@ export function verifyEvidence(network: Network, evidence: Evidence): Convicted 
 function examine(network: Network, evidence: Evidence): Finding {
   switch (evidence.kind) {
     case "fork": {
-      const [a, b] = [uttered(network, evidence.first), uttered(network, evidence.second)];
+      const [a, b] = [verified(network, evidence.first), verified(network, evidence.second)];
       const otherSeal = a.sealHash !== null && b.sealHash !== null && a.sealHash !== b.sealHash;
       return [a.sequence === b.sequence && (a.timestamp !== b.timestamp || otherSeal), a, b];
     }
@@ -65,7 +65,7 @@ function examine(network: Network, evidence: Evidence): Finding {
       return [a.sequence + 1n === b.sequence && b.previous !== sealHash, a, b];
     }
     case "time_reversed": {
-      const [a, b] = [uttered(network, evidence.first), uttered(network, evidence.second)];
+      const [a, b] = [verified(network, evidence.first), verified(network, evidence.second)];
       return [a.sequence < b.sequence && a.timestamp > b.timestamp, a, b];
     }
     case "double_vote": {
@@ -90,7 +90,7 @@ function examine(network: Network, evidence: Evidence): Finding {
   }
 }
 
-function uttered(network: Network, said: Decoded<typeof Utterance>) {
+function verified(network: Network, said: Decoded<typeof SealOrVote>) {
   const sealHash: Hex | null =
     said.kind === "seal" ? verifySeal(network, said.seal) : verifyVote(network, said.bundle, said.vote);
   return { ...(said.kind === "seal" ? said.seal.header : said.vote), sealHash };

@@ -10,7 +10,7 @@ use tallyline_protocol::{Network, PublicKey, ServiceInfo};
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network, read_private};
 
 use super::PUBLIC_PART;
-use crate::commands::network::Part;
+use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Verdict {
+struct FileResult {
     file: &'static str,
     ok: bool,
     detail: String,
@@ -41,7 +41,7 @@ struct Verdict {
 }
 
 /// The check of one file. Each method says who the file makes this member in the network, or what is wrong.
-struct Check<'a> {
+struct FileCheck<'a> {
     args: &'a Args,
     network: &'a Network,
     path: PathBuf,
@@ -50,12 +50,12 @@ struct Check<'a> {
 
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(args.network.clone().unwrap_or(args.dir.join("network.toml")))?;
-    let check = |file, method: fn(&mut Check) -> Result<String>| {
+    let check = |file, method: fn(&mut FileCheck) -> Result<String>| {
         let mut check =
-            Check { args: &args, network: &network, path: args.dir.join(file), warnings: Vec::new() };
+            FileCheck { args: &args, network: &network, path: args.dir.join(file), warnings: Vec::new() };
         let outcome = check.path.exists().then(|| method(&mut check))?;
         let (ok, detail) = (outcome.is_ok(), outcome.unwrap_or_else(|error| error.to_string()));
-        Some(Verdict { file, ok, detail, warnings: check.warnings })
+        Some(FileResult { file, ok, detail, warnings: check.warnings })
     };
     let verdicts = [
         check("validator.toml", |check| check.validator()),
@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", json!({"ok": ok, "network": network.id(), "files": verdicts}));
     } else {
         println!("Network {:?}, id {}", network.file().name, network.id());
-        for Verdict { file, ok, detail, warnings } in &verdicts {
+        for FileResult { file, ok, detail, warnings } in &verdicts {
             println!("  {file:<14}  {:<7}  {detail}", if *ok { "ok" } else { "WRONG" });
             warnings.iter().for_each(|warning| println!("  {:<14}  warning  {warning}", ""));
         }
@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-impl Check<'_> {
+impl FileCheck<'_> {
     fn validator(&mut self) -> Result<String> {
         let config = tallyline_validator::Config::load(&self.path)?;
         let keys = self.keys(&config.network, &config.keys, &config.http)?;
@@ -152,7 +152,7 @@ impl Check<'_> {
 
     /// Addresses and link keys are outside the network id, so comparing ids would not show that one was changed.
     fn public_part(&mut self) -> Result<String> {
-        let (part, file): (Part, _) = (config::load(&self.path)?, self.network.file());
+        let (part, file): (PublicPart, _) = (config::load(&self.path)?, self.network.file());
         for (role, unchanged) in [
             ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
             ("bank", part.banks.iter().all(|entry| self.network.banks().any(|(_, bank)| bank == entry))),

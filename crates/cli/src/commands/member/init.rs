@@ -12,7 +12,7 @@ use tallyline_service::{NodeKeys, create_private, write_atomic};
 use toml::{Table, toml};
 
 use super::PUBLIC_PART;
-use crate::commands::network::Part;
+use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
 #[derive(clap::Args)]
@@ -72,7 +72,8 @@ struct Host {
 
 pub fn run(args: Args) -> Result<()> {
     fs::create_dir_all(&args.dir).map_err(|error| Usage(format!("{}: {error}", args.dir.display())))?;
-    let mut member = Member { args: &args, part: Part::default(), files: Vec::new(), secrets: Vec::new() };
+    let mut member =
+        Member { args: &args, part: PublicPart::default(), files: Vec::new(), secrets: Vec::new() };
     if let Some((validator, witness)) = args.validator.as_ref().zip(args.witness.as_ref()) {
         member.add_validator(validator, witness)?;
     }
@@ -119,7 +120,7 @@ fn report(args: &Args, files: &[String], secrets: &[String]) {
 /// What has been made so far. Secrets are on disk at once, and the other files only when all are known.
 struct Member<'a> {
     args: &'a Args,
-    part: Part,
+    part: PublicPart,
     files: Vec<(String, String)>,
     secrets: Vec<String>,
 }
