@@ -6,7 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 use tallyline_reader::Event;
 
-use crate::network::{PAYMENTS_PER_S, START};
+use crate::network::START;
+use crate::scenario::Scenario;
 
 /// A payment that took longer than this found the reader behind.
 const LATE: Duration = Duration::from_millis(300);
@@ -68,7 +69,7 @@ impl Figures {
         }
     }
 
-    pub fn print(mut self, name: &str) {
+    pub fn print(mut self, Scenario { name, payments_per_s, .. }: Scenario) {
         self.latencies_ms.sort_unstable();
         self.lags_ms.sort_unstable();
         let at = |sorted: &[u16], percent: usize| sorted[(sorted.len() - 1) * percent / 100];
@@ -83,7 +84,7 @@ impl Figures {
             at(&self.latencies_ms, 100),
             at(&self.lags_ms, 99),
             self.last_late.since(self.load.start).as_secs_f64(),
-            (PAYMENTS_PER_S * length.as_secs()) as i64 - self.latencies_ms.len() as i64,
+            (payments_per_s * length.as_secs()) as i64 - self.latencies_ms.len() as i64,
             self.resident_kib / 1024,
             millis(self.longest_turn.0),
             self.longest_turn.1.as_secs_f64(),

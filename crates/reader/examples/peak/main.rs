@@ -30,10 +30,10 @@ fn main() {
         Some("core") => core::run,
         Some(other) => panic!("{other} is neither `sockets` nor `core`"),
     };
-    let seconds = arguments.next().map_or(20, |text| text.parse().expect("SECONDS is a number"));
+    let seconds = arguments.next().map_or(50, |text| text.parse().expect("SECONDS is a number"));
     let only = arguments.next();
     println!("{}", Figures::HEADING);
     for scenario in SCENARIOS.into_iter().filter(|each| only.as_ref().is_none_or(|name| name == each.name)) {
-        run(scenario, Duration::from_secs(seconds)).print(scenario.name);
+        run(scenario, Duration::from_secs(seconds)).print(scenario);
     }
 }

@@ -20,7 +20,6 @@ use tallyline_protocol::{
 use crate::scenario::{Scenario, Trouble};
 use crate::window::Window;
 
-pub const PAYMENTS_PER_S: u64 = 120_000;
 const LIARS: u16 = 29;
 const SEAL_INTERVAL: Duration = Duration::from_millis(5);
 /// Checking a bundle, and syncing it here and at the witness.
@@ -162,7 +161,7 @@ impl Model {
         let mut now = self.load.start - MARGIN;
         while now < self.load.end + MARGIN {
             loop {
-                let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / PAYMENTS_PER_S);
+                let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / self.scenario.payments_per_s);
                 if due > now || due >= self.load.end {
                     break;
                 }

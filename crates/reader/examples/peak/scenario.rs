@@ -9,12 +9,13 @@ use self::Trouble::{
 };
 
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
-pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
+pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(34);
 
-pub const SCENARIOS: [Scenario; 19] = [
+pub const SCENARIOS: [Scenario; 20] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
+    Scenario { payments_per_s: 240_000, bundle_payments: 128, ..Scenario::new("twice-the-peak", &[]) },
     Scenario::new("29-excluding", &[Excluding]),
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("cheats", &[Cheats]),
@@ -38,6 +39,7 @@ pub const SCENARIOS: [Scenario; 19] = [
 pub struct Scenario {
     pub name: &'static str,
     pub validators: u16,
+    pub payments_per_s: u64,
     pub bundle_payments: u64,
     troubles: &'static [Trouble],
 }
@@ -65,18 +67,18 @@ pub enum Trouble {
     Stalls,
     /// Half of all payments come in two bundles, and a third of the validators vote on the second.
     Duplicates,
-    /// The reader stops for four seconds, and must catch up.
+    /// The reader stops for 30 s, and must catch up. The run must be longer than that.
     Paused,
 }
 
 impl Scenario {
     const fn new(name: &'static str, troubles: &'static [Trouble]) -> Self {
-        Self { name, validators: 150, bundle_payments: 64, troubles }
+        Self { name, validators: 150, payments_per_s: 120_000, bundle_payments: 64, troubles }
     }
 
     /// 29 validators and six gateways: few sources of bodies, and large bodies.
     const fn small(name: &'static str, troubles: &'static [Trouble]) -> Self {
-        Self { name, validators: 29, bundle_payments: 160, troubles }
+        Self { validators: 29, bundle_payments: 160, ..Self::new(name, troubles) }
     }
 
     pub fn has(&self, trouble: Trouble) -> bool {
