@@ -1,12 +1,11 @@
 //! The reader's decisions alone, fed encoded frames in virtual time.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire;
+use tallyline_protocol::{Timestamp, ValidatorIndex, wire};
 use tallyline_reader::{Core, Options};
 
 use crate::figures::Figures;
@@ -24,26 +23,23 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
     let mut now = Sample::EPOCH;
     let mut core = Core::new(Arc::new(sample.network.clone()), &Options::default(), now);
     sample.network.validators().for_each(|(validator, _)| core.follower.handle_connected(validator, now));
-    let mut links: Vec<VecDeque<Frame>> = (0..2 * sample.validators.len()).map(|_| VecDeque::new()).collect();
     let mut model = Model::new(sample, scenario, length);
     let mut figures = Figures::new(length);
     while now < START + length + MARGIN {
         now = now + TURN;
         figures.sample_lag(now);
-        for frame in model.advance(now) {
-            figures.bytes += frame.bytes.len() as u64 + 4;
-            links[2 * frame.validator.as_usize() + usize::from(frame.is_log)].push_back(frame);
-        }
         if scenario.has(Trouble::Paused) && PAUSE.contains(&now.since(START)) {
             continue;
         }
         let started = cpu_time();
-        for link in &mut links {
-            while let Some(Frame { validator, bytes, .. }) =
-                link.pop_front_if(|frame| !frame.is_log || core.follower.wants_records(frame.validator))
-            {
-                core.follower.handle_message(validator, wire::decode(&bytes).expect("we encoded it"), now);
-            }
+        for Frame { validator, bytes, .. } in model.advance(now) {
+            receive(&mut core, &mut figures, validator, &bytes, now);
+        }
+        for validator in (0..scenario.validators).map(ValidatorIndex) {
+            model.stream(validator, now, |bytes| {
+                let has_room = core.follower.wants_records(validator);
+                has_room.then(|| receive(&mut core, &mut figures, validator, bytes, now)).is_some()
+            });
         }
         core.handle_timeout(now);
         std::iter::from_fn(|| core.view.poll_event()).for_each(|event| figures.count(&event, now));
@@ -56,4 +52,9 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
     }
     figures.serial_cpu = figures.cpu;
     figures.finish()
+}
+
+fn receive(core: &mut Core, figures: &mut Figures, validator: ValidatorIndex, frame: &[u8], now: Timestamp) {
+    figures.bytes += frame.len() as u64 + 4;
+    core.follower.handle_message(validator, wire::decode(frame).expect("we encoded it"), now);
 }

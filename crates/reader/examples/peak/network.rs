@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{self, FromValidator, ToValidator};
+use tallyline_protocol::wire::{self, FromValidator, Start, ToValidator};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, MAX_SEAL_STAMPS, Offset, Payment, PublicKey, Record, Sequence, Stamp,
     Timestamp, ValidatorIndex,
@@ -34,7 +34,6 @@ const TRAIL_STEP: Duration = Duration::from_millis(200);
 const FALSE_TIME: Duration = Duration::from_secs(5);
 /// From the start of the load.
 const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
-/// Shorter than the silence after which a reader hangs up, since these logs cannot be rewound.
 const LIES: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 /// What a frozen validator's sockets hold. It stamps these when it wakes.
 const BUFFERED_BUNDLES: usize = 1000;
@@ -49,8 +48,8 @@ const CHEAT_EVERY: u64 = 8;
 #[derive(Clone)]
 pub struct Frame {
     pub validator: ValidatorIndex,
-    /// Whether it travels on the log's connection, or on the one for bodies.
-    pub is_log: bool,
+    /// A welcome goes on the log's connection, and anything else on the one for bodies.
+    pub is_welcome: bool,
     pub bytes: Bytes,
 }
 
@@ -67,15 +66,15 @@ pub struct Model {
     /// The payment that is being spent twice, and which validators vote for its rival.
     cheat: (Payment, Vec<bool>),
     in_flight: BTreeMap<Timestamp, Vec<Frame>>,
-    /// Every log frame by time of arrival, and how many have arrived.
-    logs: Vec<(Timestamp, Frame)>,
-    delivered: usize,
 }
 
 #[derive(Default)]
 struct Validator {
     arriving: VecDeque<(Timestamp, Stamp)>,
     last: Option<Record>,
+    /// Every record, with the earliest time at which it can arrive, and the next to send.
+    log: Vec<(Timestamp, Bytes)>,
+    next: Option<usize>,
     /// The next stall of each connection.
     stalls: [Range<Timestamp>; 2],
     window: Window,
@@ -93,7 +92,7 @@ impl Model {
         let load = START..START + length;
         let (random, template) = (SmallRng::seed_from_u64(1), sample.payment(0, 1, 0, 100));
         let validators = sample.validators.iter().map(|_| Validator::default()).collect();
-        let (paid, bodies, to_repeat, in_flight, logs, delivered) = Default::default();
+        let (paid, bodies, to_repeat, in_flight) = Default::default();
         let mut model = Self {
             sample,
             scenario,
@@ -106,8 +105,6 @@ impl Model {
             to_repeat,
             cheat: (template, Vec::new()),
             in_flight,
-            logs,
-            delivered,
         };
         model.write_logs();
         model
@@ -117,14 +114,23 @@ impl Model {
         self.validators.len()
     }
 
-    /// The frames that have reached the reader by `now`.
+    /// The answers that have reached the reader by `now`.
     pub fn advance(&mut self, now: Timestamp) -> Vec<Frame> {
-        let due = self.logs[self.delivered..].iter().take_while(|(at, _)| *at <= now);
-        let mut frames: Vec<_> = due.map(|(_, frame)| frame.clone()).collect();
-        self.delivered += frames.len();
         let later = self.in_flight.split_off(&Timestamp(now.0 + 1));
-        frames.extend(std::mem::replace(&mut self.in_flight, later).into_values().flatten());
-        frames
+        std::mem::replace(&mut self.in_flight, later).into_values().flatten().collect()
+    }
+
+    /// Offers the records that could have arrived by `now`, for as long as `take` has room for them.
+    pub fn stream(
+        &mut self,
+        validator: ValidatorIndex,
+        now: Timestamp,
+        mut take: impl FnMut(&Bytes) -> bool,
+    ) {
+        let Validator { log, next: Some(next), .. } = &mut self.validators[validator.as_usize()] else {
+            return;
+        };
+        *next += log[*next..].iter().take_while(|(at, record)| *at <= now && take(record)).count();
     }
 
     pub fn handle(
@@ -136,11 +142,14 @@ impl Model {
         let arrives = now + self.one_way(validator);
         match message {
             ToValidator::Greeting(_) => {
-                self.send(
-                    validator,
-                    arrives,
-                    &FromValidator::Welcome { first: Sequence(0), next: Sequence(0) },
-                );
+                let own = &mut self.validators[usize::from(validator)];
+                let next = Sequence(own.log.partition_point(|(at, _)| *at <= now) as u64);
+                own.next = None;
+                self.send(validator, arrives, &FromValidator::Welcome { first: Sequence(0), next });
+            }
+            ToValidator::Follow(start) => {
+                let next = if let Start::At(sequence) = start { sequence.0 as usize } else { 0 };
+                self.validators[usize::from(validator)].next = Some(next);
             }
             ToValidator::GetBodies(wanted) if self.answers(validator, arrives) => {
                 for (_, root) in wanted {
@@ -161,7 +170,8 @@ impl Model {
         let mut now = self.load.start - MARGIN;
         while now < self.load.end + MARGIN {
             loop {
-                let due = self.load.start + Duration::from_micros(self.paid * 1_000_000 / self.scenario.payments_per_s);
+                let due = self.load.start
+                    + Duration::from_micros(self.paid * 1_000_000 / self.scenario.payments_per_s);
                 if due > now || due >= self.load.end {
                     break;
                 }
@@ -169,9 +179,6 @@ impl Model {
             }
             (0..).zip(&phases).for_each(|(validator, &phase)| self.seal(validator, now + phase));
             now = now + SEAL_INTERVAL;
-        }
-        for (at, frames) in std::mem::take(&mut self.in_flight) {
-            self.logs.extend(frames.into_iter().map(|frame| (at, frame)));
         }
     }
 
@@ -312,11 +319,15 @@ impl Model {
         if self.lie(validator, at.min(self.load.start + LIES.end - SEAL_INTERVAL)) == Some(Lie::Hide) {
             at = (self.load.start + LIES.end).max(at + TRAIL_STEP * u32::from(validator));
         }
-        let frame = Frame { validator: ValidatorIndex(validator), is_log, bytes: wire::encode(message) };
-        let one_way = self.one_way(validator);
+        let (bytes, one_way) = (wire::encode(message), self.one_way(validator));
         if self.scenario.has(Trouble::SlowStart) && !is_log {
-            at = self.validators[usize::from(validator)].window.send(frame.bytes.len(), at, 2 * one_way);
+            at = self.validators[usize::from(validator)].window.send(bytes.len(), at, 2 * one_way);
         }
-        self.in_flight.entry(at + one_way).or_default().push(frame);
+        if matches!(message, FromValidator::Record(_)) {
+            self.validators[usize::from(validator)].log.push((at + one_way, bytes));
+        } else {
+            let frame = Frame { validator: ValidatorIndex(validator), is_welcome: is_log, bytes };
+            self.in_flight.entry(at + one_way).or_default().push(frame);
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tallyline_link::{Listener, Outbox, outbox};
 use tallyline_protocol::sample::{self, Sample};
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
@@ -11,9 +12,11 @@ use tallyline_reader::{Options, Reader};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::figures::Figures;
-use crate::network::{MARGIN, Model, START};
+use crate::network::{Frame, MARGIN, Model, START};
 use crate::scenario::{PAUSE, Scenario, Trouble};
 
+/// How much of a log may wait for its socket.
+const QUEUED_LOG_BYTES: usize = 128 << 10;
 const STAND_IN: &str = "stand-in";
 /// The one worker of the reader's runtime, which makes its decisions.
 const SERIAL: &str = "serial";
@@ -103,7 +106,7 @@ async fn listen(scenario: Scenario, requests: mpsc::Sender<Request>) -> Sample {
 async fn accept(validator: ValidatorIndex, listener: Listener, requests: mpsc::Sender<Request>) {
     loop {
         let (mut incoming, outgoing) = listener.accept().await.split();
-        let ((back, drain), requests) = (outbox(256 << 20), requests.clone());
+        let ((back, drain), requests) = (outbox(64 << 20), requests.clone());
         tokio::spawn(drain.run(outgoing));
         tokio::spawn(async move {
             while let Ok(message) = incoming.next().await {
@@ -116,6 +119,7 @@ async fn accept(validator: ValidatorIndex, listener: Listener, requests: mpsc::S
 fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, clock: Clock, until: Timestamp) -> Model {
     // By validator: the connection for bodies, and the log's.
     let mut links: Vec<[Option<Outbox>; 2]> = vec![[None, None]; model.validators()];
+    let mut greeted: Vec<Vec<Outbox>> = vec![Vec::new(); model.validators()];
     while clock.now() < until {
         std::thread::sleep(Duration::from_micros(200));
         let now = clock.now();
@@ -124,24 +128,22 @@ fn serve(mut model: Model, requested: &mpsc::Receiver<Request>, clock: Clock, un
             match message {
                 ToValidator::Follow(_) => *log = Some(back),
                 ToValidator::GetBodies(_) => *bodies = Some(back),
-                // Either greeting may come first, so both are welcomed once both have come.
-                ToValidator::Greeting(_) if bodies.is_none() => {
-                    *bodies = Some(back);
-                    continue;
-                }
-                ToValidator::Greeting(_) => *log = Some(back),
+                // Either greeting may come first, so each is welcomed on its own connection.
+                ToValidator::Greeting(_) => greeted[validator.as_usize()].push(back),
                 _ => {}
             }
             model.handle(validator, message, now);
         }
-        for frame in model.advance(now) {
-            let [bodies, log] = &links[frame.validator.as_usize()];
-            let is_welcome = matches!(frame.bytes[..], [0, ..]);
-            for (link, is_log) in [(bodies, false), (log, true)] {
-                if let Some(link) = link.as_ref().filter(|_| is_welcome || is_log == frame.is_log) {
-                    _ = link.try_push(frame.bytes.clone());
-                }
-            }
+        for Frame { validator, is_welcome, bytes } in model.advance(now) {
+            let at = validator.as_usize();
+            let link = if is_welcome { greeted[at].pop() } else { links[at][0].clone() };
+            _ = link.map(|link| link.try_push(bytes));
+        }
+        for (validator, [_, log]) in (0..).map(ValidatorIndex).zip(&links) {
+            let Some(log) = log else { continue };
+            let push =
+                |bytes: &Bytes| log.queued_bytes() < QUEUED_LOG_BYTES && log.try_push(bytes.clone()).is_ok();
+            model.stream(validator, now, push);
         }
     }
     model
