@@ -9,9 +9,19 @@ use serde::{Deserialize, Deserializer, Serializer};
 macro_rules! fixed_bytes {
     ($(#[$doc:meta])* $name:ident[$length:expr]) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
         #[serde(transparent)]
         pub struct $name(#[serde(with = "crate::fixed")] pub [u8; $length]);
+
+        /// In words and with no length, which fast hashers take several times quicker than a slice.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                let (words, rest) = self.0.as_chunks();
+                words.iter().for_each(|&word| state.write_u128(u128::from_le_bytes(word)));
+                rest.iter().for_each(|&byte| state.write_u8(byte));
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -8,6 +8,7 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Timestamp, ValidatorIndex, wire};
 use tallyline_reader::{Core, Options};
 
+use crate::archive::Archive;
 use crate::figures::Figures;
 use crate::network::{Frame, MARGIN, Model, START};
 use crate::scenario::{PAUSE, Scenario, Trouble};
@@ -19,10 +20,12 @@ fn cpu_time() -> Duration {
 }
 
 pub fn run(scenario: Scenario, length: Duration) -> Figures {
-    let sample = Sample::new(1, scenario.validators.into());
+    let sample = Sample::new(1, scenario.validators.into()).with_archives(1);
     let mut now = Sample::EPOCH;
     let mut core = Core::new(Arc::new(sample.network.clone()), &Options::default(), now);
     sample.network.validators().for_each(|(validator, _)| core.follower.handle_connected(validator, now));
+    core.follower.set_archive_link(0, true);
+    let mut archive = Archive::default();
     let mut model = Model::new(sample, scenario, length);
     let mut figures = Figures::new(length);
     while now < START + length + MARGIN {
@@ -41,6 +44,10 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
                 has_room.then(|| receive(&mut core, &mut figures, validator, bytes, now)).is_some()
             });
         }
+        while let Some(frame) = archive.poll(now) {
+            figures.bytes += frame.len() as u64 + 4;
+            core.follower.handle_archive_message(0, wire::decode(&frame).expect("we encoded it"), now);
+        }
         core.handle_timeout(now);
         std::iter::from_fn(|| core.view.poll_event()).for_each(|event| figures.count(&event, now));
         let turn = cpu_time() - started;
@@ -48,6 +55,9 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
         figures.longest_turn = figures.longest_turn.max((turn, now.since(START)));
         while let Some((validator, message)) = core.follower.poll_transmit() {
             model.handle(validator, message, now);
+        }
+        while let Some((_, question)) = core.follower.poll_archive_transmit() {
+            archive.handle(&model, question, now);
         }
     }
     figures.serial_cpu = figures.cpu;

@@ -8,6 +8,7 @@
 //! counted. `core` runs only the decisions, on one thread and in virtual time, so its latencies are those of a
 //! machine that takes no time to make them.
 
+mod archive;
 mod core;
 mod figures;
 mod network;

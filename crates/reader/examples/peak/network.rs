@@ -37,6 +37,7 @@ const FREEZE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(13);
 const LIES: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 /// What a frozen validator's sockets hold. It stamps these when it wakes.
 const BUFFERED_BUNDLES: usize = 1000;
+const RETENTION: Duration = Duration::from_secs(10);
 const STALL_EVERY_S: f64 = 30.0;
 /// How many of a bundle's payments come again, and how many bundles later.
 const REPEATED: usize = 32;
@@ -127,6 +128,10 @@ impl Model {
         now: Timestamp,
         mut take: impl FnMut(&Bytes) -> bool,
     ) {
+        let first = self.first(validator.0, now);
+        if self.validators[validator.as_usize()].next.take_if(|next| (*next as u64) < first.0).is_some() {
+            self.send(validator.0, now, &FromValidator::Pruned(first));
+        }
         let Validator { log, next: Some(next), .. } = &mut self.validators[validator.as_usize()] else {
             return;
         };
@@ -142,25 +147,44 @@ impl Model {
         let arrives = now + self.one_way(validator);
         match message {
             ToValidator::Greeting(_) => {
-                let own = &mut self.validators[usize::from(validator)];
-                let next = Sequence(own.log.partition_point(|(at, _)| *at <= now) as u64);
-                own.next = None;
-                self.send(validator, arrives, &FromValidator::Welcome { first: Sequence(0), next });
+                let (first, next) = (self.first(validator, now), self.written(validator, now));
+                self.validators[usize::from(validator)].next = None;
+                self.send(validator, arrives, &FromValidator::Welcome { first, next });
             }
             ToValidator::Follow(start) => {
                 let next = if let Start::At(sequence) = start { sequence.0 as usize } else { 0 };
                 self.validators[usize::from(validator)].next = Some(next);
             }
             ToValidator::GetBodies(wanted) if self.answers(validator, arrives) => {
-                for (_, root) in wanted {
-                    self.send(
-                        validator,
-                        arrives,
-                        &FromValidator::Body(root, self.bodies.get(&root).cloned()),
-                    );
+                for (sequence, root) in wanted {
+                    let body = self.body(&root).filter(|_| sequence >= self.first(validator, now));
+                    self.send(validator, arrives, &FromValidator::Body(root, body));
                 }
             }
             _ => {}
+        }
+    }
+
+    pub fn body(&self, root: &BundleRoot) -> Option<Body> {
+        self.bodies.get(root).cloned()
+    }
+
+    /// A validator's encoded records, as far as they can have arrived by `time`.
+    pub fn log(&self, validator: u16, time: Timestamp) -> &[(Timestamp, Bytes)] {
+        let log = &self.validators[usize::from(validator)].log;
+        &log[..log.partition_point(|(at, _)| *at <= time)]
+    }
+
+    fn written(&self, validator: u16, time: Timestamp) -> Sequence {
+        Sequence(self.log(validator, time).len() as u64)
+    }
+
+    /// The oldest record that a validator retains.
+    fn first(&self, validator: u16, now: Timestamp) -> Sequence {
+        if self.scenario.has(Trouble::Pruning) {
+            self.written(validator, now - RETENTION)
+        } else {
+            Sequence(0)
         }
     }
 

@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use self::Trouble::{
-    Cheats, Duplicates, Excluding, Frozen, Lying, NearestFrozen, Paused, Skewed, SlowStart, Stalls,
+    Cheats, Duplicates, Excluding, Frozen, Lying, NearestFrozen, Paused, Pruning, Skewed, SlowStart, Stalls,
     Withholding,
 };
 
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
 pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(34);
 
-pub const SCENARIOS: [Scenario; 20] = [
+pub const SCENARIOS: [Scenario; 21] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
@@ -25,6 +25,7 @@ pub const SCENARIOS: [Scenario; 20] = [
     Scenario::new("stalls", &[Stalls]),
     Scenario::new("duplicates", &[Duplicates]),
     Scenario::new("paused", &[Paused]),
+    Scenario::new("paused-pruned", &[Paused, Pruning]),
     Scenario::new("paused-skewed", &[Paused, Skewed, Frozen]),
     Scenario::new("storm", &[Skewed, Frozen, Stalls, Duplicates]),
     Scenario::new("cold", &[SlowStart]),
@@ -69,6 +70,8 @@ pub enum Trouble {
     Duplicates,
     /// The reader stops for 30 s, and must catch up. The run must be longer than that.
     Paused,
+    /// Validators keep ten seconds of their logs, and a distant archive has the rest. Only for `core`.
+    Pruning,
 }
 
 impl Scenario {
