@@ -35,7 +35,7 @@ impl Archive {
                 let page =
                     model.log(validator.0, now).iter().skip(from.0 as usize).take_while(|(_, frame)| {
                         bytes += frame.len();
-                        bytes < MAX_FRAME_BYTES
+                        bytes < MAX_FRAME_BYTES / 2
                     });
                 vec![FromArchive::Records(page.map(record).collect())]
             }

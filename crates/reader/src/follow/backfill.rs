@@ -14,8 +14,8 @@ use tallyline_protocol::{PaymentId, Record, Seal, Sequence, Timestamp, Validator
 const POLL: Duration = Duration::from_millis(500);
 /// After this, another archive is asked for the same page.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The most pages that one archive owes. Bodies wait behind them.
-const WINDOW: usize = 8;
+/// The most pages that one archive owes. That is 16 MB, and bodies wait behind it.
+const WINDOW: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Backfill {

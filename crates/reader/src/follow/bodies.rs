@@ -4,7 +4,7 @@
 //! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
 //! still in time, and the first is passed over until it has answered.
 //!
-//! An archive is asked when no stamper is likely to answer soon: they are all away, or have denied bodies that they pruned.
+//! An archive is asked when the stampers are away or have pruned the body, and when a few of them have been tried in vain.
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
@@ -23,6 +23,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Bundle, BundleRoot, LossNotice, LostBody, Network, Quorum, Sequence, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use super::charges::{Charge, Charges};
@@ -36,8 +37,8 @@ const BETTER_OFFER: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// What jitter alone may add to an answer.
 const JITTER: Duration = Duration::from_millis(10);
-/// After so many tries, a denial no longer brings the next one forward.
-const PROMPT_TRIES: u32 = 3;
+/// After so many tries the archives join in.
+const STAMPER_TRIES: u32 = 3;
 const UPKEEP: Duration = Duration::from_millis(100);
 /// The reserve is this many validators' budgets: by default, twice the most that one wallet refills.
 const RESERVE: f64 = 32.0;
@@ -49,7 +50,9 @@ pub(super) struct Bodies {
     archives: Vec<Source>,
     /// Bounded by each chain's lookahead.
     wanted: HashMap<BundleRoot, Wanted>,
-    timers: BinaryHeap<Reverse<(Timestamp, BundleRoot)>>,
+    /// Those that fall due together go in the order in which they were wanted, which is the order of the logs.
+    timers: BinaryHeap<Reverse<(Timestamp, u64, BundleRoot)>>,
+    ever_wanted: u64,
     held: Held,
     losses: Losses,
     charges: Charges,
@@ -64,10 +67,18 @@ pub(super) struct Bodies {
 
 #[derive(Debug)]
 struct Wanted {
+    number: u64,
+    since: Timestamp,
     stampers: Vec<(ValidatorIndex, Sequence)>,
+    /// The same, for a quick test.
+    stamped_by: ValidatorSet,
     /// Whose answer is being waited for.
     asked: Option<Peer>,
+    /// Who was asked last, and how many requests there have been.
+    last: Option<Peer>,
     tries: u32,
+    /// Whether a stamper has denied having it. In a backlog, the others are likely to have pruned it too.
+    is_denied: bool,
     due: Timestamp,
 }
 
@@ -76,6 +87,17 @@ struct Offer {
     peer: Peer,
     sequence: Sequence,
     latency: Duration,
+}
+
+impl Wanted {
+    /// Forgets one stamper, and says whether any is left.
+    fn withdraw(&mut self, validator: ValidatorIndex) -> bool {
+        if self.stamped_by.contains(validator) {
+            self.stampers.retain(|&(stamper, _)| stamper != validator);
+            self.stamped_by = self.stampers.iter().map(|&(stamper, _)| stamper).collect();
+        }
+        !self.stampers.is_empty()
+    }
 }
 
 impl Bodies {
@@ -87,6 +109,7 @@ impl Bodies {
             archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
             wanted: HashMap::default(),
             timers: BinaryHeap::new(),
+            ever_wanted: 0,
             held: Held::new(),
             losses: Losses::default(),
             charges: Charges::default(),
@@ -117,7 +140,7 @@ impl Bodies {
     }
 
     pub(super) fn is_wanted_by(&self, root: &BundleRoot, validator: ValidatorIndex) -> bool {
-        self.wanted.get(root).is_some_and(|wanted| wanted.stampers.iter().any(|it| it.0 == validator))
+        self.wanted.get(root).is_some_and(|wanted| wanted.stamped_by.contains(validator))
     }
 
     /// Whether a log may go on past its stamp on `root`. It does not wait for stampers that may all be liars.
@@ -171,8 +194,7 @@ impl Bodies {
         notices.retain(|notice| !self.holds(&notice.lost.bundle));
         for root in notices.iter().map(|notice| notice.lost.bundle) {
             let Entry::Occupied(mut wanted) = self.wanted.entry(root) else { continue };
-            wanted.get_mut().stampers.retain(|&(stamper, _)| stamper != validator);
-            if wanted.get().stampers.is_empty() {
+            if !wanted.get_mut().withdraw(validator) {
                 wanted.remove();
             }
         }
@@ -210,10 +232,21 @@ impl Bodies {
             return;
         }
         let wanted = self.wanted.entry(root).or_insert_with(|| {
-            self.timers.push(Reverse((now + BETTER_OFFER, root)));
-            Wanted { stampers: Vec::new(), asked: None, tries: 0, due: now + BETTER_OFFER }
+            self.ever_wanted += 1;
+            self.timers.push(Reverse((now + BETTER_OFFER, self.ever_wanted, root)));
+            Wanted {
+                number: self.ever_wanted,
+                since: now,
+                last: None,
+                stampers: Vec::new(),
+                stamped_by: ValidatorSet::default(),
+                asked: None,
+                tries: 0,
+                is_denied: false,
+                due: now + BETTER_OFFER,
+            }
         });
-        if wanted.stampers.iter().any(|&(stamper, _)| stamper == validator) {
+        if !wanted.stamped_by.insert(validator) {
             return;
         }
         wanted.stampers.push((validator, sequence));
@@ -232,15 +265,12 @@ impl Bodies {
     /// Forgets all that `validator` made the reader want.
     pub(super) fn withdraw(&mut self, validator: ValidatorIndex) {
         self.losses.remove(validator, Sequence(u64::MAX));
-        self.wanted.retain(|_, wanted| {
-            wanted.stampers.retain(|&(stamper, _)| stamper != validator);
-            !wanted.stampers.is_empty()
-        });
+        self.wanted.retain(|_, wanted| wanted.withdraw(validator));
     }
 
-    /// The wanted bundles that one try has not brought, in order of root.
+    /// The wanted bundles that one request has not brought, or that nobody can be asked for, in order of root.
     pub(super) fn overdue(&self) -> Vec<BundleRoot> {
-        let overdue = self.wanted.iter().filter(|(_, wanted)| wanted.tries > 0);
+        let overdue = self.wanted.iter().filter(|(_, wanted)| wanted.tries > 1 || wanted.asked.is_none());
         let mut roots: Vec<_> = overdue.map(|(root, _)| *root).collect();
         roots.sort_unstable();
         roots
@@ -261,15 +291,17 @@ impl Bodies {
         });
         let stampers =
             wanted.stampers.iter().filter(|_| payer.is_some()).map(|&(stamper, _)| stamper).collect();
-        let is_awaited = wanted.asked == Some(peer) && wanted.tries < PROMPT_TRIES;
+        let is_awaited = wanted.asked == Some(peer);
         let Some(bundle) = decode() else {
             self.source(peer).lone_budget.spend(payer.map_or(0, |_| bytes));
             // An archive lacks whatever a liar has invented, which says nothing against it.
-            if matches!(peer, Peer::Validator(_)) {
+            let is_stamper = matches!(peer, Peer::Validator(_));
+            if is_stamper {
                 self.source(peer).disgrace();
             }
+            self.wanted.entry(root).and_modify(|wanted| wanted.is_denied |= is_stamper);
             if is_awaited {
-                self.wait(root, None, now);
+                self.back_off(root, now);
             }
             return None;
         };
@@ -302,7 +334,7 @@ impl Bodies {
             trips.sort_unstable();
             self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
         }
-        while let Some(&Reverse((due, root))) = self.timers.peek()
+        while let Some(&Reverse((due, _, root))) = self.timers.peek()
             && due <= now
         {
             self.timers.pop();
@@ -318,22 +350,22 @@ impl Bodies {
         debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(share));
     }
 
-    /// Asks the quickest source that does not already owe the body.
+    /// Asks the quickest stamper that does not already owe the body. There are too many to try them all, so once they have
+    /// failed, every other try goes to an archive.
     fn try_again(&mut self, root: BundleRoot, now: Timestamp) {
-        let Wanted { asked, tries, .. } = self.wanted[&root];
+        let Wanted { asked, last, tries, is_denied, .. } = self.wanted[&root];
         if let Some(late) = asked {
             self.source(late).kept_waiting(root);
         }
-        match self
-            .best_offer(&root, 0)
-            .into_iter()
-            .chain(self.archive_offer(&root))
-            .min_by_key(|offer| offer.latency)
-        {
+        let (stamper, archive) = (self.best_offer(&root, 0), self.archive_offer(&root));
+        let have_failed = tries >= STAMPER_TRIES
+            || (is_denied && self.catching_up)
+            || stamper.is_some_and(|offer| offer.latency > LONGEST_WAIT);
+        let is_archives_turn = have_failed && !matches!(last, Some(Peer::Archive(_)));
+        match if is_archives_turn { archive.or(stamper) } else { stamper.or(archive) } {
             Some(offer) => self.ask(root, offer, now),
-            None => self.wait(root, None, now + LONGEST_WAIT.min(BETTER_OFFER * (1 << tries.min(8)))),
+            None => self.back_off(root, now),
         }
-        self.wanted.entry(root).and_modify(|wanted| wanted.tries = tries.saturating_add(1));
     }
 
     /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`.
@@ -343,18 +375,19 @@ impl Bodies {
         let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
             let source = &self.sources[stamper.as_usize()];
             let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
-            (source.can_be_asked(root, lone) && !self.losses.contains((stamper, sequence), *root))
-                .then_some(offer)
+            let may_have_it =
+                sequence >= source.retained_from && !self.losses.contains((stamper, sequence), *root);
+            (may_have_it && source.can_be_asked(root, lone)).then_some(offer)
         });
         offers.min_by_key(|offer| offer.latency)
     }
 
-    /// Archives serve many readers, so each counts as slower than any validator that is answering. Those that are answering
-    /// take turns, and after each round the stampers have one.
+    /// The archives that are answering take turns. They serve many readers, so they are given the longest wait.
     fn archive_offer(&self, root: &BundleRoot) -> Option<Offer> {
         let (wanted, count) = (&self.wanted[root], self.archives.len());
-        let (lone, turn) = (wanted.stampers.len() <= self.byzantine, wanted.tries as usize % (count + 1));
-        if turn == count || (lone && self.solvent_stamper(wanted).is_none()) {
+        let (lone, turn) =
+            (wanted.stampers.len() <= self.byzantine, wanted.tries as usize / 2 % count.max(1));
+        if lone && self.solvent_stamper(wanted).is_none() {
             return None;
         }
         let in_turn =
@@ -365,13 +398,23 @@ impl Bodies {
 
     fn ask(&mut self, root: BundleRoot, Offer { peer, sequence, latency }: Offer, now: Timestamp) {
         let patience = self.patience(latency, self.wanted[&root].tries);
+        self.wanted
+            .entry(root)
+            .and_modify(|it| (it.last, it.tries) = (Some(peer), it.tries.saturating_add(1)));
         self.source(peer).ask(sequence, root, now);
         self.wait(root, Some(peer), now + patience);
     }
 
+    /// Waits for a quarter of the time that the body has been wanted.
+    fn back_off(&mut self, root: BundleRoot, now: Timestamp) {
+        let wait = (now.since(self.wanted[&root].since) / 4).clamp(BETTER_OFFER, LONGEST_WAIT);
+        self.wait(root, None, now + wait);
+    }
+
     fn wait(&mut self, root: BundleRoot, asked: Option<Peer>, due: Timestamp) {
-        self.wanted.entry(root).and_modify(|wanted| (wanted.asked, wanted.due) = (asked, due));
-        self.timers.push(Reverse((due, root)));
+        let wanted = self.wanted.get_mut(&root).expect("only a wanted body is waited for");
+        (wanted.asked, wanted.due) = (asked, due);
+        self.timers.push(Reverse((due, wanted.number, root)));
     }
 
     /// The latency up to which a validator is asked at first sight.

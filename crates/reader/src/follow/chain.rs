@@ -169,11 +169,6 @@ impl Chain {
         self.heard_at = now;
     }
 
-    /// Whether a page of records from elsewhere would soon be taken.
-    pub(super) fn is_running_low(&self) -> bool {
-        self.weight < MAX_WEIGHT / 2
-    }
-
     pub(super) fn has_room(&self, catching_up: bool) -> bool {
         self.weight < MAX_WEIGHT && (catching_up || !self.budget.is_spent())
     }
@@ -306,8 +301,9 @@ impl Chain {
 
     /// The newest point known to exist, if the queue has been stuck for so long that it is better left.
     pub(super) fn way_out(&self, now: Timestamp) -> Option<Sequence> {
-        let ((_, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
-        let is_denied = self.denied_at.is_some_and(|denied_at| now.since(denied_at) >= STUCK_IF_DENIED);
+        let ((first, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
+        let pruned_at = (first.header().sequence < self.retained_from).then_some(*queued_at);
+        let is_denied = self.denied_at.or(pruned_at).is_some_and(|since| now.since(since) >= STUCK_IF_DENIED);
         (is_denied || now.since(*queued_at) >= STUCK)
             .then(|| self.backlog_end.max(last.header().sequence.next()))
     }

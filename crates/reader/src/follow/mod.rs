@@ -303,7 +303,7 @@ impl Follower {
             let chain = &self.chains[validator.as_usize()];
             let is_late = !chain.is_open() && self.opening.is_late(validator);
             let is_cut_off = chain.link != Link::Up || chain.is_pruned() || is_late;
-            Need { next: chain.to_receive(), has_room: chain.is_running_low(), is_cut_off }
+            Need { next: chain.to_receive(), has_room: chain.has_room(catching_up), is_cut_off }
         };
         self.backfill.handle_timeout(need, now);
     }
@@ -424,6 +424,7 @@ impl Follower {
     fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence, now: Timestamp) -> bool {
         let chain = &mut self.chains[validator.as_usize()];
         chain.set_retained_from(first);
+        self.bodies.source(Peer::Validator(validator)).retained_from = first;
         let is_pruned = chain.is_pruned();
         if is_pruned {
             self.followed.push_back(Followed::Pruned(validator, first));

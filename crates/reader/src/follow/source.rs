@@ -36,6 +36,8 @@ pub(super) struct Source {
     /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
     latency: Duration,
     pub(super) lone_budget: Budget,
+    /// The oldest seal whose bodies it says that it has.
+    pub(super) retained_from: Sequence,
     /// Requests that have yet to leave.
     pub(super) unsent: Vec<(Sequence, BundleRoot)>,
     owed: BTreeMap<BundleRoot, Timestamp>,
@@ -51,6 +53,7 @@ impl Source {
             round_trip: None,
             latency: Duration::ZERO,
             lone_budget,
+            retained_from: Sequence(0),
             unsent: Vec::new(),
             owed: BTreeMap::new(),
             overdue: None,

@@ -205,7 +205,8 @@ impl Store {
                 self.first_copy(copy).filter(|first| self.entry(*first).copies().contains(&copy))
             {
                 let entry = self.entry_mut(first);
-                entry.is_partial = true;
+                // An unlisted payment has only liars' votes, on forged copies.
+                entry.is_partial |= entry.fate.is_some();
                 entry.rare.get_or_insert_default().copies.retain(|&other| other != copy);
             }
         }
