@@ -48,6 +48,8 @@ pub(super) struct Chain {
     backlog_end: Sequence,
     /// The oldest record that the validator says it retains.
     retained_from: Sequence,
+    /// Whether the validator has ended its stream for that reason.
+    was_pruned: bool,
     /// The start, if it has been moved up. The votes of records up to then are not needed, and nor are their bodies.
     unneeded_until: Option<Timestamp>,
     /// Whether it has yet to answer a bundle that was submitted to it.
@@ -93,6 +95,7 @@ impl Chain {
             stream: 0,
             backlog_end: Sequence(u64::MAX),
             retained_from: Sequence(0),
+            was_pruned: false,
             unneeded_until: None,
             owes_answer: false,
             accepted: None,
@@ -128,6 +131,7 @@ impl Chain {
 
     pub(super) fn set_retained_from(&mut self, first: Sequence) {
         self.retained_from = first;
+        self.was_pruned = self.is_pruned();
     }
 
     /// Whether the validator has pruned the record that is needed next.
@@ -276,14 +280,15 @@ impl Chain {
         Some(record)
     }
 
-    /// Where to ask for the stream again, if it has gone quiet.
+    /// Where to ask for the stream again, if it has gone quiet, or an archive has supplied all that was pruned.
     pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) -> Option<Start> {
         self.budget.refill(now);
         if self.link != Link::Up || !self.has_room(catching_up) || now < self.shunned_until {
             self.heard_at = now;
         }
-        (now.since(self.heard_at) >= SILENCE).then(|| {
-            self.heard_at = now;
+        let can_resume = self.was_pruned && !self.is_pruned() && self.link == Link::Up;
+        (can_resume || now.since(self.heard_at) >= SILENCE).then(|| {
+            (self.heard_at, self.was_pruned) = (now, self.is_pruned());
             self.to_receive
         })
     }

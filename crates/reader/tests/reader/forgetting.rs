@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_reader::Options;
+use tallyline_protocol::{Payment, Signature};
+use tallyline_reader::{Followed, Options};
 
 use crate::stage::{Stage, VALIDATORS, at, stamp};
 
@@ -108,6 +109,23 @@ fn a_payment_that_was_issued_long_ago_is_listed_before_the_past_perfect_time_pas
         (stage.story(late.ids()[0]), stage.view.past_perfect()),
         (vec!["pending historical"], at(110))
     );
+}
+
+#[test]
+fn a_liars_votes_on_forged_copies_do_not_make_a_payment_historical() {
+    let mut stage = stage(&Options { retention: Duration::from_secs(5), ..Options::default() });
+    let payment = stage.payment_at(1, at(0));
+    let forged = |byte| Payment { signature: Signature([byte; 64]), ..payment };
+    let (first, second, genuine) =
+        (stage.bundle(&[forged(1)]), stage.bundle(&[forged(2)]), stage.bundle(&[payment]));
+    // The first copy gets its stamp later, so the second is forgotten before it.
+    stage.view.handle_followed(Followed::Bundle(first.clone()), stage.now);
+    stage.seal([0], at(1), &[stamp(&second, &[])]);
+    stage.turn(Duration::from_secs(2));
+    stage.seal([1], at(1), &[stamp(&first, &[])]);
+    stage.turn(Duration::from_secs(4));
+    stage.seal(2..VALIDATORS, at(7), &[stamp(&genuine, &[])]);
+    assert_eq!(stage.story(genuine.ids()[0]), ["pending", "confirmed"]);
 }
 
 #[test]

@@ -75,6 +75,17 @@ fn a_reader_that_falls_behind_what_validators_keep_reads_on_from_an_archive() {
 }
 
 #[test]
+fn pruned_bodies_come_from_an_archive_at_once_and_validators_are_followed_again_at_once() {
+    let mut rig = start(&[Serves::Honestly], &Options::default());
+    (0..99).for_each(|number| _ = pay(&mut rig, number, 0..VALIDATORS));
+    rig.validators.iter_mut().for_each(|validator| (validator.first, validator.cursor) = (100, None));
+    rig.connect();
+    rig.run(ms(1500));
+    assert_eq!((confirmed(&rig).len(), rig.bodies_asked()), (396, 0));
+    assert!(rig.validators.iter().all(|validator| validator.cursor == Some(100)));
+}
+
+#[test]
 fn with_no_archive_to_be_had_heads_wait_and_nothing_is_skipped() {
     let mut rig = start(&[Serves::Nothing], &Options::default());
     (0..20).for_each(|number| _ = pay(&mut rig, number, 0..VALIDATORS));
