@@ -11,7 +11,7 @@ are separate from signing keys, so nothing signed in a handshake can pass for a 
 One trap: rustls refuses a client that does not negotiate raw keys even when client authentication is optional. An
 anonymous client therefore negotiates them and then presents none.
 
-**Cost.** `cargo run --release -p tallyline-link --example many_links -- 150 11000 150`, over loopback, on a shared machine
+**Cost.** `cargo run --release -p tallyline-link --example many_links -- 150 11000 150` (the example was last in commit `a92902d`), over loopback, on a shared machine
 with a load average of 10 to 20. One thread sends and one receives. Three runs of each, alternately, at 247 MB/s:
 
 | | Reads a frame | Receiving, µs a frame | Sending, µs a frame |

@@ -14,6 +14,12 @@ Three scripts stay, because each gives a figure that is published and that nothi
 and `restart.sh`. Moving the long outage into the lab was considered. It needs the victim's log out of the page cache, which would
 have been an option that only this one run uses.
 
+## Stand-in networks that stay
+
+The stall, relay and courier models are now cases of the simulator. Two benchmarks still have validators of their own, the reader's
+(`crates/reader/examples/peak`) and the archive's (`crates/archive/benches/peak`). They test no promise. Each feeds one real process the
+logs of 150 validators at the peak on one machine, where the lab would need some 700 cores and the simulator counts no real CPU time.
+
 ## What a run on separate machines costs
 
 A minute of the full layout is 12 core-hours, so the time between runs counts. It is now about 6 s on 11 small machines: a report is

@@ -147,13 +147,13 @@ impl Wallets {
                 }
                 Err(error) => error,
             };
-            tracing::debug!("a stand-alone wallet has no receipt yet: {error:#}");
-            let (is_timeout, asked_ms) = match error.downcast_ref() {
-                Some(CallError::Unreachable(error)) => (error.is_timeout() && !error.is_connect(), None),
-                Some(CallError::Refused(problem)) => {
+            tracing::debug!("a stand-alone wallet has no receipt yet: {error}");
+            let (is_timeout, asked_ms) = match error {
+                CallError::Unreachable(error) => (error.is_timeout() && !error.is_connect(), None),
+                CallError::Refused(problem) => {
                     (false, problem.extensions.get("retry_after_ms").and_then(|ms| ms.as_u64()))
                 }
-                _ => (false, None),
+                CallError::Malformed(_) => (false, None),
             };
             unrefused.retain(|&other| is_timeout || other != sent);
             if let Some((_, attempt)) = newest.filter(|&(newest, _)| newest == sent) {
@@ -221,19 +221,20 @@ impl Wallets {
         }
     }
 
-    async fn accept(&self, payment: &Payment, answer: Result<Bytes, CallError>) -> Result<News> {
+    async fn accept(&self, payment: &Payment, answer: Result<Bytes, CallError>) -> Result<News, CallError> {
         let bytes = answer?;
-        let finality = self.verify(payment, &ProofFile::decode(&self.network, &bytes)?).await?;
+        let finality =
+            self.verify(payment, &bytes).await.map_err(|error| CallError::Malformed(error.to_string()))?;
         let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
         Ok(News { receipt_bytes: Some(bytes.len()), ..news })
     }
 
-    async fn verify(&self, payment: &Payment, proof: &ProofFile) -> Result<Finality> {
-        match proof {
+    async fn verify(&self, payment: &Payment, file: &[u8]) -> Result<Finality> {
+        match &ProofFile::decode(&self.network, file)? {
             ProofFile::Receipt(receipt) if rand::random::<f64>() >= self.unaided_share => {
                 self.checked.verify(&self.network, payment, receipt).await
             }
-            _ => match proof.verify(&self.network)? {
+            proof => match proof.verify(&self.network)? {
                 Verdict::Confirmed(it) if it.id() == payment.id(&self.network) => Ok(it.into()),
                 _ => bail!("the answer is not a receipt for this payment"),
             },
