@@ -22,7 +22,7 @@ pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
 pub const MAX_BODY_BYTES: usize = 2 + MAX_BUNDLE_PAYMENTS * MAX_PAYMENT_BYTES;
 
 /// Every bundle costs every reader a stamp, so it counts as at least this many payments.
-const LEAST_COST: usize = 16;
+pub const LEAST_COST: usize = 16;
 
 /// A bundle's payments, encoded and not yet looked at. Cloning it is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,7 +55,9 @@ pub use account::{Account, AddressError};
 pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, ValidatorSignature};
 pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
-pub use bundle::{Body, Bundle, BundleError, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place, ValidBundle};
+pub use bundle::{
+    Body, Bundle, BundleError, LEAST_COST, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place, ValidBundle,
+};
 pub use currency::Currency;
 pub use death::{Death, DeathProof};
 pub use drafts::{DraftError, Drafts};

@@ -46,8 +46,11 @@ impl Cadence {
         (self.paid_until - self.price * SAVED_CUTS).max(self.last_cut + INTERVAL / 2)
     }
 
-    pub fn handle_cut(&mut self, now: Timestamp) {
-        self.last_cut = now;
-        self.paid_until = self.paid_until.clamp(now, now + self.price * SAVED_CUTS) + self.price;
+    /// A bundle that is worth its votes costs only a little more time than it took to gather. So a stream is never cut
+    /// short, and its last payments wait no longer than the others.
+    pub fn handle_cut(&mut self, now: Timestamp, payments: usize) {
+        let gathered_in = now.since(std::mem::replace(&mut self.last_cut, now));
+        let price = if payments >= ENOUGH { self.price.min(gathered_in * 9 / 8) } else { self.price };
+        self.paid_until = self.paid_until.clamp(now, now + self.price * SAVED_CUTS) + price;
     }
 }

@@ -10,8 +10,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
-use tallyline_protocol::{Network, Payment, Timestamp, ValidatorIndex};
+use tallyline_protocol::wire::{Answer, Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
+use tallyline_protocol::{LEAST_COST, Network, Payment, Timestamp, ValidatorIndex};
 
 use crate::cadence::Cadence;
 use crate::clients::{Client, Clients, Registered};
@@ -21,15 +21,15 @@ use crate::flight::Flight;
 use crate::intake::{Intake, Line, Waiting};
 use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
-use crate::window::{LATE, Window};
+use crate::window::Window;
 
 /// How often timeouts and fetches are looked at. Nothing on the usual path waits for it.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A full window is spent in about this many bundles: few enough to be cheap, and enough to keep the pipe full.
 const BUNDLES_PER_WINDOW: usize = 8;
-/// How many payments a bundle may take beyond the window. It keeps the smallest bundle worth sending, and it is the
-/// additive increase that brings competing relays to equal shares.
+/// How many payments a bundle may take beyond the window. It is the additive increase that brings competing relays
+/// to equal shares. A small window gets less, or this alone would keep its bundles late.
 const OVERDRAFT: usize = 32;
 
 /// The state of one relay.
@@ -59,7 +59,7 @@ impl Dispatcher {
         Self {
             clients: Clients::default(),
             intake: Intake::new(Cadence::new(network.file().gateways.len())),
-            window: Window::new(LATE),
+            window: Window::for_quorum(),
             fanout: FanOut::new(network.quorum()),
             collector: Collector::new(network.quorum()),
             running: [0; 4],
@@ -126,13 +126,12 @@ impl Dispatcher {
     /// Takes a message from a validator's link. It may be anything at all.
     pub fn handle_message(&mut self, now: Timestamp, from: ValidatorIndex, message: FromValidator) {
         match message {
-            FromValidator::Answer(answer) => {
-                let has_votes = answer.vote.is_some() || !answer.earlier.is_empty();
-                self.fanout.handle_answer(now, from, answer.bundle, has_votes);
-                self.collector.handle_answer(now, from, *answer, &self.fanout);
+            FromValidator::Answer(answer) => self.take_answer(now, from, *answer),
+            // Our bundles are valid, so only a liar calls one bad. It will say no more, so this is its answer.
+            FromValidator::Rejected(bundle, _) => {
+                let answer = Answer { bundle, vote: None, earlier: Vec::new(), refusals: Vec::new() };
+                self.take_answer(now, from, answer);
             }
-            // Our bundles are valid, so only a liar calls one bad.
-            FromValidator::Rejected(root, _) => self.fanout.handle_answer(now, from, root, false),
             FromValidator::Body(root, body) => self.collector.handle_body(now, from, root, body),
             _ => {}
         }
@@ -183,7 +182,8 @@ impl Dispatcher {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let sweep = (self.pending() > 0).then_some(self.next_sweep.max(self.polled_at))?;
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
-        let cuts = Line::BOTH.into_iter().filter_map(|line| self.intake.due(line));
+        let last = self.last_served(self.polled_at);
+        let cuts = Line::BOTH.into_iter().filter_map(|line| self.intake.due(line, last));
         Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
     }
 
@@ -213,15 +213,24 @@ impl Dispatcher {
 
     /// Cuts a line's next bundle, if it is due and the window has room.
     fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        self.intake.due(line).filter(|&due| due <= now)?;
+        let last = self.last_served(now);
+        self.intake.due(line, last).filter(|&due| due <= now)?;
         let room = self.window.room(now).saturating_sub(self.packing);
         let share = self.window.size(now).div_ceil(BUNDLES_PER_WINDOW);
-        if room < share.min(self.intake.waiting(line)).min(line.full_bundle()) {
+        let waiting = self.intake.waiting(line, last);
+        if room < share.min(waiting).min(line.full_bundle()) {
             return None;
         }
-        let batch = self.intake.cut(now, line, share.min(room) + OVERDRAFT);
+        // The backlog may always top up a bundle a little, so that it drains even while new payments leave it no room.
+        let size = (waiting + waiting / 8).min(share.min(room) + share.min(OVERDRAFT));
+        let batch = self.intake.cut(now, line, size.max(LEAST_COST));
         self.packing += batch.len();
         Some(Work::Pack { batch, cut_at: now })
+    }
+
+    /// The last kind of attempt for which a bundle is cut.
+    fn last_served(&self, now: Timestamp) -> Attempt {
+        if self.window.room_for_backlog(now) > self.packing { Attempt::Backlog } else { Attempt::Retry }
     }
 
     fn launch(&mut self, now: Timestamp, packed: Packed) {
@@ -242,10 +251,18 @@ impl Dispatcher {
     }
 
     /// Tells shed payments to come back after those shed before them, so that they return as fast as they can be served.
+    /// In a stall nothing is served and nobody knows for how long, so the wait goes by how long it has lasted.
     fn book(&mut self, now: Timestamp, payments: usize) -> Failure {
         let booked_until = self.booked_until.max(now) + self.window.time_for(now, payments);
-        self.booked_until = booked_until.min(now + LONGEST_RETRY_AFTER);
+        let longest = self.window.stalled_for(now).map_or(LONGEST_RETRY_AFTER, |so_far| so_far / 2);
+        self.booked_until = booked_until.min(now + longest.min(LONGEST_RETRY_AFTER));
         Failure::Busy { retry_after_ms: self.booked_until.since(now).as_millis() as u16 }
+    }
+
+    fn take_answer(&mut self, now: Timestamp, from: ValidatorIndex, answer: Answer) {
+        let has_votes = answer.vote.is_some() || !answer.earlier.is_empty();
+        self.fanout.handle_answer(now, from, answer.bundle, has_votes);
+        self.collector.handle_answer(now, from, answer, &self.fanout);
     }
 
     fn take_progress(&mut self) {

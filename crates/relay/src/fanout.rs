@@ -23,9 +23,6 @@ use crate::flight::{FlightId, TIMEOUT};
 use crate::output::{Measure, Output};
 use crate::window::{LATE, Window};
 
-/// When a bundle is late for one validator. It is well below [`LATE`], so that one which the quorum can do without has
-/// only a short queue if the quorum comes to need it.
-const BEHIND: Duration = Duration::from_millis(200);
 /// How long a finished bundle is kept for those that skipped it. It covers a stall, and not an outage.
 const RECENT: Duration = Duration::from_secs(2);
 
@@ -81,7 +78,7 @@ impl FanOut {
 
     /// Whether there is no reason to expect an answer soon.
     pub fn is_away(&self, now: Timestamp, validator: usize) -> bool {
-        self.peers[validator].window.as_ref().is_none_or(|window| window.is_stalled(now))
+        self.peers[validator].window.as_ref().is_none_or(|window| window.stalled_for(now).is_some())
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -91,7 +88,7 @@ impl FanOut {
     /// A link has begun or ended. Either way, what is unanswered on the last one is lost.
     pub fn handle_link(&mut self, now: Timestamp, validator: ValidatorIndex, connected: bool) {
         self.take_back(now, validator.as_usize(), Timestamp(u64::MAX));
-        self.peers[validator.as_usize()].window = connected.then(|| Window::new(BEHIND));
+        self.peers[validator.as_usize()].window = connected.then(Window::for_validator);
         self.catch_up(now, validator.as_usize());
     }
 

@@ -92,8 +92,9 @@ impl Intake {
         }
     }
 
-    pub fn waiting(&self, line: Line) -> usize {
-        self.queues[line as usize].iter().map(|queue| queue.len).sum()
+    /// How many payments wait in a line, of those that are served no later than `last`.
+    pub fn waiting(&self, line: Line, last: Attempt) -> usize {
+        self.queues[line as usize][..=last as usize].iter().map(|queue| queue.len).sum()
     }
 
     /// Queues a payment, or returns false if it is shed.
@@ -107,9 +108,9 @@ impl Intake {
         has_room
     }
 
-    /// When the next bundle of a line should be cut, if anything waits in it.
-    pub fn due(&self, line: Line) -> Option<Timestamp> {
-        let due = match self.waiting(line) {
+    /// When the next bundle of those payments should be cut, if there are any.
+    pub fn due(&self, line: Line, last: Attempt) -> Option<Timestamp> {
+        let due = match self.waiting(line, last) {
             0 => return None,
             waiting if waiting >= line.full_bundle() => Timestamp::ZERO,
             waiting => self.cadences[line as usize].due(waiting),
@@ -120,7 +121,7 @@ impl Intake {
     /// Takes the payments of a line's next bundle.
     pub fn cut(&mut self, now: Timestamp, line: Line, at_most: usize) -> Vec<Waiting> {
         let full = line.full_bundle().min(at_most);
-        let mut batch = Vec::with_capacity(full.min(self.waiting(line)));
+        let mut batch = Vec::with_capacity(full.min(self.waiting(line, Attempt::Backlog)));
         let earned = |origin| match line {
             Line::Trusted => STRANGER_SHARE + 8 * self.trust.get(&origin).map_or(0, |&trust| trust as usize),
             Line::Suspect => full,
@@ -128,7 +129,7 @@ impl Intake {
         for queue in &mut self.queues[line as usize] {
             queue.fill(&mut batch, full, earned);
         }
-        self.cadences[line as usize].handle_cut(now);
+        self.cadences[line as usize].handle_cut(now, batch.len());
         batch
     }
 

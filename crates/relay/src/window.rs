@@ -6,7 +6,7 @@
 //!
 //! A bundle that left with `n` payments unanswered and came back after `t` shows a rate of `n / t` (Little's law). The
 //! window is what that rate delivers in a little less than the delay that counts as late. A late bundle sets the
-//! window, and a prompt one can only raise it. So under any overload the delay settles just below that, with the
+//! window, and a prompt one can only raise it. So under any overload the delay settles near that, with the
 //! bottleneck never idle. Until something is late the window is wide open, and a burst leaves at once.
 
 use std::collections::VecDeque;
@@ -19,12 +19,20 @@ use tallyline_protocol::{BundleRoot, Timestamp};
 /// which wallets send a second copy.
 pub(crate) const LATE: Duration = Duration::from_millis(350);
 
+/// When a bundle is late for one validator. It is well below [`LATE`], so that one which the quorum can do without has
+/// only a short queue if the quorum comes to need it.
+const BEHIND: Duration = Duration::from_millis(200);
+
 /// How long evidence counts. A window with no sign of a queue for this long opens again, and one that has been cut for
 /// this long to no effect concludes that the delay is not a queue.
 const MEMORY: Duration = Duration::from_secs(2);
 
 /// In payments. One more bundle still fits in a validator's credit, so validators never stop reading a relay's link.
 const WIDEST: usize = LISTED_CREDIT - tallyline_protocol::MAX_BUNDLE_PAYMENTS;
+
+/// The backlog's part of the window. It keeps the delay near 200 ms while a backlog drains, so that a hiccup does not
+/// make a bundle late and have new payments shed.
+const BACKLOG_PERCENT: usize = 50;
 
 /// One bundle's departure.
 #[derive(Clone, Copy, Debug)]
@@ -43,27 +51,37 @@ pub(crate) struct Window {
     /// Oldest first.
     unanswered: VecDeque<Sent>,
     load: usize,
-    /// In force only until `limited_until`.
+    /// What the path has shown that it can carry. It binds the backlog always, and the rest until `limited_until`.
     limit: usize,
     limited_until: Timestamp,
     target: Duration,
-    /// The target, or more on a path that is that slow even when it is empty.
+    /// How far a prompt bundle raises the window, against what it has shown.
+    growth_percent: usize,
+    /// The target, or twice the delay of a path that is slow even when it is empty.
     late: Duration,
+    /// The first late bundle's return, unless one has since been clearly prompt.
     late_since: Option<Timestamp>,
     /// When the newest bundle that has been timed left. An older one was held up by something of its own.
     timed_up_to: Timestamp,
 }
 
 impl Window {
-    /// A window for which a bundle is late after `target`.
-    pub fn new(target: Duration) -> Self {
+    /// It grows until bundles are on the point of being late. If it grew only as far as a cut aims, then on a path
+    /// that takes that long when empty it would never grow at all.
+    pub fn for_quorum() -> Self {
+        Self { target: LATE, growth_percent: 125, ..Self::for_validator() }
+    }
+
+    /// It has no need to probe, since a validator is sent what the quorum needs whatever its window.
+    pub fn for_validator() -> Self {
         Self {
-            target,
+            target: BEHIND,
+            growth_percent: 100,
             unanswered: VecDeque::new(),
             load: 0,
-            limit: WIDEST,
+            limit: 1,
             limited_until: Timestamp::ZERO,
-            late: target,
+            late: LATE,
             late_since: None,
             timed_up_to: Timestamp::ZERO,
         }
@@ -78,6 +96,11 @@ impl Window {
     /// How many more payments may leave. It is never zero while nothing is unanswered.
     pub fn room(&self, now: Timestamp) -> usize {
         self.size(now).saturating_sub(self.load)
+    }
+
+    /// The same for the backlog, which is in no hurry and gets no benefit of the doubt.
+    pub fn room_for_backlog(&self, now: Timestamp) -> usize {
+        (self.size(now).min(self.limit) * BACKLOG_PERCENT).div_ceil(100).saturating_sub(self.load)
     }
 
     /// How long this many payments take, at the rate that the window allows.
@@ -95,8 +118,9 @@ impl Window {
         self.time_for(now, self.load)
     }
 
-    pub fn is_stalled(&self, now: Timestamp) -> bool {
-        self.overdue(now).is_some()
+    /// How long the oldest bundle has been out, if it is overdue.
+    pub fn stalled_for(&self, now: Timestamp) -> Option<Duration> {
+        self.overdue(now).map(|sent| now.since(sent.at))
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) -> Sent {
@@ -129,16 +153,18 @@ impl Window {
         self.timed_up_to = sent.at;
         let took = now.since(sent.at);
         if took <= self.late {
-            self.late_since = None;
+            self.late_since = self.late_since.filter(|_| took > self.late * 9 / 10);
             self.late = self.late.min(2 * took).max(self.target);
-            self.limit = self.limit.max(self.size_shown_by(&sent, now));
+            let shown = self.size_shown_by(&sent, now) * self.growth_percent / 100;
+            self.limit = shown.clamp(self.limit, WIDEST);
             if now < self.limited_until && took > self.late / 2 {
                 self.limited_until = now + MEMORY;
             }
         } else if sent.at < *self.late_since.get_or_insert(now) + MEMORY || !sent.fitted {
             (self.limit, self.limited_until) = (self.size_shown_by(&sent, now), now + MEMORY);
         } else {
-            (self.late, self.late_since, self.limited_until) = (took * 3 / 2, None, now);
+            // The cuts are undone, roughly. Opening wide would make a queue, which would pass for a still slower path.
+            (self.late, self.late_since, self.limit) = (2 * took, None, WIDEST.min(4 * self.limit));
         }
     }
 

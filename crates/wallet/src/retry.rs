@@ -1,5 +1,5 @@
-//! When a payment is sent again. This is the whole rule, and it needs nothing but the payment's age, which is the time
-//! since it was first sent.
+//! When a payment is sent again. This is the whole rule, and it needs nothing but the payment's own history: its age,
+//! which is the time since it was first sent, and what became of its copies.
 //!
 //! Sending the same bytes twice never pays twice, so the rule can cost only time. It cannot feed an overload either: a
 //! gateway serves copies only after first attempts, and what it sheds never reaches a validator.
@@ -15,7 +15,7 @@ const FIRST_DEADLINE: Duration = Duration::from_millis(600);
 
 /// A link that has said nothing for this long after a submission counts as broken, until it speaks again. It is a round
 /// trip, a sign of life, and room for a hiccup.
-pub const SILENCE: Duration = Duration::from_millis(220);
+pub const SILENCE: Duration = Duration::from_millis(200);
 
 /// What to tell a gateway about the first copy that this process sends. An earlier process may have sent others.
 pub fn first_attempt(age: Duration) -> Attempt {
@@ -23,8 +23,11 @@ pub fn first_attempt(age: Duration) -> Attempt {
 }
 
 /// What to tell a gateway about a payment that has been sent before.
-pub fn attempt(age: Duration) -> Attempt {
-    if age < PROMISED { Attempt::Retry } else { Attempt::Backlog }
+///
+/// If a copy `was_lost` with its connection, validators may have voted for it, and they keep their votes only for a
+/// while. So that payment never waits behind the backlog.
+pub fn attempt(age: Duration, was_lost: bool) -> Attempt {
+    if age < PROMISED || was_lost { Attempt::Retry } else { Attempt::Backlog }
 }
 
 /// How long to wait for the answer to a copy that leaves now, before trying another gateway as well.

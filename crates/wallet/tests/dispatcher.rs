@@ -202,12 +202,23 @@ fn a_silent_gateway_is_left_early_and_avoided_until_it_speaks() {
     let mut bench = Bench::new(2);
     let first = bench.pay(0);
     bench.sent();
-    bench.pass(220);
+    bench.pass(200);
     let second = bench.pay(0);
     assert_eq!(bench.sent(), [(1, vec![second, first])].into());
     bench.dispatcher.handle_alive(0);
     bench.pay(0);
     assert_eq!(bench.routes_used(), [0]);
+}
+
+#[test]
+fn a_payment_whose_copy_was_lost_never_joins_the_backlog() {
+    let mut bench = Bench::new(3);
+    let payment = bench.pay(0);
+    bench.sent();
+    bench.dispatcher.handle_disconnected(bench.now, 0);
+    let busy = |bench: &mut Bench, route| bench.fail(route, &[payment], Failure::Busy { retry_after_ms: 0 });
+    let copies = bench.watch(5000, busy);
+    assert!(copies.iter().all(|copy| copy.2 == Attempt::Retry) && copies.last().unwrap().0 > 4000);
 }
 
 #[test]

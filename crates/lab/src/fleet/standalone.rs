@@ -123,13 +123,17 @@ impl Wallets {
         let (mut copies, mut unrefused) = (FuturesUnordered::new(), Vec::<Timestamp>::new());
         // The newest copy: when it left, and as what.
         let mut newest = None;
+        let mut was_lost = false;
         let mut next_copy = pin!(self.turn(payment, Duration::ZERO));
         loop {
             let (sent, answer) = tokio::select! {
                 Some(answered) = copies.next() => answered,
                 turn = &mut next_copy => {
-                    let attempt = if newest.is_none() { retry::first_attempt } else { retry::attempt };
-                    let (sent, attempt) = *newest.insert((clock::now(), attempt(age())));
+                    let attempt = match newest {
+                        None => retry::first_attempt(age()),
+                        Some(_) => retry::attempt(age(), was_lost),
+                    };
+                    let (sent, attempt) = *newest.insert((clock::now(), attempt));
                     unrefused.push(sent);
                     copies.push(self.post(payment, gateway, attempt, turn).map(move |answer| (sent, answer)));
                     gateway += rand::random_range(1..self.urls.len().max(2));
@@ -148,6 +152,7 @@ impl Wallets {
                 Err(error) => error,
             };
             tracing::debug!("a stand-alone wallet has no receipt yet: {error}");
+            was_lost |= matches!(&error, CallError::Unreachable(error) if !error.is_connect());
             let (is_timeout, asked_ms) = match error {
                 CallError::Unreachable(error) => (error.is_timeout() && !error.is_connect(), None),
                 CallError::Refused(problem) => {
@@ -168,7 +173,7 @@ impl Wallets {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        if retry::attempt(clock::now().since(payment.terms.issued_at)) != Attempt::Backlog
+        if retry::first_attempt(clock::now().since(payment.terms.issued_at)) != Attempt::Backlog
             && let Ok(turn) = self.new_requests.clone().try_acquire_owned()
         {
             return turn;

@@ -32,7 +32,7 @@ pub enum Attempt {
     /// The payment has not been sent before.
     #[default]
     First,
-    /// It has, less than a second ago.
+    /// It has, less than a second ago, or a copy was lost with its connection.
     Retry,
     /// It has already missed its second.
     Backlog,

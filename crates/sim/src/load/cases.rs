@@ -159,6 +159,10 @@ impl Size {
         greedy.gateways[0].weight = 3 * self.gateways as u32;
         greedy.gateways[0].machine = STEADY;
         let third = Trouble::Frozen((0..self.validators / 3).collect());
+        let slower = |by_ms| {
+            let late = Trouble::Lie((0..self.validators).collect(), Conduct::Late(ms(by_ms)));
+            self.steady(12, PEAK).with(s(1)..s(20), late).with(s(2)..s(3), third.clone())
+        };
         vec![
             ("never-vote", peak().with(all_along.clone(), lie(Conduct::Withholds))),
             ("never-deliver", peak().with(all_along.clone(), gateway_lies(Conduct::Withholds))),
@@ -166,8 +170,11 @@ impl Size {
             ("fickle-liars", every_second(peak(), ms(500), lie(Conduct::Withholds))),
             ("fickle-liars-weak", every_second(weak, ms(300), lie(Conduct::Withholds))),
             ("refusing-liars-overload", overload().with(all_along, lie(Conduct::Refuses(Refusal::Overlaps)))),
-            ("stop-and-go", every_second(self.steady(12, PEAK), ms(400), third)),
+            ("stop-and-go", every_second(self.steady(12, PEAK), ms(400), third.clone())),
             ("distant", distant),
+            ("slower-100", slower(100)),
+            ("slower-150", slower(150)),
+            ("slower-200", slower(200)),
             ("greedy-gateway", greedy),
             ("burst", burst()),
             ("burst-150", self.with_many_gateways(burst())),

@@ -39,6 +39,8 @@ pub struct Work {
     pub sent_elsewhere: u64,
     /// Refused by a gateway as busy.
     pub busy: u64,
+    /// Confirmed only at an archive, because validators had forgotten their votes before the payer got through.
+    pub from_archives: u64,
 }
 
 impl Figures {
@@ -89,6 +91,7 @@ impl Figures {
             duplicates: sum(|work| work.duplicates) * self.scale / self.validators,
             sent: sum(|work| work.sent) * self.scale,
             sent_elsewhere: sum(|work| work.sent_elsewhere) * self.scale,
+            from_archives: sum(|work| work.from_archives) * self.scale,
             busy: sum(|work| work.busy) * self.scale,
         }
     }
@@ -96,8 +99,10 @@ impl Figures {
     /// The whole run in a line.
     pub fn summary(&self) -> String {
         let [p50, p99, slowest] = [50, 99, 100].map(|percent| shown(self.latency_ms(percent, ..)));
-        let (due, unconfirmed) = (self.due(..), self.unconfirmed());
-        format!("p50 {p50}, p99 {p99}, slowest {slowest} ms; {unconfirmed} of {due} unconfirmed")
+        let (due, unconfirmed, archived) = (self.due(..), self.unconfirmed(), self.work(..).from_archives);
+        format!(
+            "p50 {p50}, p99 {p99}, slowest {slowest} ms; {unconfirmed} of {due} unconfirmed, {archived} from archives"
+        )
     }
 
     pub(super) fn note_due(&mut self, gateway: usize, at: Duration) -> usize {

@@ -129,6 +129,13 @@ impl Meter {
         (checked.bundle.clone(), each * self.load.scale + costs.bundle)
     }
 
+    /// Whether a quorum has checked a payment.
+    pub fn has_quorum(&self, id: &PaymentId) -> bool {
+        let has_checked =
+            |history: &&History| self.numbers.get(id).and_then(|&at| history.steps.get(at)) > Some(&0);
+        self.histories.iter().filter(has_checked).count() >= self.network.quorum().size()
+    }
+
     pub fn body(&self, root: &BundleRoot) -> Option<Body> {
         self.bundles.get(root).map(|checked| checked.bundle.body().clone())
     }

@@ -28,8 +28,10 @@ pub(super) struct Fleet {
     /// Each payer's next payment.
     payers: BTreeMap<u64, (Terms, SecretKey)>,
     open: BTreeSet<u64>,
-    /// Replies, by when they will have been checked.
-    replies: VecDeque<(Duration, usize, FromGateway)>,
+    /// The routes that have unread replies, next in turn first.
+    replies: VecDeque<(usize, VecDeque<FromGateway>)>,
+    /// The reply whose votes are being checked, with when that is done and its route.
+    checking: Option<(Duration, usize, FromGateway)>,
 }
 
 impl Fleet {
@@ -63,6 +65,7 @@ impl Fleet {
             payers: BTreeMap::new(),
             open: BTreeSet::new(),
             replies: VecDeque::new(),
+            checking: None,
         }
     }
 
@@ -96,13 +99,28 @@ impl Fleet {
         }
     }
 
-    fn receive(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
-        let mut votes = 0;
-        if let FromGateway::Receipts(batch) = &reply {
-            votes = batch.certificates.iter().map(|certificate| certificate.votes.len() as u32).sum();
+    /// Routes take turns, as their tasks do.
+    fn check_replies(&mut self, context: &mut Context) {
+        loop {
+            if let Some((_, route, reply)) = self.checking.take_if(|(done_at, ..)| *done_at <= context.now) {
+                self.handle_reply(context, route, reply);
+            }
+            let None = self.checking else { return };
+            let Some((route, mut replies)) = self.replies.pop_front() else { return };
+            let reply = replies.pop_front().expect("no route waits with nothing");
+            self.replies.extend((!replies.is_empty()).then_some((route, replies)));
+            let votes = match &reply {
+                FromGateway::Receipts(batch) if !self.courier.awaits(batch) => {
+                    self.courier.handle_alive(route);
+                    continue;
+                }
+                FromGateway::Receipts(batch) => {
+                    batch.certificates.iter().map(|it| it.votes.len() as u32).sum()
+                }
+                _ => 0,
+            };
+            self.checking = Some((context.compute(context.scenario.load().costs.vote * votes), route, reply));
         }
-        let checked_at = context.compute(context.scenario.load().costs.vote * votes);
-        self.replies.push_back((checked_at, route, reply));
     }
 
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
@@ -127,7 +145,10 @@ impl Node for Fleet {
         match self.gateways.handle(context, input) {
             News::Up(route) => self.courier.handle_connected(context.steady(), route),
             News::Down(route) => self.courier.handle_disconnected(context.steady(), route),
-            News::From(route, bytes) => self.receive(context, route, decode(&bytes)),
+            News::From(route, bytes) => match self.replies.iter_mut().find(|(its, _)| *its == route) {
+                Some((_, replies)) => replies.push_back(decode(&bytes)),
+                None => self.replies.push_back((route, [decode(&bytes)].into())),
+            },
             News::Other(..) | News::Nothing => {}
         }
         Ok(())
@@ -135,9 +156,7 @@ impl Node for Fleet {
 
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
         let now = context.now;
-        while let Some((_, route, reply)) = self.replies.pop_front_if(|(checked_at, ..)| *checked_at <= now) {
-            self.handle_reply(context, route, reply);
-        }
+        self.check_replies(context);
         while let Some((due, twice)) = self.due.pop_front_if(|(due, _)| *due <= now) {
             self.pay(context, due, twice);
         }
@@ -154,12 +173,16 @@ impl Node for Fleet {
         }
         for delivery in self.courier.poll_deliveries() {
             if delivery.outcome.is_final() && self.open.remove(&delivery.tag) {
-                let is_confirmed = matches!(delivery.outcome, Outcome::Confirmed(_));
+                // Validators forget their votes, and the payer then asks an archive, which has those of a quorum.
+                let is_archived =
+                    matches!(delivery.outcome, Outcome::Overlaps) && context.meter().has_quorum(&delivery.id);
+                context.meter().work(now).from_archives += u64::from(is_archived);
+                let is_confirmed = is_archived || matches!(delivery.outcome, Outcome::Confirmed(_));
                 context.meter().ended(delivery.tag as usize, is_confirmed, now);
             }
         }
         let timeout = self.courier.poll_timeout().map(|at| at.since(Sample::EPOCH));
-        let queued = [self.due.front().map(|due| due.0), self.replies.front().map(|reply| reply.0)];
+        let queued = [self.due.front().map(|due| due.0), self.checking.as_ref().map(|reply| reply.0)];
         Ok(queued.into_iter().flatten().chain(timeout).min())
     }
 }

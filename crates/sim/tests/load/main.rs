@@ -2,4 +2,5 @@
 
 mod crowding;
 mod networks;
+mod overload;
 mod stalls;

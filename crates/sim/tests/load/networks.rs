@@ -63,6 +63,6 @@ pub fn stuttering(mut load: Load, machines: usize, longest_stall_ms: u32) -> Loa
 pub fn run(load: Load) -> Figures {
     let figures = load.run().unwrap_or_else(|violation| panic!("the run breaks {violation}"));
     println!("{figures}");
-    assert_eq!(figures.unconfirmed(), 0);
+    assert_eq!((figures.unconfirmed(), figures.work(..).from_archives), (0, 0));
     figures
 }

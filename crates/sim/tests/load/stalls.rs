@@ -86,7 +86,6 @@ fn a_lasting_overload_is_shed_and_confirms_at_capacity() {
 
 /// Retries come a few at a time, and a validator charges for each bundle as for 16 payments.
 #[test]
-#[ignore = "missed at present"]
 fn gateways_that_exceed_a_quota_confirm_at_its_rate_until_the_backlog_is_gone() {
     for (gateways, least_percent) in [(2, 90), (4, 90), (16, 75)] {
         let figures = run(with_quota(gateways, 1600, 20_000));
@@ -138,7 +137,6 @@ fn a_gateway_that_freezes_among_stuttering_machines_is_still_passed_by() {
 }
 
 #[test]
-#[ignore = "missed at present"]
 fn a_distant_witness_costs_little_more_than_its_distance() {
     let mut load = six(PEAK, 3000);
     load.validators[..2].iter_mut().for_each(|validator| validator.witness_round_trip += ms(100));

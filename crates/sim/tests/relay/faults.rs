@@ -8,7 +8,6 @@ use tallyline_sim::load::Conduct;
 use crate::world::{World, ms};
 
 #[test]
-#[ignore = "missed at present"]
 fn the_nearest_29_of_150_cannot_delay_a_payment() {
     use Conduct::*;
     for conduct in [Silent, Slanders, FalseSignatures, Excludes, Invents, Refuses(Refusal::Overlaps)] {

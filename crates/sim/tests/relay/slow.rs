@@ -14,7 +14,6 @@ fn uneven() -> World {
 }
 
 #[test]
-#[ignore = "missed at present"]
 fn nobody_is_spared_while_all_keep_up_however_far_away() {
     let mut world = World::new(11);
     world.set_round_trip_ms([0], 300);
@@ -53,7 +52,6 @@ fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_q
 }
 
 #[test]
-#[ignore = "missed at present"]
 fn forty_slow_validators_take_turns_though_none_is_down() {
     let mut world = World::among(150, 150);
     world.set_cost_us(0..40, 1250);

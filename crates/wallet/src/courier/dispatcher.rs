@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{
-    BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, Timestamp, VerifiedBatch,
+    BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, ReceiptBatch, Timestamp, VerifiedBatch,
 };
 
 use super::delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
@@ -35,6 +35,8 @@ struct Flight {
     due: Timestamp,
     /// Whether there was no route when its last copy was due.
     is_stranded: bool,
+    /// Whether a copy was lost with its link.
+    was_lost: bool,
     /// A route that has said "overlaps". One gateway's word is not enough while there is another to ask.
     overlaps_on: Option<usize>,
 }
@@ -54,7 +56,7 @@ pub struct Dispatcher {
     routes: Routes,
     stop_on_overlaps: bool,
     flights: HashMap<PaymentId, Flight>,
-    /// For payments within their first second, and for the backlog. An entry counts only while its flight is still due then.
+    /// For first attempts and retries, and for the backlog. An entry counts only while its flight is still due then.
     timers: [Timers; 2],
     outgoing: BTreeMap<(Attempt, usize), Vec<Payment>>,
     deliveries: Vec<Delivery>,
@@ -92,6 +94,7 @@ impl Dispatcher {
             copy: None,
             due: now,
             is_stranded: false,
+            was_lost: false,
             overlaps_on: None,
         };
         self.flights.insert(id, flight);
@@ -132,6 +135,12 @@ impl Dispatcher {
     /// A route has given a sign of life.
     pub fn handle_alive(&mut self, route: usize) {
         self.routes.handle_heard(route);
+    }
+
+    /// Whether a batch is worth verifying. A courier that is short of CPU sends second copies, and would never catch up
+    /// if it verified their receipts as well.
+    pub fn awaits(&self, batch: &ReceiptBatch) -> bool {
+        batch.entries.iter().any(|entry| self.flights.contains_key(&entry.id))
     }
 
     /// Receipts came by `route`.
@@ -257,7 +266,7 @@ impl Dispatcher {
         flight.more_tags.push(tag);
         if let Some(route) = via.filter(|&route| self.routes.is_connected(route)) {
             self.outgoing
-                .entry((retry::attempt(now.since(flight.submitted)), route))
+                .entry((retry::attempt(now.since(flight.submitted), flight.was_lost), route))
                 .or_default()
                 .push(payment);
         }
@@ -265,6 +274,7 @@ impl Dispatcher {
 
     fn close_copies(&mut self, now: Timestamp, route: usize) {
         for id in self.select(|flight| flight.copy.is_some_and(|copy| copy.is_open && copy.route == route)) {
+            self.flights.get_mut(&id).expect("it was just selected").was_lost = true;
             self.close_copy(now, id, route, Duration::ZERO);
         }
     }
@@ -299,9 +309,13 @@ impl Dispatcher {
         let age = now.since(flight.submitted);
         flight.is_stranded = route.is_none();
         let Some(route) = route else {
-            return self.schedule(id, now + retry::pause(retry::attempt(age), age, age, jitter(now, id)));
+            return self.schedule(id, now + retry::pause(Attempt::Retry, age, age, jitter(now, id)));
         };
-        let attempt = if flight.copy.is_none() { retry::first_attempt(age) } else { retry::attempt(age) };
+        let attempt = if flight.copy.is_none() {
+            retry::first_attempt(age)
+        } else {
+            retry::attempt(age, flight.was_lost)
+        };
         flight.copy = Some(Sent { route, attempt, is_open: true });
         self.outgoing.entry((attempt, route)).or_default().push(*flight.payment);
         self.routes.handle_sent(now, route);
@@ -310,7 +324,7 @@ impl Dispatcher {
 
     fn schedule(&mut self, id: PaymentId, due: Timestamp) {
         let flight = self.flights.get_mut(&id).expect("only flights are due");
-        let is_backlog = retry::attempt(due.since(flight.submitted)) == Attempt::Backlog;
+        let is_backlog = retry::attempt(due.since(flight.submitted), flight.was_lost) == Attempt::Backlog;
         flight.due = self.timers[usize::from(is_backlog)].insert(due, id);
     }
 

@@ -143,11 +143,13 @@ fn pool(batch: &mut ReceiptBatch, mut more: ReceiptBatch) {
 
 fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
     match reply {
-        FromGateway::Receipts(batch) => {
+        FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);
             shared.decide(|dispatcher, _| dispatcher.handle_receipts(index, &batch));
         }
-        FromGateway::Alive => shared.decide(|dispatcher, _| dispatcher.handle_alive(index)),
+        FromGateway::Receipts(_) | FromGateway::Alive => {
+            shared.decide(|dispatcher, _| dispatcher.handle_alive(index))
+        }
         FromGateway::Failed(failures) => {
             shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, failures));
         }

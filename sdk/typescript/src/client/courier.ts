@@ -86,6 +86,7 @@ export class Courier {
     const [gateways, started] = [this.#gateways, performance.now()];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
+    let wasLost = false;
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -95,13 +96,15 @@ export class Courier {
       const send = async () => {
         schedule(patienceMs(age()));
         if (delivery.withheld?.()) return;
-        const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age())] as const;
+        const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age(), wasLost)] as const;
         const gateway = gateways[copy % gateways.length] ?? "";
         try {
           resolve(verifyFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
         } catch (error) {
           this.#setback(delivery, gateway, error);
+          wasLost ||=
+            error instanceof TallylineError && error.code === "unreachable" && !error.members.unsent;
           const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
           if (copy === copies - 1) schedule(pauseMs(attempt, age(), askedMs));
         }

@@ -56,7 +56,11 @@ async function exchange<T>(
     throw new TallylineError(String(problem.code), String(problem.detail), problem.retry === true, problem);
   } catch (error) {
     if (error instanceof TallylineError) throw error;
-    throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true);
+    // A browser does not say whether the request left.
+    const unsent = (error as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
+    throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true, {
+      unsent,
+    });
   } finally {
     scope.end();
   }

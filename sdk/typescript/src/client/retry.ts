@@ -1,4 +1,4 @@
-// When a payment is sent again (protocol §9). It needs nothing but the payment's age: the time since it was first sent.
+// When a payment is sent again (protocol §9). It needs no statistics. An age is the time since the first copy.
 
 export type Attempt = "first" | "retry" | "backlog";
 
@@ -8,9 +8,9 @@ const LONGEST_MS = 4000;
 
 const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
 
-/** What to tell a gateway about a payment that has been sent before. */
-export function attemptAt(ageMs: number): Attempt {
-  return ageMs < PROMISED_MS ? "retry" : "backlog";
+/** What to tell a gateway about a payment that has been sent before. A lost copy may have votes, which do not keep. */
+export function attemptAt(ageMs: number, wasLost: boolean): Attempt {
+  return ageMs < PROMISED_MS || wasLost ? "retry" : "backlog";
 }
 
 /** How long to wait for the answer to a copy that leaves now, before trying another gateway as well. */

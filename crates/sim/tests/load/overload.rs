@@ -1,0 +1,65 @@
+//! Offering more never confirms less, and when the trouble ends, so does the delay.
+
+use tallyline_sim::load::{Conduct, Load, PEAK, Phase, Size, Trouble};
+
+use crate::networks::{ms, run, small};
+
+/// The measured machines, with one gateway's share of the load for each gateway, and few enough validators for a test.
+const SIZE: Size = Size { validators: 20, gateways: 2, scale: 8 };
+
+#[test]
+fn offering_more_never_confirms_less() {
+    let confirmed = [180_000, 270_000, 540_000].map(|offered| {
+        let figures = Load { drain: ms(0), ..SIZE.steady(5, offered) }.run().unwrap();
+        println!("{figures}");
+        figures.confirmed(1000..5000)
+    });
+    assert!(confirmed[1].min(confirmed[2]) >= confirmed[0] * 95 / 100, "{confirmed:?}");
+}
+
+#[test]
+fn the_backlog_of_an_outage_drains_in_the_spare_capacity_and_holds_up_no_new_payment() {
+    let down = Trouble::Killed((0..SIZE.validators / 2).collect());
+    let figures = run(SIZE.steady(12, PEAK).with(ms(1000)..ms(5000), down));
+    assert!(figures.latency_ms(100, 7000..) < 1000);
+    assert!(figures.confirmed(6000..9000) >= 3 * 160_000);
+}
+
+#[test]
+fn the_delay_ends_with_an_overload() {
+    let figures = run(SIZE.reference([Phase::new(ms(2000), 3 * PEAK), Phase::new(ms(8000), PEAK)]));
+    assert!(figures.latency_ms(100, 3000..) < 1000);
+    assert!(figures.latency_ms(99, 9000..) < 300);
+}
+
+#[test]
+fn faults_within_the_promise_cost_no_payment_its_second_as_the_load_leaps() {
+    let (faulty, gateways) = (|| SIZE.nearest(), (0..SIZE.gateways).collect());
+    for trouble in [
+        Trouble::Frozen(faulty()),
+        Trouble::Killed(faulty()),
+        Trouble::Cut { validators: faulty(), gateways },
+        Trouble::Lie(faulty(), Conduct::Withholds),
+    ] {
+        let leap = SIZE.reference([Phase::new(ms(1000), 25_000), Phase::new(ms(3000), PEAK)]);
+        let load = Load { busy_payer_percent: 5, ..leap }.with(ms(1000)..ms(3000), trouble);
+        assert!(run(load).latency_ms(100, ..) < 1000);
+    }
+}
+
+#[test]
+fn a_gateway_s_false_signs_of_life_cost_no_payment_its_second() {
+    for wallets_are_alone in [false, true] {
+        let load = Load { wallets_are_alone, ..SIZE.steady(3, PEAK / 2) };
+        let figures = run(load.with(ms(1000)..ms(9000), Trouble::GatewaysLie(vec![0], Conduct::Withholds)));
+        assert!(figures.latency_ms(100, ..) < 1000);
+    }
+}
+
+/// A pause makes them send second copies, whose receipts must not keep them behind.
+#[test]
+fn payers_who_have_little_time_to_spare_catch_up() {
+    let mut load = small(6, 4, 4, PEAK, 12_000).with(ms(1000)..ms(1800), Trouble::Frozen(vec![0]));
+    load.gateways.iter_mut().for_each(|gateway| gateway.payers_cores = 0.08);
+    assert!(run(load).latency_ms(100, 9000..) < 1000);
+}
