@@ -18,8 +18,8 @@ use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Netw
 use super::fair_queue::FairQueue;
 use super::{Client, Pace};
 
-/// A batch of this many payments does not wait. A larger one would be hardly cheaper for each, and slower on its one thread.
-const FULL_BATCH: usize = 1000;
+/// A batch of this many payments does not wait. A larger one would be no cheaper for each, and slower on its one thread.
+const FULL_BATCH: usize = 2000;
 
 /// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
 const STRANGERS_BATCH: usize = 384;

@@ -58,7 +58,7 @@ fn busy_senders_get_equal_numbers_of_payments_whatever_their_bundles_size() {
     let mut intake = Intake::new(Quotas::default());
     for (sender, size) in [(0, 32), (1, 256)] {
         let sent = of_size(Sender::Listed(sender), size);
-        (0..8192 / size).for_each(|_| intake.handle_submission(sent.clone()));
+        (0..32_768 / size).for_each(|_| intake.handle_submission(sent.clone()));
     }
     let mut served = [0_usize; 2];
     for sent in (0..10).flat_map(|_| intake.poll_batch(MS).unwrap()) {
@@ -74,8 +74,8 @@ fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     assert!(intake.poll_batch(MS).is_some());
     intake.handle_submission(sent.clone());
     assert_eq!(intake.deadline(), Some(MS + Pace::default().seal_interval));
-    (0..6).for_each(|_| intake.handle_submission(sent.clone()));
-    assert_eq!(intake.poll_batch(MS).unwrap().len(), 5);
+    (0..11).for_each(|_| intake.handle_submission(sent.clone()));
+    assert_eq!(intake.poll_batch(MS).unwrap().len(), 10);
 }
 
 #[test]

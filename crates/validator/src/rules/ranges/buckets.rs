@@ -108,13 +108,16 @@ impl Buckets {
             return;
         }
         let count = len.div_ceil(LOAD).next_power_of_two();
-        let mut grown = vec![Box::<[u8]>::default(); count];
-        for bucket in &self.buckets {
-            for (key, at) in records(bucket) {
-                let home = &mut grown[index(key, count)];
-                *home = [&home[..], &bucket[at]].concat().into();
-            }
-        }
+        // Each new bucket takes its records from one old one, so it is allocated once.
+        let (old, mut gathered) = (&self.buckets, Vec::new());
+        let gather = |number: usize| {
+            let from = &old[number % old.len()];
+            gathered.clear();
+            let moving = records(from).filter(|&(key, _)| index(key, count) == number);
+            moving.for_each(|(_, at)| gathered.extend_from_slice(&from[at]));
+            Box::from(&gathered[..])
+        };
+        let grown = (0..count).map(gather).collect();
         self.buckets = grown;
     }
 
