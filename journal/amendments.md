@@ -33,3 +33,14 @@ What that gives up:
 | What does a gateway refuse? | An allowance that it knows to be forged, and a suspended bank's payments once they are a second old. | A gateway that refused unknown banks would stop their customers whenever it restarted with the archives down. One that refused nothing, as at first, would send every retry of a suspended bank's wallets to every validator, for as long as the suspension lasted. First attempts still go through, since the validators may know of a resumption, or have voted already. |
 | Is a forged allowance a bad bundle? | No, one refusal. | An honest gateway or reader that had missed the amendment would lose the whole bundle. |
 | A version or index how far ahead? | 16. | With none to spare, a split draft blocks the next. With no limit, one draft uses up the last version, or makes statements 16,384 rows long. |
+
+**What was measured.**
+
+- *Under load.* Six validators on one busy machine, in a test build, took 3,000 payments a second for 50 s. A bank was added at 5 s, and one of the two
+  founders was suspended from 10 s to 35 s. Each amendment was signed and published within about a second. The p99 of each second stayed at 35 to 37 ms
+  across the addition. The suspended bank's payments waited, through 513,727 retries, and were confirmed within a few seconds of the resumption. All 150,000
+  were confirmed, with no violation. The run does not show the other bank's latency during the suspension, since the report has one p99 for both.
+- *In the simulator,* 1,500 seeds with amendments kept every promise, and 15,153 rival drafts in them found no quorum. A validator that ignores the amendments,
+  and one that signs a rival key, were each caught within the first six seeds.
+- *Not measured:* the cost on the payment's path. For a founder's payment it is two comparisons and a search of the amendments. An added bank's allowances are
+  checked in a second batch for each bundle, and again for a duplicate.
