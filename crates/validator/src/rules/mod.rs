@@ -41,7 +41,7 @@ use tallyline_chain::MAX_UNSIGNED;
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
 
 /// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.
-const SEAL_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Past-perfect time lags by up to this when the network is idle.
 const HEARTBEAT: Duration = Duration::from_millis(100);

@@ -17,7 +17,7 @@ use super::feed::{Bodies, ClientKind, Feed};
 use super::health::Health;
 use super::pruning::Pruning;
 use super::{Error, PEER_TIMEOUT};
-use crate::rules::{Client, Sender, Submission};
+use crate::rules::{Client, SEAL_INTERVAL, Sender, Submission};
 
 const OUTBOX_BYTES: usize = 1 << 20;
 /// All of it is read, copied and held for nothing if the stranger never reads.
@@ -219,6 +219,10 @@ impl Connection {
             for frame in frames {
                 self.outbox.push(frame).await?;
                 next = next.next();
+            }
+            // A reader has a link to every validator, so its cost is in packets. Under load, each write carries two seals.
+            if next >= feed.released() {
+                tokio::time::sleep(2 * SEAL_INTERVAL).await;
             }
         }
     }
