@@ -127,6 +127,14 @@ class Rig:
         for entry in json.loads(manifest.read_text())["nodes"]:
             node = Node(**{field: entry[field] for field in Node.__annotations__})
             self.nodes[str(node)] = node
+        # No bank has opened the background load's accounts, and their pay-backs would go on after the recording.
+        banks = self.named("bank")
+        self.kill(banks)
+        for config in (Path(bank.argv[-1]) for bank in banks):
+            config.write_text("pay_back = false\n" + config.read_text())
+        self.start(banks)
+        if not wait_until(lambda: all(bank.is_ready() for bank in banks)):
+            raise RuntimeError(f"a bank did not start again: see {self.folder}/logs")
 
     def named(self, role: str, *indexes: int) -> list[Node]:
         return [node for node in self.nodes.values() if node.role == role and (not indexes or node.index in indexes)]

@@ -126,7 +126,8 @@ class Session:
             for index, member in enumerate(file[role]):
                 nowhere = {"address": f"127.0.0.1:{next(ports)}", "http": f"http://127.0.0.1:{next(ports)}"}
                 member |= changes[index] if changes else {key: nowhere[key] for key in nowhere.keys() & member.keys()}
-        tables = [("", {key: value for key, value in file.items() if not isinstance(value, list)})]
+        tables = [("", {key: value for key, value in file.items() if not isinstance(value, list | dict)})]
+        tables += [(f"[{key}]", value) for key, value in file.items() if isinstance(value, dict)]
         tables += [(f"[[{role}]]", member) for role, own in file.items() if isinstance(own, list) for member in own]
         lines = [[head, *(f"{key} = {json.dumps(value)}" for key, value in table.items())] for head, table in tables]
         (self.folder / f"{name}.toml").write_text("\n".join(itertools.chain(*lines)) + "\n")
