@@ -48,7 +48,8 @@ Reading the code again found five more holes.
 Putting every open request in doubt at every start would need no detection. It lost because a till with no archive could then end no sale after a restart.
 
 **What remains.** If the till had said "expired" to a payment that was confirmed in time, and is restored before paying it back, it then says "paid".
-Nothing outside the lost disk tells the two apart, and this way round the money stays with someone who can refund it. A request that the backup
+Nothing outside the lost disk tells the two apart, and this way round the money stays with someone who can refund it. Likewise, of two rival
+payments that have both been kept so far, it may name the other. A request that the backup
 lacks is gone, and its payments show as unrequested.
 
 ## Event streams

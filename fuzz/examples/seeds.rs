@@ -86,13 +86,16 @@ fn entries() -> Vec<Entry> {
 }
 
 fn write_witness_link() {
-    let extent = Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
+    let extent =
+        Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
     let requests =
         vec![hello, ToWitness::Resync(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
     let hashes = vec![(Sequence(0), chain().history().hash(Sequence(0)).unwrap())];
-    let replies =
-        vec![FromWitness::Holds { extent, hashes, status: STATUS, version: "1".into() }, FromWitness::Entries(entries())];
+    let replies = vec![
+        FromWitness::Holds { extent, hashes, status: STATUS, version: "1".into() },
+        FromWitness::Entries(entries()),
+    ];
     write("witness_link", [encode(&requests), encode(&replies)]);
 }
 
@@ -173,8 +176,12 @@ fn main() {
     ];
     let json = proofs().into_iter().map(|proof| serde_json::to_string(&proof).unwrap());
 
+    let (payee, reference) = (HISTORY.sample.account(1), tallyline_protocol::Reference::new(b"tea").unwrap());
+    let amount = tallyline_protocol::Amount(1250);
+    let request = tallyline_protocol::PaymentRequest { payee, amount, reference, expires_at: Timestamp(1) };
+
     write("messages", messages);
-    write("text", json.chain([HISTORY.sample.account(1).to_string()]));
+    write("text", json.chain([payee.to_string(), request.to_uri(network())]));
     write("network_file", [network().to_toml()]);
     write("bundle", [&bundle.body().0, &rejected.body().0]);
     write("record", [wire::encode(&records), wire::encode(&logs[0][..])]);

@@ -1,5 +1,5 @@
-//! A merchant's till: Bob waits until a bill is paid, on a network that `tallyline devnet --dir net` is
-//! running. He trusts neither the payer nor the archives, and needs no secret key.
+//! A merchant's till: Bob asks for a payment and waits for the outcome, on a network that `tallyline devnet --dir net` is
+//! running. He trusts neither the payer nor the archives.
 //!
 //! ```sh
 //! cargo run -p tallyline-wallet --example till -- net coffee-1
@@ -7,10 +7,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tallyline_protocol::Amount;
+use tallyline_protocol::{Amount, Reference};
 use tallyline_service::load_network;
-use tallyline_wallet::{Mark, Till, Wallet};
+use tallyline_wallet::{Mark, RequestState, Requests, Till, Wallet, WalletOptions};
 
 const PRICE: Amount = Amount(350);
 
@@ -23,16 +24,21 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::error::Error>> {
     let network = Arc::new(load_network(devnet.join("network.toml"))?);
-    let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
+    let (wallet, folder) = (devnet.join("wallets/bob"), devnet.join("wallets/bob/till"));
+    let bob = Wallet::account_in(&wallet)?;
 
-    // A real till saves each taking's mark with the sale, and opens at the last one.
-    let mut till = Till::open(devnet.join("wallets/bob/till"), network, bob, Mark::START)?;
-    loop {
-        let taking = till.next().await?;
-        let terms = taking.paid.receipt.payment().terms;
-        if terms.reference.as_bytes() == bill.as_bytes() && terms.amount >= PRICE {
-            println!("{bill} is paid by {}, and that is final", taking.paid.confirmation.id());
-            return Ok(());
-        }
-    }
+    // Kill this program anywhere and run it again: it is the same request, with the same outcome.
+    let reference = Reference::new(bill.as_bytes()).ok_or("a reference has at most 36 bytes")?;
+    let requests = Requests::new(&folder, network.clone(), bob);
+    let request = requests.open(PRICE, reference, Duration::from_secs(300)).await?;
+    println!("{}", request.to_uri(&network));
+
+    // Only paying back what comes late, twice or in the wrong amount needs Bob's key.
+    let mut till = Till::open(&folder, network.clone(), bob, Mark::START)?;
+    till.pay_back_with(move || Wallet::open(wallet.clone(), network.clone(), WalletOptions::default()));
+    let RequestState::Paid(id) = requests.outcome(reference).await? else {
+        return Err(format!("{bill} has expired").into());
+    };
+    println!("{bill} is paid by {id}, and that is final");
+    Ok(())
 }

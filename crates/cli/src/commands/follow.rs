@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tallyline_protocol::{Account, Network, Timestamp};
+use tallyline_protocol::{Account, Currency, Network, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
 
@@ -107,7 +107,7 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
                     crate::evidence::save(&network, folder, &[evidence])?;
                 }
                 summary.count(event);
-                args.print(event, &mut out)?;
+                args.print(network.currency(), event, &mut out)?;
             },
             _ = seconds.tick() => summary.print(args, &mut out)?,
         }
@@ -125,7 +125,7 @@ impl Args {
         event.seen().zip(self.payee).is_none_or(|(seen, payee)| seen.payment().terms.payee == payee)
     }
 
-    fn print(&self, event: &Event, out: &mut impl Write) -> io::Result<()> {
+    fn print(&self, currency: &Currency, event: &Event, out: &mut impl Write) -> io::Result<()> {
         if self.summary
             && (event.seen().is_some() || matches!(event, Event::PastPerfect(_) | Event::Lost(..)))
         {
@@ -136,14 +136,14 @@ impl Args {
         }
         match event {
             Event::Start(timestamp) => writeln!(out, "start      {timestamp}"),
-            Event::Pending { seen, .. } => writeln!(out, "pending    {}", describe(seen)),
+            Event::Pending { seen, .. } => writeln!(out, "pending    {}", describe(currency, seen)),
             Event::Confirmed(seen, timing) => {
-                writeln!(out, "confirmed  {}  {}", describe(seen), when(timing))
+                writeln!(out, "confirmed  {}  {}", describe(currency, seen), when(timing))
             }
             Event::Narrowed(seen, timing) => writeln!(out, "narrowed   {}  {}", seen.id(), when(timing)),
             Event::Lost(id, validator) => writeln!(out, "lost       {id}  by validator {validator}"),
-            Event::Contested(seen) => writeln!(out, "contested  {}", describe(seen)),
-            Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(seen)),
+            Event::Contested(seen) => writeln!(out, "contested  {}", describe(currency, seen)),
+            Event::Dead(seen, _) => writeln!(out, "dead       {}", describe(currency, seen)),
             Event::Horizon(timestamp) => writeln!(out, "horizon    {timestamp}"),
             Event::Gap(validator, gap) => {
                 writeln!(out, "gap        validator {validator} was away from {} to {}", gap.from, gap.to)
@@ -157,10 +157,15 @@ impl Args {
     }
 }
 
-fn describe(seen: &Seen) -> String {
+fn describe(currency: &Currency, seen: &Seen) -> String {
     let terms = &seen.payment().terms;
     let (payer, payee) = (terms.payer.to_string(), terms.payee.to_string());
-    format!("{}  {} from {payer:.12}… to {payee:.12}…  {:?}", seen.id(), terms.amount, terms.reference)
+    format!(
+        "{}  {} from {payer:.12}… to {payee:.12}…  {:?}",
+        seen.id(),
+        currency.format(terms.amount),
+        terms.reference
+    )
 }
 
 fn when(timing: &Timing) -> String {

@@ -141,7 +141,7 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
             let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
             Ok(Explanation { text, json: json.to_string(), confirmed: None })
         }
-        ProofFile::Release(proof) => Ok(releasable(&proof.verify(network)?)),
+        ProofFile::Release(proof) => Ok(releasable(network, &proof.verify(network)?)),
     }
 }
 
@@ -171,13 +171,14 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
     Ok(Explanation { text, json: json.to_string(), confirmed: Some(*terms) })
 }
 
-fn releasable(release: &Release) -> Explanation {
+fn releasable(network: &Network, release: &Release) -> Explanation {
     let (account, amount, ranges) =
         (release.account().to_string(), release.points().amount(), release.points().ranges());
+    let money = network.currency().format(amount);
     let points: Vec<_> = ranges.iter().map(|range| format!("{} up to {}", range.start, range.end)).collect();
     let text = format!(
         "Releasable: this money can never be paid to anyone else.
-  amount   {amount}
+  amount   {money}
   account  {account}
   points   {}
 Its bank gives each point back once. The proof does not say whether it has.",

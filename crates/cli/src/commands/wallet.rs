@@ -10,7 +10,8 @@ use tallyline_protocol::{
 };
 use tallyline_service::write_atomic;
 use tallyline_wallet::{
-    Declined, Disposition, Error, Fate, Inbox, Mark, OutgoingPayment, Till, Wallet, WalletOptions,
+    Declined, Disposition, Error, Fate, Inbox, Mark, OutgoingPayment, POLL, RequestState, Till, Wallet,
+    WalletOptions,
 };
 
 use super::pay::explain;
@@ -243,8 +244,19 @@ async fn accept(common: &CommonArgs, file: &std::path::Path, patience: Duration)
         }
     };
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
-    let text = format!("{id}\n  {}", received(network.currency(), terms));
-    common.print(describe(id, terms), text);
+    let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
+    // A till that is running elsewhere looks in its inbox many times in this while.
+    let _still_open = tokio::time::timeout(10 * POLL, requests.outcome(terms.reference)).await;
+    let (pays_request, remark) = match requests.state(terms.reference).await {
+        Err(Error::UnknownRequest) => (None, ""),
+        Ok(RequestState::Paid(by)) if by == id => (Some(true), "\n  It pays that request."),
+        _ => (
+            Some(false),
+            "\n  It has not paid that request. `tallyline wallet watch` says why, and pays back what it must.",
+        ),
+    };
+    json["pays_request"] = json!(pays_request);
+    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms)));
     Ok(())
 }
 

@@ -243,7 +243,9 @@ fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let opened = rig.request("--reference tea");
     assert!(opened.stderr.contains("can reach no archive"), "{}", opened.stderr);
     rig.pay_request(&opened.json(), "--receipt paid").expect(0);
-    rig.wallet("bob", "accept paid --timeout-s 0");
+    assert_eq!(rig.wallet("bob", "accept paid --timeout-s 0")[0]["pays_request"], true);
+    rig.run("pay --dir . --from alice --to bob --amount 100 --reference cake --receipt late").expect(0);
+    assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["pays_request"], false);
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
 }
 

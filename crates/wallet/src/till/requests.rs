@@ -62,6 +62,9 @@ impl Requests {
 
     /// Where a request stands now. If it is open in a backup, that takes an archive which has caught up.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
+        if !self.on_disk(move |files| files.has(reference)).await? {
+            return Err(Error::UnknownRequest);
+        }
         loop {
             let look = |opened: &mut Opened| {
                 opened.handle_time(SystemClock.now());
