@@ -47,6 +47,9 @@ Reading the code again found five more holes.
 
 Putting every open request in doubt at every start would need no detection. It lost because a till with no archive could then end no sale after a restart.
 
+A throwaway script then had three customers make 216 payments, right and wrong, for 90 requests that expired within 6 s, while the till was killed about
+once a second and its folder was put back 22 times. No outcome changed, and the 147 unwanted payments each went back once.
+
 **What remains.** If the till had said "expired" to a payment that was confirmed in time, and is restored before paying it back, it then says "paid".
 Nothing outside the lost disk tells the two apart, and this way round the money stays with someone who can refund it. Likewise, of two rival
 payments that have both been kept so far, it may name the other. A request that the backup
