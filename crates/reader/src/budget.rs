@@ -14,10 +14,10 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    /// A full budget, which holds `burst_s` seconds' worth.
-    pub(crate) fn new(per_s: u64, burst_s: u32) -> Self {
+    /// A full budget, which holds `burst`.
+    pub(crate) fn new(per_s: u64, burst: u64) -> Self {
         let per_s = i128::from(per_s.min(u64::from(u32::MAX)));
-        let full = per_s * i128::from(burst_s) * MICROS_PER_S;
+        let full = i128::from(burst) * MICROS_PER_S;
         Self { per_s, full, balance: full, refilled: Timestamp::ZERO }
     }
 

@@ -22,8 +22,10 @@ use crate::budget::Budget;
 const MAX_WEIGHT: usize = 1536;
 /// A queue this heavy means that the reader has fallen behind the validator.
 const BACKLOG_WEIGHT: usize = 192;
-/// What a validator may send a second while the others are current: ten times an honest one's peak.
-const WEIGHT_PER_S: u64 = 3000;
+/// What all validators together may send a second while a quorum is current: five times the peak. Each has an equal
+/// share and little burst, so that logs which come back with a backlog do not delay the others.
+const WEIGHT_PER_S: u64 = 150_000;
+const LEAST_WEIGHT_PER_S: u64 = 1000;
 /// How many stamps ahead of its head a validator can make the reader look for bodies.
 const LOOKAHEAD_STAMPS: usize = 2048;
 /// Twenty missed heartbeats.
@@ -86,7 +88,8 @@ fn weight(record: &Record) -> usize {
 }
 
 impl Chain {
-    pub(super) fn new(validator: ValidatorIndex, start: Start, now: Timestamp) -> Self {
+    pub(super) fn new(validator: ValidatorIndex, validators: usize, start: Start, now: Timestamp) -> Self {
+        let share = (WEIGHT_PER_S / validators as u64).max(LEAST_WEIGHT_PER_S);
         Self {
             validator,
             link: Link::Down,
@@ -106,7 +109,7 @@ impl Chain {
             stamps_ready: 0,
             waits_alone: false,
             denied_at: None,
-            budget: Budget::new(WEIGHT_PER_S, 2),
+            budget: Budget::new(share, share / 3),
             heard_at: now,
             moved_at: now,
             shunned_until: Timestamp::ZERO,

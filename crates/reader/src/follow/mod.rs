@@ -114,12 +114,16 @@ impl Follower {
         let start =
             if matches!(options.begin, Begin::After(_)) { Start::At(Sequence(0)) } else { opening.request() };
         let followed = (opening.start() > Timestamp::ZERO).then_some(Followed::Start(opening.start()));
+        let validators = network.quorum().validators();
         let mut follower = Self {
             skip_holes: options.skip_holes,
-            chains: network.validators().map(|(validator, _)| Chain::new(validator, start, now)).collect(),
+            chains: network
+                .validators()
+                .map(|(validator, _)| Chain::new(validator, validators, start, now))
+                .collect(),
             bodies: Bodies::new(network.quorum(), archives, options.lone_bytes_per_s),
             opening,
-            backfill: Backfill::new(archives, network.quorum().validators()),
+            backfill: Backfill::new(archives, validators),
             waits_for_quorum: false,
             catching_up: true,
             unchecked: VecDeque::new(),

@@ -47,7 +47,7 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn new(peer: Peer, lone_bytes_per_s: u64) -> Self {
-        let lone_budget = Budget::new(lone_bytes_per_s, 8);
+        let lone_budget = Budget::new(lone_bytes_per_s, lone_bytes_per_s.saturating_mul(8));
         Self {
             window: if matches!(peer, Peer::Archive(_)) { ARCHIVE_WINDOW } else { WINDOW },
             round_trip: None,

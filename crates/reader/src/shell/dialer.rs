@@ -14,6 +14,7 @@ use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, T
 use tallyline_protocol::{Bundle, Network, SecretKey, ValidatorIndex};
 use tokio::runtime::Builder;
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub(super) const QUEUED_RECORDS: usize = 64;
@@ -73,7 +74,7 @@ pub(super) fn spawn(dialers: Vec<Dialer>) -> oneshot::Sender<()> {
     let work = move || {
         let runtime = Builder::new_current_thread().enable_all().on_thread_park(gather).build();
         runtime.expect("a runtime can be started").block_on(async {
-            dialers.into_iter().for_each(|dialer| drop(tokio::spawn(dialer.run())));
+            dialers.into_iter().for_each(|dialer| drop(tokio::spawn(Arc::new(dialer).run())));
             _ = stopped.await;
         });
     };
@@ -82,7 +83,7 @@ pub(super) fn spawn(dialers: Vec<Dialer>) -> oneshot::Sender<()> {
 }
 
 impl Dialer {
-    async fn run(self) {
+    async fn run(self: Arc<Self>) {
         let mut backoff = Backoff::new();
         loop {
             let started = Instant::now();
@@ -96,7 +97,7 @@ impl Dialer {
         }
     }
 
-    async fn session(&self) -> tallyline_link::Result<()> {
+    async fn session(self: &Arc<Self>) -> tallyline_link::Result<()> {
         let info = self.network.validator(self.validator).expect("the index came from the network");
         let dial = || connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES);
         let (log, requests) = tokio::try_join!(dial(), dial())?;
@@ -110,12 +111,16 @@ impl Dialer {
         let (log, owed) = (Lane { outbox: log_outbox, inbox: log_inbox }, Arc::<AtomicUsize>::default());
         _ = self.opened.send(Session { log, requests: Lane { outbox, inbox }, owed: owed.clone() }).await;
         self.arrivals.signal.notify_one();
-        tokio::select! {
-            ended = self.receive(log_in, records, SILENCE, |message| message) => ended,
-            ended = self.receive(replies_in, replies, Duration::MAX, |message| self.unpack(message, &owed)) => ended,
-            ended = log_drain.run(log_out) => ended,
-            ended = drain.run(requests_out) => ended,
-        }
+        // Tasks of their own, so that a record wakes only the one that reads it.
+        let (mut tasks, this) = (JoinSet::new(), self.clone());
+        tasks.spawn(log_drain.run(log_out));
+        tasks.spawn(drain.run(requests_out));
+        tasks.spawn(async move {
+            this.receive(replies_in, replies, Duration::MAX, |message| this.unpack(message, &owed)).await
+        });
+        let this = self.clone();
+        tasks.spawn(async move { this.receive(log_in, records, SILENCE, |message| message).await });
+        tasks.join_next().await.expect("there are four").expect("no link's task panics")
     }
 
     async fn receive<T>(

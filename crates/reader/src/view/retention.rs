@@ -20,7 +20,8 @@ const UNSTAMPED_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Retention {
-    /// For each of: recent bundles, those held over, and the ids of forgotten payments.
+    /// For each of: recent bundles, those held over, and the ids of forgotten payments. Recent bundles also get what the
+    /// held ones leave of theirs.
     share_bytes: usize,
     decided_for: Duration,
     waiting_for: Duration,
@@ -91,16 +92,16 @@ impl Retention {
             self.handle_first_stamp(bundle, now);
         }
         loop {
-            let recent_bytes = store.bytes() - self.held_bytes;
+            let is_over = store.bytes() + self.held_record_bytes > 2 * self.share_bytes;
             let is_full = self.held_bytes + self.held_record_bytes > self.share_bytes
-                || (self.recent.is_empty() && recent_bytes > self.share_bytes);
+                || (self.recent.is_empty() && is_over);
             if let Some((&oldest, held)) = self.held_over.first_key_value()
                 && (is_full || now.since(held.arrived) >= self.waiting_for)
             {
                 self.release(oldest);
                 return Some(oldest);
             }
-            let is_due = |arrived| recent_bytes > self.share_bytes || now.since(arrived) >= self.decided_for;
+            let is_due = |arrived| is_over || now.since(arrived) >= self.decided_for;
             let (arrived, bundle) = self.recent.pop_front_if(|oldest| is_due(oldest.0))?;
             if !store.is_waiting(bundle) {
                 return Some(bundle);
