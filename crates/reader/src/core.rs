@@ -60,7 +60,7 @@ impl Core {
         while let Some(root) = self.view.poll_released() {
             self.follower.release(&root);
         }
-        self.follower.set_waits_for_quorum(self.view.is_crowded());
+        self.follower.set_waits_for_quorum(self.view.is_short_of_memory());
         while let Some((bundle, validators)) = self.view.poll_resend() {
             validators.iter().for_each(|validator| self.follower.submit(validator, &bundle));
         }

@@ -23,7 +23,6 @@
 //! # }
 //! ```
 
-mod budget;
 mod core;
 mod event;
 mod follow;
@@ -31,6 +30,8 @@ mod line;
 mod options;
 mod resend;
 mod shell;
+mod timing;
+mod token_bucket;
 mod view;
 
 pub use event::{Death, Event, Seen, Timing};

@@ -50,7 +50,7 @@ impl Default for Options {
             lone_bytes_per_s: 256 << 10,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
-            memory_bytes: 900 << 20,
+            memory_bytes: 1200 << 20,
             resend: true,
         }
     }

@@ -17,17 +17,15 @@ use std::time::Duration;
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{Account, Bundle, Network, Payment, Range, Timestamp, ValidatorIndex, ValidatorSet};
 
-/// By then the payer's own attempts have had their second.
-const FIRST_WAIT: Duration = Duration::from_secs(1);
-/// A validator that comes back is sent what is pending within this time.
-const LONGEST_WAIT: Duration = Duration::from_secs(8);
-/// Longer than a round trip, so that a validator that keeps up gets every bundle.
-const INTERVAL: Duration = Duration::from_millis(250);
-/// For each interval. A validator that alone stamps them all stays within what readers fetch for one validator.
+use crate::timing::{CONFIRMATION_DEADLINE, MAX_ROUND_TRIP};
+
+/// The longest wait, as a multiple of the first. A validator that comes back is sent what is pending within it.
+const MAX_BACKOFF: u32 = 8;
+/// For each round trip, so that a validator that keeps up gets every bundle. One that alone stamps them all stays within what readers fetch for one validator.
 const BUNDLE_PAYMENTS: usize = 256;
 /// A minute's worth. A payment that finds no room is offered again when it is next due.
 const MAX_QUEUED: usize = 1 << 16;
-/// For each interval. After an outage nearly all of the queue has been decided meanwhile.
+/// For each bundle. After an outage nearly all of the queue has been decided meanwhile.
 const MAX_LOOKUPS: usize = MAX_QUEUED / 8;
 /// An answer is understood if it is to one of so many latest bundles.
 const MAX_SENT: usize = 32;
@@ -82,7 +80,7 @@ pub struct Resender<K> {
 impl Backoff {
     /// For a payment that is first seen `now`.
     pub fn new(now: Timestamp) -> Self {
-        Self { since: now, due: now + FIRST_WAIT }
+        Self { since: now, due: now + CONFIRMATION_DEADLINE }
     }
 
     /// How long ago it was first seen.
@@ -97,7 +95,7 @@ impl Backoff {
 
     /// It has been given to a [`Resender`].
     pub fn handle_sent(&mut self, now: Timestamp) {
-        self.due = now + self.age(now).min(LONGEST_WAIT);
+        self.due = now + self.age(now).min(MAX_BACKOFF * CONFIRMATION_DEADLINE);
     }
 }
 
@@ -141,7 +139,7 @@ impl<K: Copy + Ord> Resender<K> {
         if now < self.send_at || (self.queue.is_empty() && self.holes.is_empty()) {
             return Ok(());
         }
-        self.send_at = now + INTERVAL;
+        self.send_at = now + MAX_ROUND_TRIP;
         self.fill_holes(network, store)?;
         // In one order, so that readers that agree send the same bundle, and a payer's payments open few holes.
         let (mut payments, mut to) = (BTreeMap::new(), ValidatorSet::default());

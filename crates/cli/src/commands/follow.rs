@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long)]
     no_resend: bool,
     /// About the most memory to spend on remembering payments, which decides how far back the horizon is
-    #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(16..))]
+    #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u32).range(16..))]
     memory_mib: u32,
     /// Print JSON lines
     #[arg(long)]

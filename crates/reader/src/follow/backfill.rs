@@ -5,15 +5,12 @@
 //! that does not answer soon has its window full. So one honest archive is enough, whatever the others do.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tallyline_protocol::wire::{Start, ToArchive};
 use tallyline_protocol::{PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex};
 
-/// How often archives are asked how far they have got. A validator has this long to show that it is catching up.
-const POLL: Duration = Duration::from_millis(500);
-/// After this, another archive is asked for the same page.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
+
 /// The most pages that one archive owes. That is 16 MB, and bodies wait behind it.
 const WINDOW: usize = 32;
 
@@ -21,6 +18,7 @@ const WINDOW: usize = 32;
 pub(super) struct Backfill {
     archives: Vec<Archive>,
     logs: Vec<Log>,
+    /// When archives are next asked how far they have got. A validator has until then to show that it is catching up.
     poll_at: Timestamp,
     /// The last that was asked for receipts.
     turn: usize,
@@ -94,7 +92,7 @@ impl Backfill {
         let Some(validator) = self.archives[archive].owed.pop_front() else { return };
         let log = &mut self.logs[validator.as_usize()];
         if log.page.is_empty() {
-            (log.page, log.archive, log.ask_at) = (records.into(), archive, now + POLL);
+            (log.page, log.archive, log.ask_at) = (records.into(), archive, now + CONFIRMATION_DEADLINE);
         }
     }
 
@@ -133,7 +131,7 @@ impl Backfill {
 
     pub(super) fn handle_timeout(&mut self, need: impl Fn(ValidatorIndex) -> Need, now: Timestamp) {
         if now >= self.poll_at {
-            self.poll_at = now + POLL;
+            self.poll_at = now + CONFIRMATION_DEADLINE;
             self.poll(&need);
         }
         for index in (self.next_log..self.logs.len()).chain(0..self.next_log) {
@@ -151,7 +149,7 @@ impl Backfill {
                 !archive.has_forged && archive.owed.len() < WINDOW && archive.ends.get(index) > Some(&first)
             };
             if let Some(archive) = self.next_archive(log.archive, can_serve) {
-                (self.logs[index].archive, self.logs[index].ask_at) = (archive, now + PATIENCE);
+                (self.logs[index].archive, self.logs[index].ask_at) = (archive, now + REQUEST_TIMEOUT);
                 self.archives[archive].owed.push_back(validator);
                 self.transmits.push_back((archive, question));
                 self.next_log = (index + 1) % self.logs.len();

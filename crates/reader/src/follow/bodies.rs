@@ -30,17 +30,11 @@ use super::charges::{Charge, Charges};
 use super::held::Held;
 use super::losses::Losses;
 use super::source::{Peer, Source};
+use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP, TICK};
 
-/// How long a bundle first shown by a slow validator waits for a quicker one to show it.
-const BETTER_OFFER: Duration = Duration::from_millis(10);
-/// The longest wait between two tries, and the patience shown to everyone while catching up.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// What jitter alone may add to an answer.
-const JITTER: Duration = Duration::from_millis(10);
 /// After so many tries the archives join in.
 const STAMPER_TRIES: u32 = 3;
-const UPKEEP: Duration = Duration::from_millis(100);
-/// The reserve is this many validators' budgets: by default, twice the most that one wallet refills.
+/// The reserve is this many validators' budgets: by default, twice the most that one wallet sends to fill holes.
 const RESERVE: f64 = 32.0;
 
 #[derive(Debug)]
@@ -89,6 +83,11 @@ struct Offer {
     latency: Duration,
 }
 
+/// The longest wait between two tries, and the time that everyone is given while the reader catches up.
+fn slow_answer() -> Duration {
+    2 * MAX_ROUND_TRIP
+}
+
 impl Wanted {
     /// Forgets one stamper, and says whether any is left.
     fn withdraw(&mut self, validator: ValidatorIndex) -> bool {
@@ -113,7 +112,7 @@ impl Bodies {
             held: Held::new(),
             losses: Losses::default(),
             charges: Charges::default(),
-            reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * UPKEEP.as_secs_f64()) as usize,
+            reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * HEARTBEAT.as_secs_f64()) as usize,
             near: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
@@ -153,7 +152,7 @@ impl Bodies {
         let holders =
             |wanted: &Wanted| wanted.stampers.iter().filter(|&&it| !self.losses.contains(it, root)).count();
         self.holds(&root)
-            || (self.losses.is_ripe(stamper, root, now)
+            || (self.losses.has_timed_out(stamper, root, now)
                 && self.wanted.get(&root).map_or(0, holders) <= self.byzantine)
     }
 
@@ -162,7 +161,7 @@ impl Bodies {
         let root = notice.lost.bundle;
         if self.source(peer).owes(&root) && !self.add_loss(network, notice, now) {
             self.source(peer).answered(&root, now);
-            self.source(peer).disgrace();
+            self.source(peer).penalize();
         }
     }
 
@@ -231,9 +230,10 @@ impl Bodies {
             }
             return;
         }
+        // If the first to show it is slow, a quicker one has a tick to show it too.
         let wanted = self.wanted.entry(root).or_insert_with(|| {
             self.ever_wanted += 1;
-            self.timers.push(Reverse((now + BETTER_OFFER, self.ever_wanted, root)));
+            self.timers.push(Reverse((now + TICK, self.ever_wanted, root)));
             Wanted {
                 number: self.ever_wanted,
                 since: now,
@@ -243,7 +243,7 @@ impl Bodies {
                 asked: None,
                 tries: 0,
                 is_denied: false,
-                due: now + BETTER_OFFER,
+                due: now + TICK,
             }
         });
         if !wanted.stamped_by.insert(validator) {
@@ -256,7 +256,7 @@ impl Bodies {
         // The stamp that ends a bundle's loneness lifts the budgets of the earlier stampers, who are nearer.
         let from = if wanted.stampers.len() == self.byzantine + 1 { 0 } else { wanted.stampers.len() - 1 };
         if let Some(offer) = self.best_offer(&root, from)
-            && offer.latency <= self.prompt()
+            && offer.latency <= self.prompt_latency()
         {
             self.ask(root, offer, now);
         }
@@ -297,7 +297,7 @@ impl Bodies {
             // An archive lacks whatever a liar has invented, which says nothing against it.
             let is_stamper = matches!(peer, Peer::Validator(_));
             if is_stamper {
-                self.source(peer).disgrace();
+                self.source(peer).penalize();
             }
             self.wanted.entry(root).and_modify(|wanted| wanted.is_denied |= is_stamper);
             if is_awaited {
@@ -325,12 +325,12 @@ impl Bodies {
     pub(super) fn handle_timeout(&mut self, catching_up: bool, needs_debtors: bool, now: Timestamp) {
         self.catching_up = catching_up;
         if now >= self.upkeep_at {
-            self.upkeep_at = now + UPKEEP;
+            self.upkeep_at = now + HEARTBEAT;
             self.sources.iter_mut().chain(&mut self.archives).for_each(|source| source.handle_timeout(now));
             if needs_debtors {
                 self.share_reserve();
             }
-            let mut trips: Vec<_> = self.sources.iter().filter_map(Source::usual).collect();
+            let mut trips: Vec<_> = self.sources.iter().filter_map(Source::smoothed_latency).collect();
             trips.sort_unstable();
             self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
         }
@@ -355,12 +355,12 @@ impl Bodies {
     fn try_again(&mut self, root: BundleRoot, now: Timestamp) {
         let Wanted { asked, last, tries, is_denied, .. } = self.wanted[&root];
         if let Some(late) = asked {
-            self.source(late).kept_waiting(root);
+            self.source(late).handle_overdue(root);
         }
         let (stamper, archive) = (self.best_offer(&root, 0), self.archive_offer(&root));
         let have_failed = tries >= STAMPER_TRIES
             || (is_denied && self.catching_up)
-            || stamper.is_some_and(|offer| offer.latency > LONGEST_WAIT);
+            || stamper.is_some_and(|offer| offer.latency > slow_answer());
         let is_archives_turn = have_failed && !matches!(last, Some(Peer::Archive(_)));
         match if is_archives_turn { archive.or(stamper) } else { stamper.or(archive) } {
             Some(offer) => self.ask(root, offer, now),
@@ -392,22 +392,22 @@ impl Bodies {
         }
         let in_turn =
             (turn..count).chain(0..turn).filter(|&archive| self.archives[archive].can_be_asked(root, lone));
-        let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > LONGEST_WAIT)?;
-        Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: LONGEST_WAIT })
+        let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > slow_answer())?;
+        Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: slow_answer() })
     }
 
     fn ask(&mut self, root: BundleRoot, Offer { peer, sequence, latency }: Offer, now: Timestamp) {
-        let patience = self.patience(latency, self.wanted[&root].tries);
+        let timeout = self.timeout(latency, self.wanted[&root].tries);
         self.wanted
             .entry(root)
             .and_modify(|it| (it.last, it.tries) = (Some(peer), it.tries.saturating_add(1)));
         self.source(peer).ask(sequence, root, now);
-        self.wait(root, Some(peer), now + patience);
+        self.wait(root, Some(peer), now + timeout);
     }
 
     /// Waits for a quarter of the time that the body has been wanted.
     fn back_off(&mut self, root: BundleRoot, now: Timestamp) {
-        let wait = (now.since(self.wanted[&root].since) / 4).clamp(BETTER_OFFER, LONGEST_WAIT);
+        let wait = (now.since(self.wanted[&root].since) / 4).clamp(TICK, slow_answer());
         self.wait(root, None, now + wait);
     }
 
@@ -418,14 +418,15 @@ impl Bodies {
     }
 
     /// The latency up to which a validator is asked at first sight.
-    fn prompt(&self) -> Duration {
-        if self.catching_up { LONGEST_WAIT } else { 2 * self.near + Duration::from_millis(20) }
+    fn prompt_latency(&self) -> Duration {
+        if self.catching_up { slow_answer() } else { 2 * (self.near + TICK) }
     }
 
     /// How long one validator is given before another is asked. It grows slowly with each try, so that a
     /// reader that is itself the bottleneck does not fetch everything many times.
-    fn patience(&self, latency: Duration, tries: u32) -> Duration {
-        let usual = if self.catching_up { LONGEST_WAIT } else { self.prompt().min(latency * 3 / 2) };
-        usual + JITTER * (1 + 2 * tries.min(25))
+    fn timeout(&self, latency: Duration, tries: u32) -> Duration {
+        let expected =
+            if self.catching_up { slow_answer() } else { self.prompt_latency().min(latency * 3 / 2) };
+        expected + TICK * (1 + 2 * tries.min(25))
     }
 }

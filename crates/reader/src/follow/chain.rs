@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::wire::Start;
 use tallyline_protocol::{
@@ -16,7 +15,8 @@ use tallyline_protocol::{
 
 use super::bodies::Bodies;
 use super::checks::{Origin, Ticket};
-use crate::budget::Budget;
+use crate::timing::{REQUEST_TIMEOUT, SKIP_TIMEOUT};
+use crate::token_bucket::TokenBucket;
 
 /// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
 const MAX_WEIGHT: usize = 1536;
@@ -28,14 +28,6 @@ const WEIGHT_PER_S: u64 = 150_000;
 const LEAST_WEIGHT_PER_S: u64 = 1000;
 /// How many stamps ahead of its head a validator can make the reader look for bodies.
 const LOOKAHEAD_STAMPS: usize = 2048;
-/// Twenty missed heartbeats.
-const SILENCE: Duration = Duration::from_secs(2);
-/// A bad signature spoils a whole batch of checks, so its sender is ignored for a while.
-const SHUN: Duration = Duration::from_secs(5);
-/// How long a record may wait in the queue before a reader that may skip does so.
-const STUCK: Duration = Duration::from_secs(60);
-/// The same once its validator has said that it no longer has the body. Only another stamper can help now.
-const STUCK_IF_DENIED: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Chain {
@@ -69,10 +61,11 @@ pub(super) struct Chain {
     waits_alone: bool,
     /// When the validator first denied having a body that the first queued record names.
     denied_at: Option<Timestamp>,
-    budget: Budget,
+    budget: TokenBucket,
     heard_at: Timestamp,
     moved_at: Timestamp,
-    shunned_until: Timestamp,
+    /// A bad signature spoils a whole batch of checks, so its sender is ignored for a while.
+    held_down_until: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,10 +102,10 @@ impl Chain {
             stamps_ready: 0,
             waits_alone: false,
             denied_at: None,
-            budget: Budget::new(share, share / 3),
+            budget: TokenBucket::new(share, share / 3),
             heard_at: now,
             moved_at: now,
-            shunned_until: Timestamp::ZERO,
+            held_down_until: Timestamp::ZERO,
         }
     }
 
@@ -196,7 +189,7 @@ impl Chain {
             _ => true,
         };
         let welcome =
-            self.has_room(catching_up) && (now >= self.shunned_until || origin != Origin::Validator);
+            self.has_room(catching_up) && (now >= self.held_down_until || origin != Origin::Validator);
         if !(in_sequence && welcome && header.validator == self.validator) {
             return None;
         }
@@ -234,7 +227,7 @@ impl Chain {
     pub(super) fn reject(&mut self, origin: Origin, now: Timestamp) {
         self.to_receive = self.to_accept;
         if origin == Origin::Validator {
-            self.shunned_until = now + SHUN;
+            self.held_down_until = now + REQUEST_TIMEOUT;
         }
         self.stream += 1;
         self.weight = self.queue.iter().map(|(record, _)| weight(record)).sum();
@@ -285,12 +278,12 @@ impl Chain {
 
     /// Where to ask for the stream again, if it has gone quiet, or an archive has supplied all that was pruned.
     pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) -> Option<Start> {
-        self.budget.refill(now);
-        if self.link != Link::Up || !self.has_room(catching_up) || now < self.shunned_until {
+        self.budget.advance(now);
+        if self.link != Link::Up || !self.has_room(catching_up) || now < self.held_down_until {
             self.heard_at = now;
         }
         let can_resume = self.was_pruned && !self.is_pruned() && self.link == Link::Up;
-        (can_resume || now.since(self.heard_at) >= SILENCE).then(|| {
+        (can_resume || now.since(self.heard_at) >= REQUEST_TIMEOUT).then(|| {
             (self.heard_at, self.was_pruned) = (now, self.is_pruned());
             self.to_receive
         })
@@ -307,12 +300,13 @@ impl Chain {
         }
     }
 
-    /// The newest point known to exist, if the queue has been stuck for so long that it is better left.
-    pub(super) fn way_out(&self, now: Timestamp) -> Option<Sequence> {
+    /// The newest point known to exist, if the queue has been stuck for so long that it is better left. Once its
+    /// validator has denied having a body only another source can help, so that wait is short.
+    pub(super) fn skip_target(&self, now: Timestamp) -> Option<Sequence> {
         let ((first, queued_at), (last, _)) = (self.queue.front()?, self.queue.back()?);
         let pruned_at = (first.header().sequence < self.retained_from).then_some(*queued_at);
-        let is_denied = self.denied_at.or(pruned_at).is_some_and(|since| now.since(since) >= STUCK_IF_DENIED);
-        (is_denied || now.since(*queued_at) >= STUCK)
+        let is_denied = self.denied_at.or(pruned_at).is_some_and(|since| now.since(since) >= REQUEST_TIMEOUT);
+        (is_denied || now.since(*queued_at) >= SKIP_TIMEOUT)
             .then(|| self.backlog_end.max(last.header().sequence.next()))
     }
 
@@ -340,7 +334,7 @@ impl Chain {
     pub(super) fn position(&self, until: Timestamp, now: Timestamp) -> Option<Timestamp> {
         let next = self.queue.front().map(|(record, _)| record.header().timestamp);
         let held_back = next.is_some_and(|next| next > until);
-        if now.since(self.moved_at) >= SILENCE && !held_back {
+        if now.since(self.moved_at) >= REQUEST_TIMEOUT && !held_back {
             None
         } else if self.is_behind() && !self.waits_alone {
             Some(self.reached())

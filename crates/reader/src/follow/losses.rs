@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, LossNotice, LostBody, Sequence, Timestamp, ValidatorIndex};
 
-/// Nearly every body that one validator loses is held by others, or by an archive. They get this long to give it.
-const SEARCH: Duration = Duration::from_secs(3);
+use crate::timing::REQUEST_TIMEOUT;
 
 /// Each notice is for a body that is wanted, so there are no more than a log's lookahead allows.
 #[derive(Debug, Default)]
@@ -27,14 +25,17 @@ impl Losses {
         self.0.contains_key(&(validator, sequence, root))
     }
 
-    /// Whether there is a notice, and the body has been looked for elsewhere for long enough.
-    pub(super) fn is_ripe(
+    /// Whether there is a notice, and the body has been looked for elsewhere for long enough. Nearly every body that
+    /// one validator loses is held by others, or by an archive.
+    pub(super) fn has_timed_out(
         &self,
         (validator, sequence): (ValidatorIndex, Sequence),
         root: BundleRoot,
         now: Timestamp,
     ) -> bool {
-        self.0.get(&(validator, sequence, root)).is_some_and(|&(_, came_at)| now.since(came_at) >= SEARCH)
+        self.0
+            .get(&(validator, sequence, root))
+            .is_some_and(|&(_, came_at)| now.since(came_at) >= REQUEST_TIMEOUT)
     }
 
     /// Removes a validator's notices about the seals up to and including `last`.

@@ -39,9 +39,7 @@ use self::checks::{Origin, Ticket};
 use self::opening::Opening;
 pub(crate) use self::source::Peer;
 use crate::options::{Begin, Options};
-
-/// How far a log is read beyond the point that a quorum has reached.
-const LEAD: Duration = Duration::from_millis(500);
+use crate::timing::{MAX_ROUND_TRIP, TICK};
 
 /// What a [`Follower`] yields.
 #[derive(Clone, Debug)]
@@ -105,7 +103,7 @@ pub struct Follower {
 
 impl Follower {
     /// The longest that a driver should leave between two calls of [`Self::handle_timeout`].
-    pub const TICK: Duration = Duration::from_millis(10);
+    pub const TICK: Duration = TICK;
 
     /// A follower with no links yet. `now`, here and below, need only be steady, not right.
     pub fn new(network: Arc<Network>, options: &Options, now: Timestamp) -> Self {
@@ -272,7 +270,7 @@ impl Follower {
         self.set_pace(now);
         let catching_up = self.is_catching_up();
         for chain in &mut self.chains {
-            if let Some(sequence) = chain.way_out(now).filter(|_| self.skip_holes && !catching_up) {
+            if let Some(sequence) = chain.skip_target(now).filter(|_| self.skip_holes && !catching_up) {
                 chain.jump_to(sequence);
                 self.bodies.withdraw(chain.validator);
             }
@@ -474,7 +472,8 @@ impl Follower {
         let positions = || self.chains.iter().map(|chain| (chain, chain.position(self.until, now)));
         let moving = pace(positions().filter_map(|(_, position)| position).collect());
         let all = || pace(positions().map(|(chain, position)| position.unwrap_or(chain.reached())).collect());
-        self.until = if self.waits_for_quorum { all() } else { moving } + LEAD;
+        // Logs are read a little beyond it, so that the next bodies are on their way.
+        self.until = if self.waits_for_quorum { all() } else { moving } + 2 * MAX_ROUND_TRIP;
         self.catching_up = moving < Timestamp(u64::MAX);
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tallyline_protocol::wire::MAX_BODY_REQUESTS;
 use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex};
 
-use crate::budget::Budget;
+use crate::timing::{MAX_ROUND_TRIP, REQUEST_TIMEOUT};
+use crate::token_bucket::TokenBucket;
 
 /// The most bodies that one validator owes at a time.
 const WINDOW: usize = 64;
@@ -14,12 +15,6 @@ const WINDOW: usize = 64;
 const ARCHIVE_WINDOW: usize = MAX_BODY_REQUESTS;
 /// The most that it owes when the request is for a lone bundle, which bounds an overdraft of its budget.
 const LONE_WINDOW: usize = 32;
-/// After this, a request is taken to be lost.
-const EXPIRY: Duration = Duration::from_secs(3);
-/// The latency put down to a validator that denies a body or sends a wrong one.
-const DISGRACE: Duration = Duration::from_secs(2);
-/// One answer counts as no slower than the round trip and this, so that a stall is forgiven in seconds.
-const WORST_DELAY: Duration = Duration::from_millis(200);
 
 /// Whom a body comes from. Archives are numbered as in the network file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +28,9 @@ pub(super) struct Source {
     window: usize,
     /// The quickest answer on this link, or `None` without a link.
     round_trip: Option<Duration>,
-    /// How long its answers have been taking. It sinks back towards the round trip, so a grudge fades.
+    /// How long its answers have been taking. It sinks back towards the round trip, so a penalty fades.
     latency: Duration,
-    pub(super) lone_budget: Budget,
+    pub(super) lone_budget: TokenBucket,
     /// The oldest seal whose bodies it says that it has.
     pub(super) retained_from: Sequence,
     /// Requests that have yet to leave.
@@ -47,7 +42,7 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn new(peer: Peer, lone_bytes_per_s: u64) -> Self {
-        let lone_budget = Budget::new(lone_bytes_per_s, lone_bytes_per_s.saturating_mul(8));
+        let lone_budget = TokenBucket::new(lone_bytes_per_s, lone_bytes_per_s.saturating_mul(8));
         Self {
             window: if matches!(peer, Peer::Archive(_)) { ARCHIVE_WINDOW } else { WINDOW },
             round_trip: None,
@@ -69,13 +64,13 @@ impl Source {
     }
 
     /// How long its answers have been taking, if it has a link.
-    pub(super) fn usual(&self) -> Option<Duration> {
+    pub(super) fn smoothed_latency(&self) -> Option<Duration> {
         self.round_trip.map(|_| self.latency)
     }
 
     /// How long an answer is expected to take. Answers come in order, so one that is overdue holds up the next.
     pub(super) fn latency(&self) -> Duration {
-        self.latency + if self.overdue.is_some() { DISGRACE } else { Duration::ZERO }
+        self.latency + if self.overdue.is_some() { REQUEST_TIMEOUT } else { Duration::ZERO }
     }
 
     /// Whether it has a link, and has overspent.
@@ -105,31 +100,33 @@ impl Source {
         let Some(asked_at) = self.owed.remove(root) else { return false };
         let took = now.since(asked_at);
         self.round_trip = self.round_trip.map(|quickest| quickest.min(took));
-        self.latency = (3 * self.latency + took.min(self.round_trip.unwrap_or(took) + WORST_DELAY)) / 4;
+        // One answer counts as only so slow, so that a stall is forgiven in seconds.
+        self.latency = (3 * self.latency + took.min(self.round_trip.unwrap_or(took) + MAX_ROUND_TRIP)) / 4;
         self.overdue.take_if(|overdue| overdue == root);
         true
     }
 
     /// Notes that the reader has had to turn to someone else for `root`.
-    pub(super) fn kept_waiting(&mut self, root: BundleRoot) {
+    pub(super) fn handle_overdue(&mut self, root: BundleRoot) {
         if self.owed.contains_key(&root) {
             self.overdue = Some(root);
         }
     }
 
-    pub(super) fn disgrace(&mut self) {
-        self.latency = self.latency.max(DISGRACE);
+    /// A denial or a wrong body counts as a timeout.
+    pub(super) fn penalize(&mut self) {
+        self.latency = self.latency.max(REQUEST_TIMEOUT);
     }
 
-    /// To be called ten times a second.
+    /// To be called at every [`crate::timing::HEARTBEAT`].
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
-        self.lone_budget.refill(now);
+        self.lone_budget.advance(now);
         self.latency -= self.latency.saturating_sub(self.round_trip.unwrap_or_default()) / 32;
         let owed = self.owed.len();
-        self.owed.retain(|_, asked_at| now.since(*asked_at) < EXPIRY);
+        self.owed.retain(|_, asked_at| now.since(*asked_at) < REQUEST_TIMEOUT);
         if self.owed.len() < owed {
             self.overdue.take_if(|overdue| !self.owed.contains_key(overdue));
-            self.disgrace();
+            self.penalize();
         }
     }
 }

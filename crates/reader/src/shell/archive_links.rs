@@ -12,8 +12,9 @@ use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::dialer::{Arrivals, OUTBOX_BYTES, SILENCE};
+use super::dialer::{Arrivals, OUTBOX_BYTES};
 use crate::follow::{Follower, Peer};
+use crate::timing::IDLE_TIMEOUT;
 
 /// From each archive. A turn takes as many.
 const QUEUED_ANSWERS: usize = 256;
@@ -101,7 +102,7 @@ impl Dialer {
                 tracing::debug!(archive = self.archive, %error, "the link to an archive ended");
             }
             _ = self.news.send(News::Link(None)).await;
-            if started.elapsed() > SILENCE {
+            if started.elapsed() > IDLE_TIMEOUT {
                 backoff.reset();
             }
             backoff.wait().await;
@@ -115,7 +116,7 @@ impl Dialer {
         _ = self.news.send(News::Link(Some(outbox))).await;
         let receive = async {
             loop {
-                let frame = timeout(SILENCE, answers.frame()).await.map_err(|_| Error::TimedOut)??;
+                let frame = timeout(IDLE_TIMEOUT, answers.frame()).await.map_err(|_| Error::TimedOut)??;
                 self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
                 let answer = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
                 _ = self.news.send(self.unpack(answer)).await;

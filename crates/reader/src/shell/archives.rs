@@ -3,8 +3,6 @@
 //! A validator that shows each reader a different log contradicts itself to none of them. Seals are chained,
 //! so comparing any one seal after the fork finds it.
 
-use std::time::Duration;
-
 use tallyline_link::connect;
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, Seal, SecretKey, ServiceInfo, ValidatorIndex};
@@ -12,8 +10,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-const INTERVAL: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(5);
+use crate::timing::{CONFIRMATION_DEADLINE, IDLE_TIMEOUT};
 
 /// The newest seals of every archive in the network file, fetched once a second until this is dropped.
 #[derive(Debug)]
@@ -36,7 +33,7 @@ impl ArchiveSeals {
                     if let Err(error) = ask(&archive, identity.as_ref(), validators, &found).await {
                         tracing::debug!(archive = archive.name, %error, "cannot compare seals");
                     }
-                    sleep(INTERVAL).await;
+                    sleep(CONFIRMATION_DEADLINE).await;
                 }
             });
         }
@@ -63,12 +60,13 @@ async fn ask(
         }
         questions.flush().await?;
         for _ in 0..validators {
-            let answer =
-                timeout(PATIENCE, answers.next()).await.map_err(|_| tallyline_link::Error::TimedOut)??;
+            let answer = timeout(IDLE_TIMEOUT, answers.next())
+                .await
+                .map_err(|_| tallyline_link::Error::TimedOut)??;
             if let FromArchive::NewestSeal(Some(seal)) = answer {
                 _ = found.send(*seal).await;
             }
         }
-        sleep(INTERVAL).await;
+        sleep(CONFIRMATION_DEADLINE).await;
     }
 }

@@ -17,15 +17,12 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::timing::{BATCH_INTERVAL, IDLE_TIMEOUT};
+
 pub(super) const QUEUED_RECORDS: usize = 64;
 /// All the bodies that a validator may owe, so that none is asked for again while it waits in a socket.
 pub(super) const QUEUED_REPLIES: usize = 64;
 pub(super) const OUTBOX_BYTES: usize = 1 << 20;
-/// A log that is silent for this long, heartbeats and all, is tried on a new connection.
-pub(super) const SILENCE: Duration = Duration::from_secs(10);
-/// The sockets are looked at no more often than this. At peak a frame comes every 30 µs, and being woken for
-/// each costs more than reading it.
-const GATHER: Duration = Duration::from_millis(1);
 
 /// What the threads that read share with the one that decides.
 #[derive(Debug, Default)]
@@ -67,7 +64,7 @@ pub(super) struct Dialer {
 pub(super) fn spawn(dialers: Vec<Dialer>) -> oneshot::Sender<()> {
     thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
     let gather = || {
-        thread::sleep(GATHER.saturating_sub(LOOKED_AT.get().elapsed()));
+        thread::sleep(BATCH_INTERVAL.saturating_sub(LOOKED_AT.get().elapsed()));
         LOOKED_AT.set(Instant::now());
     };
     let (stop, stopped) = oneshot::channel();
@@ -90,7 +87,7 @@ impl Dialer {
             if let Err(error) = self.session().await {
                 tracing::debug!(validator = %self.validator, %error, "the link to a validator ended");
             }
-            if started.elapsed() > SILENCE {
+            if started.elapsed() > IDLE_TIMEOUT {
                 backoff.reset();
             }
             backoff.wait().await;
@@ -119,7 +116,7 @@ impl Dialer {
             this.receive(replies_in, replies, Duration::MAX, |message| this.unpack(message, &owed)).await
         });
         let this = self.clone();
-        tasks.spawn(async move { this.receive(log_in, records, SILENCE, |message| message).await });
+        tasks.spawn(async move { this.receive(log_in, records, IDLE_TIMEOUT, |message| message).await });
         tasks.join_next().await.expect("there are four").expect("no link's task panics")
     }
 
@@ -127,11 +124,11 @@ impl Dialer {
         &self,
         mut link: Receiver,
         inbox: mpsc::Sender<T>,
-        patience: Duration,
+        idle_timeout: Duration,
         prepare: impl Fn(FromValidator) -> T,
     ) -> tallyline_link::Result<()> {
         loop {
-            let frame = timeout(patience, link.frame()).await.map_err(|_| Error::TimedOut)??;
+            let frame = timeout(idle_timeout, link.frame()).await.map_err(|_| Error::TimedOut)??;
             self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
             let message = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
             if inbox.send(prepare(message)).await.is_err() {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
@@ -16,9 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::checking::Checkers;
 use super::dialer::{self, Arrivals, Dialer, QUEUED_RECORDS, QUEUED_REPLIES, Reply, Session};
 use crate::follow::{self, Follower};
-
-/// Turns are at least this far apart, so that seals are checked in batches worth having.
-const GATHER: Duration = Duration::from_millis(2);
+use crate::timing::BATCH_INTERVAL;
 
 /// Links to every validator, which reconnect by themselves until this is dropped.
 #[derive(Debug)]
@@ -70,7 +67,7 @@ impl Links {
         self.flush(follower);
         // Under load the deadlines below have passed already, and the runtime's other tasks must still get to run.
         tokio::task::yield_now().await;
-        sleep_until(self.last_turn + GATHER).await;
+        sleep_until(self.last_turn + BATCH_INTERVAL).await;
         _ = timeout_at(self.last_turn + Follower::TICK, self.arrivals.signal.notified()).await;
         self.last_turn = Instant::now();
         let now = self.now();

@@ -4,17 +4,15 @@
 //! forget an undecided payment has lost its votes. Only the id is kept here, so this outlasts the reader's memory.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use foldhash::HashSet;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
 use tallyline_protocol::{PaymentId, Timestamp};
 
-/// The wait before the first question. It doubles with each answer that brings nothing, up to about a minute.
-const FIRST_WAIT: Duration = Duration::from_secs(1);
+use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
+
+/// The wait before a question doubles with each answer that brings nothing, up to about a minute.
 const LEVELS: usize = 7;
-/// After this, another archive is asked.
-const PATIENCE: Duration = Duration::from_secs(5);
 /// About 100 MB. Cheats can make payments that stay undecided for ever, so beyond this the reader stops asking for those
 /// that archives have denied for longest. It never drops one that they have not denied at every level.
 const MAX_IDS: usize = 1 << 20;
@@ -33,7 +31,7 @@ pub(super) struct Inquiries {
 impl Inquiries {
     pub(super) fn add(&mut self, id: PaymentId, now: Timestamp) {
         if self.open.insert(id) {
-            self.levels[0].push_back((now + FIRST_WAIT, id));
+            self.levels[0].push_back((now + CONFIRMATION_DEADLINE, id));
         }
         if self.open.len() > MAX_IDS
             && let Some((_, denied)) = self.levels[LEVELS - 1].pop_front()
@@ -64,7 +62,7 @@ impl Inquiries {
             }
         }
         (!self.asked.is_empty()).then(|| {
-            self.ask_at = now + PATIENCE;
+            self.ask_at = now + REQUEST_TIMEOUT;
             self.asked.iter().map(|&(_, id)| id).collect()
         })
     }
@@ -74,10 +72,10 @@ impl Inquiries {
     pub(super) fn handle_answer(&mut self, proved_something: bool, archives: usize, now: Timestamp) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
         if self.denials >= archives {
-            (self.ask_at, self.denials) = (now + FIRST_WAIT, 0);
+            (self.ask_at, self.denials) = (now + CONFIRMATION_DEADLINE, 0);
             for (level, id) in self.asked.drain(..) {
                 let level = (level + 1).min(LEVELS - 1);
-                self.levels[level].push_back((now + FIRST_WAIT * (1 << level), id));
+                self.levels[level].push_back((now + CONFIRMATION_DEADLINE * (1 << level), id));
             }
         }
     }

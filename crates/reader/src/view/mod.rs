@@ -56,7 +56,7 @@ use crate::resend::{Resend, Resender};
 
 /// About 7 ms of work. More in one turn would delay the stamps that make checking needless.
 const CHECKS_PER_TURN: usize = 512;
-/// In payments: a few milliseconds of work, and five times what falls due in one round at the peak.
+/// In payments: a few milliseconds of work, and nearly three times what falls due in one round at the peak.
 const REVIEWS_PER_ROUND: usize = 32_768;
 
 /// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
@@ -234,8 +234,8 @@ impl View {
     }
 
     /// Whether so many payments are waiting that logs should not be read ahead of a quorum.
-    pub fn is_crowded(&self) -> bool {
-        self.retention.is_crowded()
+    pub fn is_short_of_memory(&self) -> bool {
+        self.retention.is_short_of_memory()
     }
 }
 
@@ -449,7 +449,7 @@ impl View {
         if has_no_news || remembered.open.is_empty() {
             return;
         }
-        let (mut is_listed, mut ripe) = (true, Vec::new());
+        let (mut is_listed, mut with_quorum) = (true, Vec::new());
         for at in 0..remembered.open.len() {
             let key = Key { bundle, position: self.store[bundle].open[at] };
             let votes = self.store.votes_at_most(key);
@@ -461,12 +461,12 @@ impl View {
                 self.list(key);
             }
             if votes >= self.quorum.size() && self.store.entry(key).is_waiting() {
-                ripe.push(key.position);
+                with_quorum.push(key.position);
             }
         }
         self.store[bundle].is_listed = is_listed;
-        if !ripe.is_empty() {
-            self.report_bounds(bundle, ripe);
+        if !with_quorum.is_empty() {
+            self.report_bounds(bundle, with_quorum);
             self.store.close_confirmed(bundle);
         }
     }
@@ -574,7 +574,7 @@ impl View {
             let own = &disputes[disputes.partition_point(|dispute| dispute.key.bundle < review.bundle)..];
             let own = &own[..own.partition_point(|dispute| dispute.key.bundle == review.bundle)];
             if review.is_stuck && !self.catching_up {
-                self.pursue(own, now);
+                self.handle_stuck(own, now);
                 self.reviews.handle_resent(review.bundle, now);
             }
             let is_held_over = self.retention.is_held_over(review.bundle);
@@ -641,7 +641,7 @@ impl View {
     }
 
     /// Sends stuck payments to the validators that have not spoken, and asks archives for those that may be final.
-    fn pursue(&mut self, stuck: &[Dispute], now: Timestamp) {
+    fn handle_stuck(&mut self, stuck: &[Dispute], now: Timestamp) {
         for Dispute { key, voters, opposition, .. } in stuck {
             let undecided = opposition.undecided(self.quorum, *voters);
             self.resender.iter_mut().for_each(|resender| resender.add(*key, undecided));

@@ -2,14 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::{Evidence, Gap, Network, Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::event::Event;
-
-/// A gap that goes on and on is reported in pieces of this length.
-const GAP_PIECE: Duration = Duration::from_secs(10);
+use crate::timing::IDLE_TIMEOUT;
 
 #[derive(Debug)]
 pub(super) struct Report {
@@ -38,7 +35,8 @@ impl Report {
     }
 
     /// Takes what each seal declares. A validator with no clients declares a gap in every heartbeat, so
-    /// adjacent gaps are reported as one, up to any seal that `ends` one, as a seal with stamps does.
+    /// adjacent gaps are reported as one, up to any seal that `ends` one, as a seal with stamps does. One that goes
+    /// on and on is reported in pieces.
     pub(super) fn handle_gap(&mut self, validator: ValidatorIndex, declared: Option<Gap>, ends: bool) {
         let open = &mut self.gaps[validator.as_usize()];
         let ended = match (open.as_mut(), declared) {
@@ -48,7 +46,7 @@ impl Report {
             }
             _ => std::mem::replace(open, declared),
         };
-        let closed = open.take_if(|gap| ends || gap.to.since(gap.from) >= GAP_PIECE);
+        let closed = open.take_if(|gap| ends || gap.to.since(gap.from) >= IDLE_TIMEOUT);
         self.events.extend(ended.into_iter().chain(closed).map(|gap| Event::Gap(validator, gap)));
     }
 

@@ -12,16 +12,14 @@ use tallyline_protocol::Timestamp;
 use super::index::BundleKey;
 use super::store::Store;
 use crate::options::Options;
+use crate::timing::REQUEST_TIMEOUT;
 
 /// A bundle keeps alive a whole record of each stamper, which is about this large at the peak. Neighbours share theirs.
 const RECORD_BYTES: usize = 800;
-/// A record is taken only when all its bundles are here together. However short of memory, the first wait for the last.
-const UNSTAMPED_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Retention {
-    /// For each of: recent bundles, those held over, and the ids of forgotten payments. Recent bundles also get what the
-    /// held ones leave of theirs.
+    /// Recent bundles get two shares, those held over one, and the ids of forgotten payments one.
     share_bytes: usize,
     decided_for: Duration,
     waiting_for: Duration,
@@ -46,7 +44,7 @@ struct HeldOver {
 impl Retention {
     pub(super) fn new(options: &Options) -> Self {
         Self {
-            share_bytes: options.memory_bytes / 3,
+            share_bytes: options.memory_bytes / 4,
             decided_for: options.retention,
             waiting_for: options.pending_retention,
             arrived: VecDeque::new(),
@@ -70,7 +68,7 @@ impl Retention {
     }
 
     /// Whether so much is waiting that some of it may soon have to be forgotten.
-    pub(super) fn is_crowded(&self) -> bool {
+    pub(super) fn is_short_of_memory(&self) -> bool {
         self.held_bytes + self.held_record_bytes > self.share_bytes / 2
     }
 
@@ -88,11 +86,12 @@ impl Retention {
 
     /// The next bundle to forget. It must be out of `store` before the next call.
     pub(super) fn poll(&mut self, store: &Store, now: Timestamp) -> Option<BundleKey> {
-        while let Some((_, bundle)) = self.arrived.pop_front_if(|(at, _)| now.since(*at) >= UNSTAMPED_FOR) {
+        // A record is taken only when all its bundles are here together. However short of memory, the first wait for the last.
+        while let Some((_, bundle)) = self.arrived.pop_front_if(|(at, _)| now.since(*at) >= REQUEST_TIMEOUT) {
             self.handle_first_stamp(bundle, now);
         }
         loop {
-            let is_over = store.bytes() + self.held_record_bytes > 2 * self.share_bytes;
+            let is_over = store.bytes() - self.held_bytes > 2 * self.share_bytes;
             let is_full = self.held_bytes + self.held_record_bytes > self.share_bytes
                 || (self.recent.is_empty() && is_over);
             if let Some((&oldest, held)) = self.held_over.first_key_value()

@@ -3,20 +3,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::Timestamp;
 
 use super::index::BundleKey;
 use crate::resend::Backoff;
+use crate::timing::{CONFIRMATION_DEADLINE, HEARTBEAT, MAX_ROUND_TRIP};
 
-/// A bundle waits as long as it has been known, within these limits. The least lets the farthest votes arrive.
-const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(2)];
-/// Reviews are done in rounds, which share one search of memory.
-const ROUND: Duration = Duration::from_millis(50);
-/// Rounds are put off in proportion to their work, so no payer can make them take more than about a twentieth of the time.
-const CLAIMS_PER_ROUND: usize = 10_000;
+/// Reviews are done in rounds, which share one search of memory. Rounds are put off in proportion to their work, so
+/// no payer can make them take more than about a twentieth of the time.
+const CLAIMS_PER_ROUND: usize = 20_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Reviews {
@@ -49,10 +46,14 @@ impl Reviews {
         self.plan(bundle, now);
     }
 
+    /// A bundle waits as long as it has been known, within limits.
     pub(super) fn plan(&mut self, bundle: BundleKey, now: Timestamp) {
         if let Some(schedule) = self.bundles.get_mut(&bundle).filter(|schedule| !schedule.is_planned) {
             schedule.is_planned = true;
-            self.timers.push(Reverse((now + schedule.backoff.age(now).clamp(WAIT[0], WAIT[1]), bundle)));
+            self.timers.push(Reverse((
+                now + schedule.backoff.age(now).clamp(MAX_ROUND_TRIP, 2 * CONFIRMATION_DEADLINE),
+                bundle,
+            )));
         }
     }
 
@@ -76,7 +77,7 @@ impl Reviews {
                 schedule.is_planned = false;
                 let has_new_votes = std::mem::take(&mut schedule.has_new_votes);
                 // A round early, so that it falls due at a review and not just after one.
-                let is_stuck = schedule.backoff.due() <= now + ROUND;
+                let is_stuck = schedule.backoff.due() <= now + HEARTBEAT;
                 return Some(Review { bundle, has_new_votes, is_stuck });
             }
         }
@@ -85,6 +86,6 @@ impl Reviews {
 
     /// Ends a round that looked at so many claims.
     pub(super) fn end_round(&mut self, claims: usize, now: Timestamp) {
-        self.round_at = now + ROUND * (1 + claims / CLAIMS_PER_ROUND) as u32;
+        self.round_at = now + HEARTBEAT * (1 + claims / CLAIMS_PER_ROUND) as u32;
     }
 }

@@ -5,17 +5,12 @@
 //! past-perfect point is held where it was before the bundle's first vote, which no minimum of theirs is below.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tallyline_protocol::{Network, Payment, Timestamp};
 
 use super::index::BundleKey;
 use super::store::{Remembered, Slot, Store};
-
-/// Longer than the stamps of β + 1 validators are apart.
-const WAIT: Duration = Duration::from_millis(100);
-/// The same while the logs have a backlog, and are only roughly in step.
-const BACKLOG_WAIT: Duration = Duration::from_secs(2);
+use crate::timing::{HEARTBEAT, REQUEST_TIMEOUT};
 
 /// The bundles that have a stamp and are not known to be valid, oldest first.
 #[derive(Debug, Default)]
@@ -34,10 +29,10 @@ impl Unchecked {
         self.0.push_back(Waiting { bundle, since: now, floor });
     }
 
-    /// The next bundle that has waited long enough to be checked.
+    /// The next bundle that has waited long enough to be checked. Logs with a backlog are only roughly in step.
     pub(super) fn poll(&mut self, store: &Store, catching_up: bool, now: Timestamp) -> Option<BundleKey> {
         self.drop_settled(store);
-        let wait = if catching_up { BACKLOG_WAIT } else { WAIT };
+        let wait = if catching_up { REQUEST_TIMEOUT } else { HEARTBEAT };
         self.0.pop_front_if(|oldest| now.since(oldest.since) >= wait).map(|oldest| oldest.bundle)
     }
 

@@ -5,15 +5,15 @@ use tallyline_protocol::Timestamp;
 const MICROS_PER_S: i128 = 1_000_000;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Budget {
+pub(crate) struct TokenBucket {
     per_s: i128,
-    /// This and `balance` are in millionths, so that frequent small refills lose nothing to rounding.
+    /// This and `balance` are in millionths, so that frequent small top-ups lose nothing to rounding.
     full: i128,
     balance: i128,
     refilled: Timestamp,
 }
 
-impl Budget {
+impl TokenBucket {
     /// A full budget, which holds `burst`.
     pub(crate) fn new(per_s: u64, burst: u64) -> Self {
         let per_s = i128::from(per_s.min(u64::from(u32::MAX)));
@@ -21,7 +21,7 @@ impl Budget {
         Self { per_s, full, balance: full, refilled: Timestamp::ZERO }
     }
 
-    pub(crate) fn refill(&mut self, now: Timestamp) {
+    pub(crate) fn advance(&mut self, now: Timestamp) {
         let elapsed_us = i128::from(now.0.saturating_sub(self.refilled.0));
         self.balance = self.full.min(self.balance + elapsed_us * self.per_s);
         self.refilled = now;
