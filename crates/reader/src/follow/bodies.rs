@@ -427,6 +427,6 @@ impl Bodies {
     fn timeout(&self, latency: Duration, tries: u32) -> Duration {
         let expected =
             if self.catching_up { slow_answer() } else { self.prompt_latency().min(latency * 3 / 2) };
-        expected + TICK * (1 + 2 * tries.min(25))
+        expected + TICK * (2 * tries.clamp(1, 25) - 1)
     }
 }
