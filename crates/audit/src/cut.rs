@@ -63,7 +63,7 @@ impl Cut {
             head.verify(network)
                 .map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
         }
-        let is_under = |notice: &LossNotice| notice.lost.sequence < self.end(notice.lost.validator);
+        let is_under = |notice| self.covers(notice);
         if !self.losses.iter().all(is_under) || !self.losses.iter().map(stamp_of).is_sorted_by(|a, b| a < b) {
             return Err(Error::MisshapenCut);
         }
@@ -85,10 +85,32 @@ impl Cut {
         after(self.head(validator))
     }
 
-    /// Whether each of its logs is at least as long as in `other`, on whichever branch.
+    /// Whether each of its logs is at least as long as in `other`, on whichever branch, and it gives up no body that
+    /// `other` counts.
     pub fn reaches(&self, other: &Self) -> bool {
         let mut heads = other.heads.iter().flatten();
         heads.all(|head| head.header.sequence < self.end(head.header.validator))
+            && !self.losses.iter().any(|notice| other.counts(notice))
+    }
+
+    /// The same heads, and the notices of `earlier` for all that lies under that cut. A liar can give one auditor a notice
+    /// and another the body, and a chain of statements must keep to what it first decided.
+    pub fn following(&self, earlier: &Self) -> Self {
+        let new = self.losses.iter().filter(|notice| !earlier.covers(notice));
+        let mut cut = Self { network: self.network, heads: self.heads.clone(), losses: Vec::new() };
+        cut.add_losses(earlier.losses.iter().filter(|notice| self.covers(notice)).chain(new).cloned());
+        cut
+    }
+
+    /// Whether it counts the stamp that this notice gives up.
+    pub(crate) fn counts(&self, notice: &LossNotice) -> bool {
+        let (validator, sequence, bundle) = stamp_of(notice);
+        self.covers(notice) && !self.has_lost(validator, sequence, bundle)
+    }
+
+    /// Whether the notice is about a seal under its heads.
+    pub(crate) fn covers(&self, notice: &LossNotice) -> bool {
+        notice.lost.sequence < self.end(notice.lost.validator)
     }
 
     /// The time that a quorum of its logs reach. A payment made later may well not be confirmed under it.

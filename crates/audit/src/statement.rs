@@ -105,7 +105,10 @@ impl Statement {
             let stays_put = self.cut.end(validator) == previous.cut.end(validator);
             self.require(!stays_put || head == earlier, "its cut changes to another branch of a fork")?;
         }
-        Ok(())
+        self.require(
+            self.cut == self.cut.following(&previous.cut),
+            "it changes which earlier bodies are lost",
+        )
     }
 
     /// What [`Self::hash`] should be.
@@ -128,6 +131,7 @@ impl Statement {
         let fields = [
             ("number", self.number == right.number),
             ("previous", self.previous == right.previous),
+            ("cut", self.cut == right.cut),
             ("receipts", self.receipts == right.receipts),
             ("payments", self.payments == right.payments),
             ("payments_digest", self.payments_digest == right.payments_digest),

@@ -11,8 +11,8 @@ use parking_lot::{Mutex, RwLock};
 use tallyline_link::{Link, Result, Sender};
 use tallyline_protocol::wire::{self, FromValidator, Start, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp,
-    Timestamp, ValidatorIndex,
+    Body, Bundle, BundleRoot, Gap, LossNotice, Network, Record, SealHash, SealHeader, SecretKey, Sequence,
+    Stamp, Timestamp, ValidatorIndex,
 };
 use tokio::sync::watch;
 
@@ -56,6 +56,8 @@ pub struct LogState {
     /// The highest acknowledgement from any archive.
     pub archived: u64,
     pub submitted: Vec<BundleRoot>,
+    /// What it sends in place of those bodies.
+    pub losses: Vec<LossNotice>,
     /// Whether it hangs up on new clients.
     pub away: bool,
 }
@@ -147,11 +149,14 @@ impl Log {
                     next: Sequence(state.next()),
                 });
             }
-            (ToValidator::GetBodies(wanted), _) => {
+            (ToValidator::GetBodies(wanted), state) => {
                 let bodies = &self.bodies.0.read().0;
-                messages.extend(
-                    wanted.iter().map(|(_, root)| FromValidator::Body(*root, bodies.get(root).cloned())),
-                );
+                for stamp @ (_, root) in wanted {
+                    let notice = state.losses.iter().find(|it| (it.lost.sequence, it.lost.bundle) == stamp);
+                    messages.extend(notice.map(|notice| FromValidator::Lost(Box::new(notice.clone()))));
+                    let body = bodies.get(&root).filter(|_| notice.is_none());
+                    messages.push(FromValidator::Body(root, body.cloned()));
+                }
             }
             (ToValidator::Archived(next), state) => state.archived = state.archived.max(next.0),
             (ToValidator::Submit(root, _), state) => state.submitted.push(root),

@@ -73,7 +73,8 @@ impl<'a> Books<'a> {
         self.register.clear();
     }
 
-    /// Draws up the next statement. Receipts that add nothing are left out of it.
+    /// Draws up the next statement. Receipts that add nothing are left out of it, and what the last one gave up as lost, or
+    /// counted, stays so.
     pub fn draw_up(
         &self,
         (cut, receipts): (&Cut, &[Receipt]),
@@ -86,6 +87,7 @@ impl<'a> Books<'a> {
             offered.entry(verify_receipt(network, receipt)?).or_insert_with(|| receipt.clone());
         }
         let from = self.register.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
+        let cut = &cut.following(&from);
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         if inquiry.is_some() {
             self.register.each_due(|watch| claims.push(watch.into()))?;

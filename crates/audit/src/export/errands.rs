@@ -3,7 +3,7 @@
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Sequence, ValidatorIndex};
+use tallyline_protocol::{LostBody, Sequence, ValidatorIndex};
 
 use super::Export;
 use crate::cut::Cut;
@@ -24,9 +24,13 @@ struct Need(Wanted);
 struct Errand(Wanted);
 
 impl<'a> Needs<'a> {
-    /// Reads back what lies between the export's cut and `copied`.
+    /// Reads back what lies between the export's cut and `copied`, and adds what only the first gives up.
     pub fn up_to(export: &'a Export, copied: &Cut) -> Result<Self, Error> {
         let sorter = Sorter::new();
+        for notice in export.cut().losses.iter().filter(|notice| copied.counts(notice)) {
+            let LostBody { validator, sequence, bundle, .. } = notice.lost;
+            sorter.push(Need(Wanted { validator, sequence, bundle }))?;
+        }
         copied.heads.par_iter().flatten().try_for_each(|head| {
             let validator = head.header.validator;
             let from = export.cut().end(validator);

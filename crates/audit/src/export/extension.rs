@@ -88,14 +88,15 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// The strands' heads, with the losses that were settled before this extension began.
+    /// The strands' heads, with the losses that were settled before this extension began. A body that was given up is
+    /// wanted again if the goal counts it.
     fn cut_of(&self, strands: &[Strand]) -> Cut {
         let mut cut = Cut::new(self.network, strands.iter().map(|strand| strand.head).collect());
-        cut.add_losses(self.export.cut().losses.iter().cloned());
+        let held = self.export.cut();
+        cut.add_losses(held.losses.iter().cloned());
         if let Goal::Cut(goal) = self.goal {
-            let is_new =
-                |notice: &&LossNotice| notice.lost.sequence >= self.export.cut().end(notice.lost.validator);
-            cut.add_losses(goal.losses.iter().filter(is_new).cloned());
+            cut.losses.retain(|notice| !goal.counts(notice));
+            cut.add_losses(goal.losses.iter().filter(|notice| !held.covers(notice)).cloned());
         }
         cut
     }

@@ -97,13 +97,14 @@ pub struct Summary<'a> {
 
 fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
-    let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
+    let mut given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (sources, log) = (LogSources::new(&args.from, LogSource::Network), folder.log());
-    if let Some(last) = folder.last()?
-        && !Export::open_or_create(network, &log)?.cut().reaches(&last.cut)
-    {
-        // The statements came without their log, which must be fetched along the branches that they name.
-        sources.fetch(network, Some(&last.cut), Some(&log), progress)?;
+    if let Some(last) = folder.last()? {
+        if !Export::open_or_create(network, &log)?.cut().reaches(&last.cut) {
+            // The statements came without their log, which must be fetched along the branches that they name.
+            sources.fetch(network, Some(&last.cut), Some(&log), progress)?;
+        }
+        given = given.map(|given| given.following(&last.cut));
     }
     let export = sources.fetch(network, given.as_ref(), Some(&log), progress)?.export;
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use tallyline_devnet::Role;
 use tallyline_link::Listener;
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{Bundle, Network, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex, Vote};
+use tallyline_protocol::{
+    Bundle, BundleRoot, LostBody, Network, PaymentId, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex,
+    Vote,
+};
 use tallyline_service::{Clock, SystemClock};
 use tokio::runtime::Runtime;
 
@@ -18,7 +21,10 @@ pub const LIAR: ValidatorIndex = ValidatorIndex(5);
 pub struct Liar {
     network: Arc<Network>,
     key: SecretKey,
-    runtime: Runtime,
+    /// What strangers are shown, and what the archives are.
+    logs: [Arc<Log>; 2],
+    bodies: Bodies,
+    _runtime: Runtime,
 }
 
 impl Liar {
@@ -29,20 +35,20 @@ impl Liar {
         rig.kill(Role::Archive, 0..2);
         rig.wipe(Role::Archive, 0..2);
         let (keys, network) = (rig.devnet.keys(id).unwrap(), rig.devnet.network().clone());
-        let liar = Self { network, key: keys.signing, runtime: Runtime::new().unwrap() };
-        let logs = [to_strangers, to_archives].map(|bundles| liar.log(bundles));
+        let (key, bodies, runtime) = (keys.signing, Bodies::default(), Runtime::new().unwrap());
+        let logs = [to_strangers, to_archives].map(|bundles| log(&network, &key, &bodies, bundles));
         let listener =
-            liar.runtime.block_on(Listener::bind(rig.node(id).listen, &keys.link, MAX_FRAME_BYTES));
-        let listener = listener.unwrap();
-        liar.runtime.spawn(async move {
+            runtime.block_on(Listener::bind(rig.node(id).listen, &keys.link, MAX_FRAME_BYTES)).unwrap();
+        let served = logs.clone();
+        runtime.spawn(async move {
             loop {
                 let link = listener.accept().await;
-                tokio::spawn(logs[usize::from(link.peer().is_some())].clone().serve(link));
+                tokio::spawn(served[usize::from(link.peer().is_some())].clone().serve(link));
             }
         });
         rig.restart(Role::Archive, 0..2);
         rig.wait_ready();
-        liar
+        Self { network, key, logs, bodies, _runtime: runtime }
     }
 
     /// A vote that is in neither log.
@@ -50,17 +56,36 @@ impl Liar {
         Vote::sign(&self.network, &self.key, (LIAR, Sequence(1000), SystemClock.now()), &stamp(bundle))
     }
 
-    /// One seal for each bundle, and then a heartbeat, all at the dawn of time.
-    fn log(&self, bundles: &[Bundle]) -> Arc<Log> {
-        let bodies = Bodies::default();
-        let log = Log::new(&self.network, LIAR, &self.key, &bodies);
-        for bundle in bundles {
-            bodies.add(bundle);
-            log.append(Timestamp::ZERO, vec![stamp(bundle)], false);
+    /// Stamps these roots under one new seal in both logs, and says that it has lost each, which held these ids at this time.
+    pub fn lose(&self, losses: &[(BundleRoot, Vec<PaymentId>, Timestamp)]) {
+        let now = SystemClock.now();
+        for log in &self.logs {
+            let sequence = Sequence(log.state.lock().next());
+            for (bundle, ids, timestamp) in losses.iter().cloned() {
+                let lost = LostBody { validator: LIAR, sequence, timestamp, bundle, ids };
+                log.state.lock().losses.push(lost.sign(&self.network, &self.key));
+            }
+            let stamps = losses.iter().map(|&(bundle, ..)| Stamp { bundle, exclusions: Default::default() });
+            log.append(now, stamps.collect(), false);
         }
-        log.append(Timestamp::ZERO, Vec::new(), false);
-        log
     }
+
+    /// Gives this body from now on, and no notice for it.
+    pub fn find(&self, bundle: &Bundle) {
+        self.bodies.add(bundle);
+        self.logs.iter().for_each(|log| log.state.lock().losses.retain(|it| it.lost.bundle != bundle.root()));
+    }
+}
+
+/// One seal for each bundle, and then a heartbeat, all at the dawn of time.
+fn log(network: &Network, key: &SecretKey, bodies: &Bodies, bundles: &[Bundle]) -> Arc<Log> {
+    let log = Log::new(network, LIAR, key, bodies);
+    for bundle in bundles {
+        bodies.add(bundle);
+        log.append(Timestamp::ZERO, vec![stamp(bundle)], false);
+    }
+    log.append(Timestamp::ZERO, Vec::new(), false);
+    log
 }
 
 fn stamp(bundle: &Bundle) -> Stamp {

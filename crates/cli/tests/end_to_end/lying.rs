@@ -10,7 +10,7 @@ use crate::liar::{LIAR, Liar};
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
 
-fn alone(rig: &Rig, payment: Payment) -> Bundle {
+pub fn alone(rig: &Rig, payment: Payment) -> Bundle {
     Bundle::new(rig.devnet.network(), vec![payment])
 }
 

@@ -19,6 +19,7 @@ mod forming;
 mod gateway;
 mod holes;
 mod liar;
+mod losses;
 mod lying;
 mod money;
 mod monitoring;

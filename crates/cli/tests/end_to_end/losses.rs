@@ -1,0 +1,118 @@
+//! A liar says that it has lost bodies, and neither hides a payment nor parts two auditors by it.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Terms, Timestamp};
+
+use crate::client::payer;
+use crate::liar::Liar;
+use crate::lying::alone;
+use crate::program::{Background, Ran, eventually};
+use crate::rig::Rig;
+
+fn audit(rig: &Rig, options: &str) -> Ran {
+    rig.run(&format!("audit --network network.toml --json {options}"))
+}
+
+fn settle(rig: &Rig, folder: &str, options: &str) -> Ran {
+    rig.run(&format!("settle --network network.toml --statements {folder} --json {options}"))
+}
+
+fn read(rig: &Rig, file: &str) -> Value {
+    serde_json::from_slice(&fs::read(rig.devnet.dir().join(file)).unwrap()).unwrap()
+}
+
+#[test]
+fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
+    let mut rig = Rig::whole();
+    let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
+    let liar = Liar::start(&mut rig, &[], &[]);
+    let [early, late] = [0, 10].map(|at| Terms { payee: bob, ..rig.terms(at, 10) }.sign(&network, &payer()));
+    let ids = [early, late].map(|payment| payment.id(&network));
+    let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
+    let mut events = reader.events();
+    rig.stamp_at(0..5, early);
+
+    // The second payment's bundle is given up first, and then comes from the honest validators.
+    let odd = [PaymentId([0; 32]), PaymentId([0xff; 32]), ids[0], ids[1], ids[1]];
+    liar.lose(&[
+        (alone(&rig, early).root(), Vec::new(), Timestamp::ZERO),
+        (alone(&rig, late).root(), odd.to_vec(), Timestamp::ZERO),
+        (alone(&rig, late).root(), odd.to_vec(), Timestamp::ZERO),
+        (BundleRoot([0xff; 32]), odd.to_vec(), Timestamp(u64::MAX)),
+        (BundleRoot([0; 32]), vec![ids[0]; 1024], Timestamp::ZERO),
+    ]);
+    liar.lose(&[(BundleRoot([0; 32]), odd.to_vec(), Timestamp(u64::MAX))]);
+    events.find(|event| event["event"] == "lost" && event["id"] == ids[1].to_string()).unwrap();
+    let cut = eventually("the archive has passed the losses", || {
+        audit(&rig, "--from archive-0 --save-cut cut.json");
+        Some(read(&rig, "cut.json")).filter(|cut| cut["losses"].as_array().unwrap().len() == 4)
+    });
+    rig.stamp_at(0..5, late);
+    events.find(|event| event["event"] == "confirmed" && event["id"] == ids[1].to_string()).unwrap();
+    rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 20);
+
+    let first = audit(&rig, "--cut cut.json --from archive-0").json();
+    assert_eq!(first["confirmed"], 1, "{cut}");
+    rig.kill(Role::Archive, 0..2);
+    fs::remove_dir_all(rig.node(Role::Archive.node(0)).data.join("index")).unwrap();
+    rig.wipe(Role::Archive, 1..2);
+    rig.restart(Role::Archive, 0..2);
+    rig.wait_ready();
+    for source in ["validators", "archive-0", "archive-1"] {
+        let again = || audit(&rig, &format!("--cut cut.json --from {source}"));
+        assert_eq!(
+            eventually("it has the cut", || Some(again()).filter(|it| it.code == Some(0))).json(),
+            first
+        );
+    }
+    assert_eq!(audit(&rig, "").json()["confirmed"], 2);
+    assert_eq!(settle(&rig, "books", "").json()["payments"], 2);
+    settle(&rig, "books", "--check").expect(0);
+}
+
+/// A payment has four honest votes, and the liar's in a bundle of its own. The bank `east` is told that this bundle is lost,
+/// and `west` is given it. Each has settled once.
+fn two_banks_that_were_told_differently() -> (Rig, Liar) {
+    let mut rig = Rig::whole();
+    let liar = Liar::start(&mut rig, &[], &[]);
+    rig.kill(Role::Archive, 0..2);
+    let payment = rig.payment(0, 10);
+    let own = Bundle::new(rig.devnet.network(), vec![payment, rig.payment(10, 1)]);
+    rig.stamp_at(0..4, payment);
+    liar.lose(&[(own.root(), own.ids().to_vec(), Timestamp::ZERO)]);
+    assert_eq!(settle(&rig, "east", "--from validators").json()["payments"], 0);
+    liar.find(&own);
+    assert_eq!(settle(&rig, "west", "--from validators").json()["payments"], 1);
+    (rig, liar)
+}
+
+/// One bank takes the other's statement in place of its own, and keeps its own copy of the log.
+fn adopt(rig: &Rig, from: &str, to: &str) {
+    let file = format!("{from}/statement-000000.json");
+    assert!(Command::new("cp").args([&file, to]).current_dir(rig.devnet.dir()).status().unwrap().success());
+}
+
+#[test]
+fn a_bank_that_was_told_of_a_loss_continues_the_statements_of_one_that_was_given_the_body() {
+    let (rig, _liar) = two_banks_that_were_told_differently();
+    adopt(&rig, "west", "east");
+    assert_eq!(settle(&rig, "east", "--from validators").json()["payments"], 0);
+    settle(&rig, "east", "--check").expect(0);
+    fs::write(rig.devnet.dir().join("cut.json"), read(&rig, "east/statement-000001.json")["cut"].to_string())
+        .unwrap();
+    assert_eq!(audit(&rig, "--cut cut.json --from east/log").json()["confirmed"], 1);
+}
+
+#[test]
+fn the_statements_hold_just_what_the_last_cut_confirms_whoever_was_given_a_body() {
+    let (rig, _liar) = two_banks_that_were_told_differently();
+    adopt(&rig, "east", "west");
+    let settled = settle(&rig, "west", "--from validators").json()["payments"].take();
+    fs::write(rig.devnet.dir().join("cut.json"), read(&rig, "west/statement-000001.json")["cut"].to_string())
+        .unwrap();
+    assert_eq!(audit(&rig, "--cut cut.json --from west/log").json()["confirmed"], settled);
+}
