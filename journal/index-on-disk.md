@@ -9,6 +9,8 @@ tables in one step, read them by key or by range meanwhile, and must get either 
 
 ## Options, each through documented calls only
 
+The program that compared them, and the sorts below, is `bench/index-trial` at `d3bfcfd`. The last code with fjall is the parent of `4178f8d`.
+
 - **fjall 3.1**, by ingestion.
 - **RocksDB 7.8**, by ingesting sorted files, with universal compaction and paranoid checks.
 - **redb 3**, a B-tree, with one transaction for each load.
@@ -48,6 +50,17 @@ from different moments do no harm.
 With `Index`, a checkpoint is one atomic step together with its owner's note. That removed the archive's checkpoint file, its check for
 lost tables and its snapshots, and the store's two parsers. It runs on the `Disk` trait, so for the first time the simulated disk cuts
 its power at every step. The lock file has 14 fewer crates, and an archive one setting fewer. It made the product's own code **longer**, by about 350 lines.
+
+In a real archive (`cargo bench -p tallyline-archive`), on a shared machine:
+
+| | Load average | Payments | A second | CPU a payment | Index, bytes a payment | Status p50, p99 |
+|---|---|---|---|---|---|---|
+| fjall | 70 to 120 | 9 million | 35,000 of 60,000 | 31.1 µs | 100 | seconds |
+| `Index`, at the same time | 70 to 120 | 9 million | 33,500 of 60,000 | 30.4 µs | 108 | seconds |
+| `Index`, later code | 36 to 48 | 6 million | 118,500 of 120,000, at most 0.27 s behind | 18.2 µs, on 2.2 cores | 96 | 2.3, 49 ms |
+
+In the first two the benchmark itself was starved, and asked up to two minutes late, so they compare only CPU and bytes. The second failed the benchmark's
+check, since four of its 183,000 requests got a connection error; no answer was wrong. An earlier run at 120,000 was starved too, and was stopped. 240,000 was not run.
 
 ## The audit's sort
 
