@@ -57,6 +57,12 @@ run, while connections were being opened. Linux doubles a process's table of des
 doubling waits for a grace period of the kernel's. With the table grown beforehand, by an inherited high descriptor, the worst second's p99
 fell from 195 and 297 ms to 52 and 28, alternately on a busy machine. Every program now grows its table before it starts a thread.
 
+## At full size, before these changes
+
+With 150 validators and 120,000 stand-alone payments a second, each shard on its gateway's six-core machine, twelve of 16 shards had a p99 of
+166 to 451 ms, and four had 6.6 to 9.6 s. The machines were 64 to 90% busy. The slow ones fell behind in the first second and stayed
+behind. The likely cause is the stall above, followed by hedges that each closed a connection, but that was not shown there.
+
 ## Not built
 
 HTTP/2 would save system calls only where many wallets share a connection, and real ones do not.

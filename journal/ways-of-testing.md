@@ -10,9 +10,12 @@ Each stood in for machines that we did not have, and slow motion had been wrong 
 with 150 gateways, against 369 to 500 ms and 11 s on separate machines. The simulator now has finite processors and links, and
 `bench/machines.py` has a scenario for each of their cases but narrow links.
 
-Three scripts stay, because each gives a figure that is published and that nothing else measures: `one-machine.sh`, `long-outage.py`
-and `restart.sh`. Moving the long outage into the lab was considered. It needs the victim's log out of the page cache, which would
-have been an option that only this one run uses.
+`bench/long-outage.py` was last in commit `22ec79e`. At first it was kept, because it needs the victim's log out of the page cache and the
+time of its first vote, which only that run seemed to want. But every restart wants the second. So the lab now has the fault `reboot` and
+reports `restarts`, on one machine or many, and the long outage is a case of `one-machine.sh`. The script's table of memory over time is gone;
+the report has each role's peak.
+
+`restart.sh` stays. It times a start on a log with an hour's worth of holes, which the lab would need an hour to make.
 
 ## Stand-in networks that stay
 

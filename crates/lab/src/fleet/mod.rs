@@ -6,10 +6,10 @@
 //! Most payments go through the product's own [`Courier`], which checks a bundle's votes once for all its payments.
 //! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no receipt.
 
+mod holes;
 mod inquiries;
 mod news;
 mod presign;
-mod refills;
 mod standalone;
 #[cfg(test)]
 mod tests;

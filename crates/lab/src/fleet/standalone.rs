@@ -127,6 +127,8 @@ impl Wallets {
         let mut next_copy = pin!(self.turn(payment, Duration::ZERO));
         loop {
             let (sent, answer) = tokio::select! {
+                // On a busy machine both may be ready, and a wallet that has its answer sends no copy.
+                biased;
                 Some(answered) = copies.next() => answered,
                 turn = &mut next_copy => {
                     let attempt = match newest {

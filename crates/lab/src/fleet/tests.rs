@@ -92,7 +92,7 @@ fn a_busy_payer_told_of_holes_sends_its_own_payments_again_but_not_often() {
     assert_eq!(sends_at(20, vec![hole]), [confirmed.payment, refused.payment]);
     assert_eq!(sends_at(30, vec![hole]), []);
     assert_eq!(sends_at(1000, vec![]), []);
-    assert_eq!(report(tracker).tally.refills, 2);
+    assert_eq!(report(tracker).tally.hole_fills, 2);
 }
 
 #[test]

@@ -9,9 +9,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 
+use super::holes::HoleFiller;
 use super::inquiries::{self, Inquiries};
 use super::news::Finality;
-use super::refills::Refills;
 use super::{FleetOptions, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
@@ -67,7 +67,7 @@ pub struct Tracker {
     /// The second payments of double spends that are held back. Nobody waits for them.
     rivals: VecDeque<Signed>,
     inquiries: Inquiries,
-    refills: Refills,
+    hole_filler: HoleFiller,
     withdrawals: Vec<PaymentId>,
     sampler: Sampler,
     last_sent: Timestamp,
@@ -88,7 +88,7 @@ impl Tracker {
             later: VecDeque::new(),
             rivals: VecDeque::new(),
             inquiries: Inquiries::default(),
-            refills: Refills::default(),
+            hole_filler: HoleFiller::default(),
             withdrawals: Vec::new(),
             sampler: Sampler::new(fleet_options.sample),
             last_sent: Timestamp::ZERO,
@@ -136,7 +136,7 @@ impl Tracker {
         if kind.is_honest() && !standalone {
             self.inquiries.handle_sent(now, id);
         }
-        self.refills.handle_sent(signed);
+        self.hole_filler.handle_sent(signed);
         self.count_due(signed, standalone);
     }
 
@@ -176,8 +176,8 @@ impl Tracker {
         let payments = self
             .pending
             .get(&id)
-            .map_or(Vec::new(), |entry| self.refills.fill(now, entry.signed.payer, holes));
-        self.paid.tally.refills += payments.len() as u64;
+            .map_or(Vec::new(), |entry| self.hole_filler.fill(now, entry.signed.payer, holes));
+        self.paid.tally.hole_fills += payments.len() as u64;
         payments
     }
 

@@ -79,7 +79,7 @@ pub struct Tally {
     pub from_archives: u64,
     /// Payments sent again to fill holes.
     #[serde(default)]
-    pub refills: u64,
+    pub hole_fills: u64,
     /// Times that gateways refused an honest payment, or a copy of one, for good.
     pub honest_refusals: u64,
     /// Second copies of confirmed payments that got no answer.
@@ -189,7 +189,7 @@ impl std::ops::Add for Tally {
             honest_confirmed: self.honest_confirmed + other.honest_confirmed,
             standalone: self.standalone + other.standalone,
             from_archives: self.from_archives + other.from_archives,
-            refills: self.refills + other.refills,
+            hole_fills: self.hole_fills + other.hole_fills,
             honest_refusals: self.honest_refusals + other.honest_refusals,
             copies_unanswered: self.copies_unanswered + other.copies_unanswered,
             double_spends: self.double_spends + other.double_spends,

@@ -20,8 +20,8 @@ impl Display for Report {
         }
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
-        if tally.refills > 0 {
-            writeln!(f, "refills       {} payments", tally.refills)?;
+        if tally.hole_fills > 0 {
+            writeln!(f, "hole fills    {} payments", tally.hole_fills)?;
         }
         if tally.from_archives > 0 {
             writeln!(f, "from archives {} receipts", tally.from_archives)?;

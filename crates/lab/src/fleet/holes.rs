@@ -19,17 +19,17 @@ const NEVER_ASKED_FOR: u64 = 4096;
 struct Memory {
     /// Lowest first.
     sent: VecDeque<Payment>,
-    refills_from: Timestamp,
+    resends_from: Timestamp,
 }
 
 /// What the busy payers remember.
 #[derive(Default)]
-pub struct Refills {
+pub struct HoleFiller {
     payers: HashMap<u64, Memory>,
     kept: usize,
 }
 
-impl Refills {
+impl HoleFiller {
     pub fn handle_sent(&mut self, signed: &Signed) {
         if !signed.kind.is_honest() || signed.earlier < NEVER_ASKED_FOR {
             return;
@@ -45,10 +45,10 @@ impl Refills {
 
     /// What a payer sends on being told of these holes.
     pub fn fill(&mut self, now: Timestamp, payer: u64, holes: &[Range]) -> Vec<Payment> {
-        let Some(memory) = self.payers.get_mut(&payer).filter(|memory| now >= memory.refills_from) else {
+        let Some(memory) = self.payers.get_mut(&payer).filter(|memory| now >= memory.resends_from) else {
             return Vec::new();
         };
-        memory.refills_from = now + retry::SILENCE;
+        memory.resends_from = now + retry::SILENCE;
         to_resend(holes, &memory.sent)
     }
 }
