@@ -153,6 +153,7 @@ impl Fleet {
         let mut paid = self.tracker.finish(load.start());
         (paid.tally.hedges, paid.tally.retries, paid.tally.busy) =
             (counts.hedges, counts.retries, counts.busy);
+        paid.tally = paid.tally + self.standalone.tally();
         Ok(paid)
     }
 

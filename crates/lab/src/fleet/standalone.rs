@@ -6,6 +6,7 @@
 use std::num::NonZero;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ use super::news::Finality;
 use super::votes::CheckedVotes;
 use super::{News, inquiries};
 use crate::clock;
+use crate::report::Tally;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// The most requests under way for payments in their first second, and for the backlog. Real wallets have sockets of their
@@ -58,6 +60,15 @@ struct Wallets {
     inquirer: Inquirer,
     inquiries: Semaphore,
     news: Sender<Vec<News>>,
+    counts: Counts,
+}
+
+/// As in a [`Tally`].
+#[derive(Default)]
+struct Counts {
+    hedges: AtomicU64,
+    retries: AtomicU64,
+    busy: AtomicU64,
 }
 
 impl Standalone {
@@ -79,6 +90,7 @@ impl Standalone {
             unaided_share: UNAIDED_SHARE / share,
             inquirer: Inquirer::new(network.clone()),
             inquiries: Semaphore::new(MAX_INQUIRIES),
+            counts: Counts::default(),
             network,
             news,
         });
@@ -100,6 +112,13 @@ impl Standalone {
     pub fn inquire(&self, payment: Payment) {
         let wallets = self.wallets.clone();
         self.report(async move { wallets.look_up(&payment).await });
+    }
+
+    /// The copies that they have sent, and the refusals that they have had.
+    pub fn tally(&self) -> Tally {
+        let Counts { hedges, retries, busy } = &self.wallets.counts;
+        let [hedges, retries, busy] = [hedges, retries, busy].map(|count| count.load(Relaxed));
+        Tally { hedges, retries, busy, ..Tally::default() }
     }
 
     fn report(&self, outcome: impl Future<Output = News> + Send + 'static) {
@@ -133,7 +152,11 @@ impl Wallets {
                 turn = &mut next_copy => {
                     let attempt = match newest {
                         None => retry::first_attempt(age()),
-                        Some(_) => retry::attempt(age(), was_lost),
+                        Some((sent, _)) => {
+                            let is_hedge = unrefused.contains(&sent);
+                            if is_hedge { &self.counts.hedges } else { &self.counts.retries }.fetch_add(1, Relaxed);
+                            retry::attempt(age(), was_lost)
+                        }
                     };
                     let (sent, attempt) = *newest.insert((clock::now(), attempt));
                     unrefused.push(sent);
@@ -158,6 +181,7 @@ impl Wallets {
             let (is_timeout, asked_ms) = match error {
                 CallError::Unreachable(error) => (error.is_timeout() && !error.is_connect(), None),
                 CallError::Refused(problem) => {
+                    self.counts.busy.fetch_add(u64::from(problem.code == "busy"), Relaxed);
                     (false, problem.extensions.get("retry_after_ms").and_then(|ms| ms.as_u64()))
                 }
                 CallError::Malformed(_) => (false, None),

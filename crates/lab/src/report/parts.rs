@@ -90,9 +90,9 @@ pub struct Tally {
     pub double_spends_confirmed: u64,
     /// Forgeries and overdrafts.
     pub invalid: u64,
-    /// Copies that the courier sent because the first went unanswered.
+    /// Copies that were sent because the first went unanswered.
     pub hedges: u64,
-    /// Payments that it sent again after a failure.
+    /// Payments that were sent again after a failure.
     pub retries: u64,
     /// Payments that a gateway refused as busy.
     pub busy: u64,
