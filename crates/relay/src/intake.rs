@@ -18,7 +18,7 @@ use crate::cadence::Cadence;
 
 /// How long a payment waits beyond its bundle's due time before it is shed. A hiccup is shorter, and it leaves the
 /// wallet most of its second to try elsewhere.
-const PATIENCE: Duration = Duration::from_millis(125);
+const PATIENCE: Duration = Duration::from_millis(100);
 /// About three times what finding a forgery costs, which holds forgers to a quarter of a core.
 const REST_PER_FORGERY: Duration = Duration::from_micros(200);
 

@@ -161,7 +161,7 @@ impl Wallets {
                     let (sent, attempt) = *newest.insert((clock::now(), attempt));
                     unrefused.push(sent);
                     copies.push(self.post(payment, gateway, attempt, turn).map(move |answer| (sent, answer)));
-                    gateway += rand::random_range(1..self.urls.len().max(2));
+                    gateway += 1;
                     next_copy.set(self.turn(payment, retry::patience(age())));
                     continue;
                 }

@@ -44,6 +44,8 @@ struct Flight {
 #[derive(Clone, Copy, Debug)]
 struct Sent {
     route: usize,
+    /// The route of the payment's first copy.
+    first_route: usize,
     attempt: Attempt,
     is_open: bool,
 }
@@ -293,13 +295,19 @@ impl Dispatcher {
     }
 
     fn send_again(&mut self, now: Timestamp, id: PaymentId) {
-        let last = self.flights[&id].copy;
+        let Flight { copy: last, submitted, was_lost, .. } = self.flights[&id];
         match last {
             Some(Sent { is_open: true, .. }) => self.counts.hedges += 1,
             Some(_) => self.counts.retries += 1,
             None => {}
         }
-        let route = self.routes.other_than(now, last.map(|copy| copy.route));
+        let route = match (last, retry::attempt(now.since(submitted), was_lost)) {
+            (None, _) => self.routes.first(now, None),
+            (Some(last), Attempt::Backlog) => {
+                self.routes.for_backlog(now, last.first_route, last.is_open.then_some(last.route))
+            }
+            (Some(last), _) => self.routes.after(last.route),
+        };
         self.send(now, id, route);
     }
 
@@ -316,7 +324,8 @@ impl Dispatcher {
         } else {
             retry::attempt(age, flight.was_lost)
         };
-        flight.copy = Some(Sent { route, attempt, is_open: true });
+        let first_route = flight.copy.map_or(route, |copy| copy.first_route);
+        flight.copy = Some(Sent { route, first_route, attempt, is_open: true });
         self.outgoing.entry((attempt, route)).or_default().push(*flight.payment);
         self.routes.handle_sent(now, route);
         self.schedule(id, now + retry::patience(age));

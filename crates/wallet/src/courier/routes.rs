@@ -1,6 +1,10 @@
-//! Which route a payment takes: any that is connected and has not fallen silent, in turn.
+//! Which route a payment takes: any that is connected and has not fallen silent.
+//!
+//! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
+//! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
 
 use tallyline_protocol::Timestamp;
+use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 
 use crate::retry;
 
@@ -16,8 +20,7 @@ struct Link {
 pub(super) struct Routes {
     links: Vec<Link>,
     prefer: Vec<usize>,
-    /// Whose turn it is. It moves with time and not with each payment, so that payments which travel together stay
-    /// together: they then share a frame, a bundle and a quorum of votes.
+    /// Whose turn it is. It moves with time and not with each payment, to keep payments together.
     turn: usize,
     turned_at: Timestamp,
 }
@@ -66,13 +69,22 @@ impl Routes {
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
-        usable.or_else(|| self.other_than(now, None))
+        usable.or_else(|| self.starting_at(turn, None))
     }
 
-    /// A route that is not `last`, unless there is no other.
-    pub fn other_than(&mut self, now: Timestamp, last: Option<usize>) -> Option<usize> {
-        let (turn, routes) = (self.turn(now), self.links.len());
-        let in_turn = (0..routes).map(|step| (turn + step) % routes);
+    /// The route after `last`, or that one again if there is no other.
+    pub fn after(&self, last: usize) -> Option<usize> {
+        self.starting_at(last + 1, Some(last))
+    }
+
+    /// The route for the backlog of those that `first` went by one route. It moves on together, whatever each one's age.
+    pub fn for_backlog(&self, now: Timestamp, first: usize, unanswered: Option<usize>) -> Option<usize> {
+        self.starting_at(first + (now.0 / LONGEST_RETRY_AFTER.as_micros() as u64) as usize, unanswered)
+    }
+
+    fn starting_at(&self, start: usize, last: Option<usize>) -> Option<usize> {
+        let routes = self.links.len();
+        let in_turn = (0..routes).map(|step| (start + step) % routes);
         let mut others = in_turn.filter(|&route| Some(route) != last && self.is_connected(route));
         let usable = others.clone().find(|&route| self.is_usable(route));
         usable.or_else(|| others.next()).or(last.filter(|&last| self.is_connected(last)))
