@@ -55,8 +55,8 @@ pub(crate) struct Window {
     limit: usize,
     limited_until: Timestamp,
     target: Duration,
-    /// How far a prompt bundle raises the window, against what it has shown.
-    growth_percent: usize,
+    /// Whether it tries more than the path has shown.
+    probes: bool,
     /// The target, or twice the delay of a path that is slow even when it is empty.
     late: Duration,
     /// The first late bundle's return, unless one has since been clearly prompt.
@@ -69,14 +69,14 @@ impl Window {
     /// It grows until bundles are on the point of being late. If it grew only as far as a cut aims, then on a path
     /// that takes that long when empty it would never grow at all.
     pub fn for_quorum() -> Self {
-        Self { target: LATE, growth_percent: 125, ..Self::for_validator() }
+        Self { target: LATE, probes: true, ..Self::for_validator() }
     }
 
     /// It has no need to probe, since a validator is sent what the quorum needs whatever its window.
     pub fn for_validator() -> Self {
         Self {
             target: BEHIND,
-            growth_percent: 100,
+            probes: false,
             unanswered: VecDeque::new(),
             load: 0,
             limit: 1,
@@ -155,7 +155,7 @@ impl Window {
         if took <= self.late {
             self.late_since = self.late_since.filter(|_| took > self.late * 9 / 10);
             self.late = self.late.min(2 * took).max(self.target);
-            let shown = self.size_shown_by(&sent, now) * self.growth_percent / 100;
+            let shown = self.size_shown_by(&sent, now) * if self.probes { 5 } else { 4 } / 4;
             self.limit = shown.clamp(self.limit, WIDEST);
             if now < self.limited_until && took > self.late / 2 {
                 self.limited_until = now + MEMORY;
@@ -164,7 +164,8 @@ impl Window {
             (self.limit, self.limited_until) = (self.size_shown_by(&sent, now), now + MEMORY);
         } else {
             // The cuts are undone, roughly. Opening wide would make a queue, which would pass for a still slower path.
-            (self.late, self.late_since, self.limit) = (2 * took, None, WIDEST.min(4 * self.limit));
+            (self.late, self.late_since) = (2 * took, None);
+            self.limit = WIDEST.min(self.limit * if self.probes { 4 } else { 1 });
         }
     }
 

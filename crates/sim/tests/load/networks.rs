@@ -58,7 +58,7 @@ pub fn stuttering(mut load: Load, machines: usize, longest_stall_ms: u32) -> Loa
     load
 }
 
-/// Every payment must end with a receipt.
+/// Every payment must end with a receipt from a gateway.
 #[track_caller]
 pub fn run(load: Load) -> Figures {
     let figures = load.run().unwrap_or_else(|violation| panic!("the run breaks {violation}"));

@@ -36,37 +36,66 @@ fn copies(figures: &Figures) -> u64 {
     figures.work(..).sent - figures.due(..)
 }
 
-#[track_caller]
-fn costs_its_own_length(trouble: Trouble, for_ms: u32) {
-    let figures = run(stall(trouble, for_ms, for_ms + 1000));
-    assert!(figures.latency_ms(100, ..) <= u64::from(for_ms) + 300);
+fn pause(trouble: fn(Vec<usize>) -> Trouble, for_ms: u32) -> Figures {
+    let figures = run(stall(trouble(vec![0]), for_ms, for_ms + 1000));
     assert!(figures.latency_ms(100, START_MS + 2 * for_ms + 300..) <= 150);
+    figures
+}
+
+#[track_caller]
+fn costs_its_own_length(trouble: fn(Vec<usize>) -> Trouble, for_ms: u32) {
+    let figures = pause(trouble, for_ms);
+    assert!(figures.latency_ms(100, ..) <= u64::from(for_ms) + 300);
     assert_eq!(figures.work(..).busy, 0);
     assert!(copies(&figures) < figures.due(..) / 50);
 }
 
 #[test]
-#[ignore = "missed at present"]
-fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
-    [300, 1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen(vec![0]), for_ms));
+fn a_needed_validator_that_pauses_briefly_costs_the_length_of_its_pause() {
+    costs_its_own_length(Trouble::Frozen, 300);
 }
 
 #[test]
-#[ignore = "missed at present"]
-fn so_does_its_witness() {
-    [1000, 2000]
-        .into_iter()
-        .for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen(vec![0]), for_ms));
-}
-
-#[test]
-#[ignore = "missed at present"]
-fn a_gateway_that_is_frozen_or_cut_off_from_its_quorum_is_soon_passed_by() {
-    for trouble in [Trouble::GatewaysFrozen(vec![0]), Trouble::Cut { validators: vec![0], gateways: vec![0] }]
+fn a_longer_pause_of_a_needed_validator_or_its_witness_is_soon_made_up() {
+    for (trouble, for_ms) in
+        [Trouble::Frozen, Trouble::WitnessesFrozen].map(|it| [(it, 1000), (it, 2000)]).concat()
     {
-        let figures = run(stall(trouble, 2000, 2000));
-        assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 400);
+        pause(trouble, for_ms);
     }
+}
+
+#[test]
+#[ignore = "missed: a pause of 1 s costs 1.7 s and one of 2 s costs 5.6 s, and payments are shed meanwhile"]
+fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
+    [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen, for_ms));
+}
+
+#[test]
+#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 4.8 s, and payments are shed meanwhile"]
+fn so_does_its_witness() {
+    [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
+}
+
+#[track_caller]
+fn is_passed_by(trouble: Trouble, p99_ms: u64, slowest_ms: u64) {
+    let figures = run(stall(trouble, 2000, 2000));
+    assert!(figures.latency_ms(99, ..) < p99_ms && figures.latency_ms(100, ..) < slowest_ms);
+}
+
+#[test]
+fn a_gateway_that_is_frozen_is_soon_passed_by() {
+    is_passed_by(Trouble::GatewaysFrozen(vec![0]), 300, 400);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_its_quorum_costs_no_payment_its_second() {
+    is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 1000, 1000);
+}
+
+#[test]
+#[ignore = "missed: p99 is 706 ms and the slowest 719, since the gateway still gives signs of life"]
+fn a_gateway_that_is_cut_off_from_its_quorum_is_soon_passed_by() {
+    is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 300, 400);
 }
 
 #[test]
@@ -97,7 +126,12 @@ fn gateways_that_exceed_a_quota_confirm_at_its_rate_until_the_backlog_is_gone() 
 }
 
 #[test]
-#[ignore = "missed at present"]
+fn a_quota_that_only_small_bundles_exceed_loses_no_payment() {
+    [10_000, 35_000].into_iter().for_each(|for_ms| drop(run(with_quota(4, 400, for_ms))));
+}
+
+#[test]
+#[ignore = "missed: the slowest takes over 1 s, since each gateway fills its window with small bundles"]
 fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
     assert!(run(with_quota(4, 400, 35_000)).latency_ms(100, 20_000..) < 300);
 }
@@ -108,7 +142,7 @@ fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
 }
 
 #[test]
-#[ignore = "missed at present"]
+#[ignore = "missed: the slowest takes 3.7 s"]
 fn so_do_four() {
     assert!(run(with_quota(4, 400, 10_000)).latency_ms(100, ..) < 1000);
 }
@@ -122,12 +156,22 @@ fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
     }
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
+fn on_stuttering_machines() -> Figures {
     let figures = run(stuttering(uneven(&[120; 4], 3000), 2, 60));
-    assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+    assert!(figures.latency_ms(100, ..) < 1000);
     assert!(copies(&figures) < figures.due(..) / 100);
+    figures
+}
+
+#[test]
+fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
+    on_stuttering_machines();
+}
+
+#[test]
+#[ignore = "missed: p99 is 321 ms"]
+fn stuttering_machines_stay_within_the_latency_target() {
+    assert!(on_stuttering_machines().latency_ms(99, ..) < 300);
 }
 
 #[test]
@@ -144,9 +188,21 @@ fn a_distant_witness_costs_little_more_than_its_distance() {
 }
 
 /// Validators forget a vote after some 3 s here, and the overload outlasts that.
-#[test]
-#[ignore = "missed at present"]
-fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
+fn with_a_dead_gateway() -> Load {
     let load = Load { recent_payments: 960_000, ..six(280_000, 11_000) };
-    assert!(run(load.with(ms(4000)..ms(80_000), Trouble::GatewaysKilled(vec![0]))).work(..).busy > 0);
+    load.with(ms(4000)..ms(80_000), Trouble::GatewaysKilled(vec![0]))
+}
+
+#[test]
+fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotten() {
+    let figures = with_a_dead_gateway().run().unwrap();
+    println!("{figures}");
+    assert!(figures.work(..).busy > 0);
+    assert_eq!(figures.unconfirmed(), 0);
+}
+
+#[test]
+#[ignore = "missed: new payments alone fill the network, so 9,300 of 3,080,000 receipts have to come from an archive"]
+fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
+    assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }

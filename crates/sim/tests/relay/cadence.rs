@@ -30,14 +30,21 @@ fn payments_at_random_share_the_networks_budget() {
     assert!(per_s <= 15.0);
 }
 
-/// A courier sends 64 payments in a row to one gateway, and then 64 to the next. Wallets that pay alone fall between.
-#[test]
-#[ignore = "missed at present"]
-fn a_couriers_run_makes_one_bundle_and_does_not_wait() {
-    for (per_ms, every_ms) in [(8, 77), (8, 85), (64, 80)] {
+/// Runs of 64 payments, with those of wallets that pay alone between them.
+fn runs() -> [(f64, u64); 3] {
+    [(8, 77), (8, 85), (64, 80)].map(|(per_ms, every_ms)| {
         let in_run = |at_ms| if at_ms % every_ms < 64 / per_ms { per_ms as usize } else { 0 };
-        let (per_s, median_ms) =
-            feed(|at_ms| in_run(at_ms) + usize::from(scramble(at_ms).is_multiple_of(125)));
-        assert!(per_s <= 15.0 && median_ms <= 10);
-    }
+        feed(|at_ms| in_run(at_ms) + usize::from(scramble(at_ms).is_multiple_of(125)))
+    })
+}
+
+#[test]
+fn a_run_of_payments_does_not_wait() {
+    assert!(runs().iter().all(|&(_, median_ms)| median_ms <= 10));
+}
+
+#[test]
+#[ignore = "missed: up to 20.6 bundles a second"]
+fn a_run_of_payments_makes_one_bundle() {
+    assert!(runs().iter().all(|&(per_s, _)| per_s <= 15.0));
 }

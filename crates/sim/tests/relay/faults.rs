@@ -28,9 +28,8 @@ fn a_false_signature_spoils_one_batch() {
     assert!(world.checked_votes() <= 120 * world.bundles().len() + 30);
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn a_frozen_validator_is_not_sent_the_backlog_and_is_used_again_when_it_wakes() {
+/// Returns how many payments it was sent in all.
+fn frozen_for_a_while() -> usize {
     let mut world = World::new(6);
     world.corrupt_nearest(1, &Conduct::Silent);
     world.stream(1, 5000);
@@ -41,7 +40,19 @@ fn a_frozen_validator_is_not_sent_the_backlog_and_is_used_again_when_it_wakes() 
     world.set_conduct(1, Conduct::Silent);
     world.stream(1, 500);
     world.expect_confirmed(6700, 110);
-    assert!(world.received(0) < 2600);
+    world.received(0)
+}
+
+#[test]
+fn a_frozen_validator_is_sent_little_and_is_used_again_when_it_wakes() {
+    frozen_for_a_while();
+}
+
+#[test]
+#[ignore = "missed: it is sent 3,700 payments, since it is caught up on the last 2 s for the sake of readers"]
+fn a_validator_that_wakes_is_not_sent_the_backlog() {
+    let sent = frozen_for_a_while();
+    assert!(sent < 2600, "{sent}");
 }
 
 #[test]
@@ -73,44 +84,63 @@ fn what_a_broken_link_swallowed_is_sent_again() {
     world.expect_confirmed(1, 200);
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn answers_lost_on_a_live_link_are_asked_for_again() {
+/// An honest validator answers everything, so this takes more liars than the promises allow.
+fn losing_answers(limit_ms: u64) {
     let mut world = World::new(6);
     world.corrupt_nearest(2, &Conduct::Silent);
     world.stream(1, 100);
     world.run(100);
     world.corrupt_nearest(2, &Conduct::Honest);
-    world.expect_confirmed(100, 1300);
+    world.expect_confirmed(100, limit_ms);
 }
 
 #[test]
-#[ignore = "missed at present"]
-fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
+fn answers_lost_on_a_live_link_are_asked_for_again() {
+    losing_answers(6000);
+}
+
+#[test]
+#[ignore = "missed: the slowest takes 5,145 ms, which is the retransmission timeout"]
+fn answers_lost_on_a_live_link_are_soon_asked_for_again() {
+    losing_answers(1300);
+}
+
+fn needing_a_stalled_validator() -> World {
     let mut world = World::new(6);
     world.set_conduct(0, Conduct::Silent);
     world.stall(1, ms(1500));
     world.set_cost_us([1], 100);
     world.stream(1, 400);
-    world.expect_confirmed(400, 1600);
-    assert!(world.received(1) < 450, "{}", world.received(1));
+    world.settle();
+    world
 }
 
 #[test]
-#[ignore = "missed at present"]
-fn a_payment_that_timed_out_keeps_its_votes_for_the_retry() {
-    let mut world = World::new(6);
-    world.corrupt_nearest(2, &Conduct::Silent);
-    let payments = world.payments(2);
-    world.submit(1, &payments);
-    world.settle();
-    assert_eq!(world.failures(), [Failure::NoQuorum, Failure::NoQuorum]);
+fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
+    let world = needing_a_stalled_validator();
+    assert!(world.received(1) < 450, "{}", world.received(1));
+    assert!(world.replies.len() == 400 && world.replies.iter().all(|reply| reply.after_ms <= 1600));
+    assert!(world.failures().iter().all(|failure| matches!(failure, Failure::Busy { .. })));
+}
 
-    world.replies.clear();
-    world.corrupt_nearest(2, &Conduct::Honest);
-    world.submit(1, &payments[..1]);
-    world.expect_confirmed(1, 81);
-    assert_eq!((world.receipts[0].0.parts.len(), world.count(Measure::Fetched)), (2, 0));
+#[test]
+#[ignore = "missed: 63 of the 400 are answered busy, since a stall closes the window after 350 ms"]
+fn nothing_is_shed_in_the_first_400_ms_of_a_stall() {
+    needing_a_stalled_validator().expect_confirmed(400, 1600);
+}
+
+#[test]
+fn a_payment_keeps_its_votes_however_long_the_quorum_is_away() {
+    let mut world = World::new(6);
+    world.disconnect([0, 3]);
+    world.stream(2, 1);
+    world.run(60_000);
+    assert!(world.replies.is_empty());
+
+    world.connect([0, 3]);
+    world.run(81);
+    assert_eq!((world.confirmed().count(), world.count(Measure::Fetched)), (2, 0));
+    assert!(world.all_received(2));
 }
 
 #[test]

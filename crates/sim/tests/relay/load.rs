@@ -44,19 +44,34 @@ fn overloaded_validators_keep_confirming_at_capacity_and_a_modest_client_is_not_
     assert!(shed.iter().all(|reply| reply.session == 1));
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn without_a_quorum_little_is_sent_and_service_resumes_at_once() {
+/// Also returns how many payments were sent to an honest validator while there was no quorum.
+fn too_many_slanderers() -> (World, usize) {
     let mut world = World::new(6);
     world.corrupt_nearest(2, &Conduct::Slanders);
     world.stream(3, 3000);
-    assert!(world.received(5) < 1700, "{}", world.received(5));
+    let sent = world.received(5);
 
     world.corrupt_nearest(2, &Conduct::Honest);
     world.stream(3, 500);
     world.replies.clear();
     world.stream(3, 200);
     world.settle();
+    (world, sent)
+}
+
+#[test]
+fn service_resumes_at_once_when_validators_stop_calling_bundles_bad() {
+    let (world, _) = too_many_slanderers();
+    assert_eq!(world.confirmed().filter(|reply| reply.after_ms <= 110).count(), world.confirmed().count());
+    assert!(world.confirmed().count() >= 600);
+    assert!(world.failures().iter().all(|failure| *failure == Failure::NoQuorum));
+}
+
+#[test]
+#[ignore = "missed: 8,853 are sent and must be retried, since a quorum's answers make room even if they hold no votes"]
+fn little_is_sent_while_too_many_validators_call_bundles_bad() {
+    let (world, sent) = too_many_slanderers();
+    assert!(sent < 1700, "{sent}");
     assert!(slowest_ms(&world, 1) <= 110);
 }
 

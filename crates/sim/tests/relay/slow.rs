@@ -32,9 +32,7 @@ fn a_few_who_are_late_miss_nothing_while_plenty_are_prompt() {
     assert!(world.all_received(800));
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_quorum() {
+fn stalling_at_random(limit_ms: u64) {
     let mut world = World::among(150, 150);
     (0..150).for_each(|validator| world.validator(validator).round_trip += ms(18));
     for at_ms in 0..4000 {
@@ -47,8 +45,19 @@ fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_q
         }
         world.stream(1, 1);
     }
-    world.expect_confirmed(4000, 75 + 160);
+    world.expect_confirmed(4000, limit_ms);
     assert!((0..150).map(|validator| world.received(validator)).sum::<usize>() > 145 * 4000);
+}
+
+#[test]
+fn validators_that_stall_at_random_are_seldom_spared_and_cost_no_payment_its_second() {
+    stalling_at_random(1000);
+}
+
+#[test]
+#[ignore = "missed: the slowest takes 300 ms"]
+fn among_validators_that_stall_at_random_the_quickest_make_a_quorum() {
+    stalling_at_random(75 + 160);
 }
 
 #[test]
@@ -59,15 +68,24 @@ fn forty_slow_validators_take_turns_though_none_is_down() {
     world.expect_confirmed(5000, 350);
 }
 
-#[test]
-#[ignore = "missed at present"]
-fn a_quorum_that_comes_to_need_slow_validators_inherits_no_backlog() {
+fn coming_to_need_slow_validators(limit_ms: u64) {
     let mut world = World::new(150);
     world.set_cost_us(146..150, 1050);
     world.stream(1, 5000);
     world.corrupt(0..29, &Conduct::Silent);
     world.stream(1, 1500);
-    world.expect_confirmed(6500, 300);
+    world.expect_confirmed(6500, limit_ms);
+}
+
+#[test]
+fn a_quorum_that_comes_to_need_slow_validators_costs_no_payment_its_second() {
+    coming_to_need_slow_validators(1000);
+}
+
+#[test]
+#[ignore = "missed: the slowest takes 601 ms"]
+fn a_quorum_that_comes_to_need_slow_validators_inherits_no_backlog() {
+    coming_to_need_slow_validators(300);
 }
 
 #[test]
