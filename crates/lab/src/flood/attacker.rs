@@ -72,6 +72,11 @@ impl Attacker {
                 };
                 self.pour(self.connect(None).await?, FORGERIES_A_FRAME, replay).await
             }
+            Kind::UnknownBank => {
+                let payments = || self.forgeries.of_unknown_bank(&self.network, FORGERIES_A_FRAME);
+                let submit = || wire::encode(&ToGateway::Submit(Attempt::First, payments()));
+                self.pour(self.connect(None).await?, FORGERIES_A_FRAME, submit).await
+            }
             Kind::ForgedChurn => {
                 let (mut receiver, mut sender) = self.connect(None).await?;
                 sender.feed(&submit(FORGERIES_A_LINK)).await?;

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, Timestamp};
+use tallyline_protocol::{Account, BankIndex, MAX_BANKS, Network, Payment, SecretKey, Terms, Timestamp};
 
 use crate::clock;
 use crate::workload::{Order, Signer, Workload};
@@ -23,6 +23,7 @@ pub struct Forgeries {
     signer: Signer,
     stock: Vec<Payment>,
     genuine: OnceLock<Vec<Payment>>,
+    bankless: OnceLock<Vec<Payment>>,
     start: Timestamp,
     taken: AtomicUsize,
 }
@@ -37,6 +38,7 @@ impl Forgeries {
             signer,
             stock,
             genuine: OnceLock::new(),
+            bankless: OnceLock::new(),
             start: Timestamp::ZERO,
             taken: AtomicUsize::new(0),
         }
@@ -66,6 +68,17 @@ impl Forgeries {
         let sent = &genuine[..genuine.partition_point(|payment| payment.terms.issued_at < sent_before)];
         let first = self.taken.fetch_add(count, Relaxed);
         (first..first + count).filter_map(|number| Some(sent[number.checked_rem(sent.len())?])).collect()
+    }
+
+    /// The next `count` of some payments that are valid, and that no validator stamps.
+    pub fn of_unknown_bank(&self, network: &Network, count: usize) -> Vec<Payment> {
+        let all = self.bankless.get_or_init(|| {
+            let key = SecretKey::generate();
+            let payer = Account { bank: BankIndex(MAX_BANKS as u16 - 1), key: key.public() };
+            self.stock.iter().map(|payment| Terms { payer, ..payment.terms }.sign(network, &key)).collect()
+        });
+        let first = self.taken.fetch_add(count, Relaxed);
+        (first..first + count).filter_map(|number| Some(all[number.checked_rem(all.len())?])).collect()
     }
 }
 

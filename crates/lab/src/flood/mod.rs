@@ -40,6 +40,8 @@ pub enum Kind {
     Replays,
     /// The same, over HTTP
     ReplaysHttp,
+    /// Valid payments from a bank that does not exist, which anyone can make, on links to the gateways
+    UnknownBank,
     /// Empty bundles, which are the most frames for the fewest bytes
     Scraps,
     /// Status queries at the archives
@@ -77,7 +79,7 @@ impl Kind {
     fn attackers(self, role: Role) -> usize {
         match (self, role) {
             (_, Role::Bank) => 0,
-            (Self::ForgedLinks | Self::Replays, Role::Gateway)
+            (Self::ForgedLinks | Self::Replays | Self::UnknownBank, Role::Gateway)
             | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
             (Self::ForgedChurn | Self::ForgedHttp | Self::ReplaysHttp, Role::Gateway)
             | (Self::Status, Role::Archive) => 128,
