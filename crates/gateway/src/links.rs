@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::reputation::{Alarm, POINTS, Reputation, price};
+use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price};
 
 /// The largest submission, with its variant number.
 pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
@@ -128,11 +128,11 @@ impl Wallet {
                 self.reputation.lock().handle_receipts(new);
             }
             FromGateway::Failed(failed) => {
-                let invalid = failed.iter().filter(|(_, why)| matches!(why, Failure::Invalid(_))).count();
-                self.reputation.lock().handle_invalid(invalid);
-                // A replay that the validators no longer remember ends so.
-                let overlapping = failed.iter().filter(|(_, why)| *why == Failure::Overlaps).count();
-                self.alarm.lock().handle_waste(Instant::now(), invalid + overlapping);
+                let count =
+                    |is_one: fn(&Failure) -> bool| failed.iter().filter(|(_, why)| is_one(why)).count();
+                let (invalid, waste) = (count(|why| matches!(why, Failure::Invalid(_))), count(is_waste));
+                self.reputation.lock().handle_failures(waste, invalid);
+                self.alarm.lock().handle_waste(Instant::now(), waste);
             }
         }
     }

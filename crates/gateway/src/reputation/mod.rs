@@ -1,4 +1,4 @@
-//! Decides which links are read at full speed during a flood of forgeries or replays.
+//! Decides which links are read at full speed during a flood of forgeries, replays or payments that validators refuse.
 //!
 //! The relay blames a forgery on its link, but only after paying to find it, and a new link starts with no blame.
 //! A replay is dearer still, since its votes are on a bundle of its own, and anyone can copy one out of the log.
@@ -15,11 +15,11 @@ mod tests;
 
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::wire::Attempt;
+use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{BatchEntry, ReceiptBatch, Timestamp};
 
 const WINDOW: Duration = Duration::from_secs(1);
-/// More forgeries and replays than this in one window are a flood.
+/// More wasted payments than this in one window are a flood.
 const FLOOD: usize = 200;
 
 /// A receipt is for a replay if even its last vote is this much older than the newest receipt seen.
@@ -85,6 +85,12 @@ impl Alarm {
     }
 }
 
+/// Whether a payer can make a payment fail so, as often as it likes and at no cost. A payment from a bank that does not exist
+/// needs no account at all.
+pub(crate) fn is_waste(failure: &Failure) -> bool {
+    !matches!(failure, Failure::Busy { .. } | Failure::NoQuorum)
+}
+
 pub(crate) fn price(attempt: Attempt) -> usize {
     if attempt == Attempt::First { POINTS } else { 1 }
 }
@@ -101,9 +107,10 @@ impl Reputation {
         self.blamed = new == 0;
     }
 
-    pub(crate) fn handle_invalid(&mut self, count: usize) {
-        self.points = self.points.saturating_sub(LOST_BY_INVALID * count);
-        self.blamed |= count > 0;
+    /// The `invalid` payments are among the `waste`.
+    pub(crate) fn handle_failures(&mut self, waste: usize, invalid: usize) {
+        self.points = self.points.saturating_sub(LOST_BY_INVALID * invalid);
+        self.blamed |= waste > 0;
     }
 
     /// How many of `wanted` payments it covers.

@@ -22,7 +22,7 @@ fn reputation_is_earned_by_receipts_and_a_forgery_undoes_many() {
     reputation.handle_receipts(1);
     assert_eq!([reputation.spend(Attempt::First, 5), reputation.spend(Attempt::First, 5)], [5, 3]);
     reputation.handle_receipts(30);
-    reputation.handle_invalid(1);
+    reputation.handle_failures(1, 1);
     assert_eq!(reputation.spend(Attempt::First, 1), 0);
 }
 
@@ -58,10 +58,11 @@ fn a_receipt_is_new_if_any_of_its_votes_is_and_one_liar_cannot_age_the_rest() {
 #[test]
 fn a_forgery_or_a_replay_is_blamed_on_its_link_until_it_brings_something_new() {
     let mut reputation = Reputation::default();
-    reputation.handle_invalid(0);
+    reputation.handle_failures(0, 0);
     assert!(!reputation.is_blamed());
     for waste in [
-        |reputation: &mut Reputation| reputation.handle_invalid(1),
+        |reputation: &mut Reputation| reputation.handle_failures(1, 1),
+        |reputation: &mut Reputation| reputation.handle_failures(1, 0),
         |reputation: &mut Reputation| reputation.handle_receipts(0),
     ] {
         waste(&mut reputation);

@@ -120,6 +120,12 @@ fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
     }
 }
 
+#[test]
+fn honest_payments_are_confirmed_through_a_flood_from_a_bank_that_does_not_exist() {
+    let report = survive(2, "--flood unknown-bank", json!([]));
+    assert!(report["flood"]["per_second"].as_u64() > Some(0));
+}
+
 /// It takes some gigabytes of socket buffers, most of them the attackers' own.
 #[test]
 fn honest_payments_are_confirmed_beside_clients_that_never_read() {
