@@ -115,6 +115,11 @@ def catalogue(n, f, gateways):
     # A shard's wallets all have one address.
     unlimited = ["gateway.http.requests_per_second=0", "gateway.http.max_connections=200000"]
     wallets = {"load": ["--standalone-percent=100"], "set": [RETENTION, *unlimited]}
+
+    def frozen(seconds, at_s, for_s):
+        killing = fault("kill_entry_point", (), seconds // 2, None, entry_points=[min(3, gateways - 1)])
+        return {"seconds": seconds, "host": skews(n, f), "faults": [fault("pause", nearest, at_s, for_s), killing]}
+
     shapes = {
         "steady": {},
         "trickle": {"rate": 20},
@@ -150,14 +155,8 @@ def catalogue(n, f, gateways):
         "new-payers": {"seconds": 120, "load": ["--shape=new-payers"]},
         # 14 million accounts, and then 72 million payments missed. It needs a layout with no archive, or a large disk.
         "long-outage": {"seconds": 760, "load": ["--shape=in-turn"], "faults": [fault("kill", [0], 120, 600)]},
-        "frozen": {
-            "seconds": 60,
-            "host": skews(n, f),
-            "faults": [
-                fault("pause", nearest, 15, 30),
-                fault("kill_entry_point", (), 30, None, entry_points=[min(3, gateways - 1)]),
-            ],
-        },
+        "frozen": frozen(seconds=60, at_s=15, for_s=30),
+        "frozen-short": frozen(seconds=25, at_s=EARLY_S, for_s=17),
         "killed": {"faults": [fault("kill", nearest)]},
         "paused": {"faults": [fault("pause", nearest)]},
         "cut": {"faults": [fault("cut", nearest)]},
