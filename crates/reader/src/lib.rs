@@ -5,7 +5,7 @@
 //! - A [`Follower`] takes each log strictly in sequence and fetches each bundle's body once.
 //! - A [`View`] merges the votes by payment, and turns them into [`Event`]s.
 //!
-//! [`Core`] joins the two. [`Links`] connects a follower to real validators, and [`Reader`] is all of it
+//! [`Core`] joins the two. [`Links`] connects a follower to real validators and archives, and [`Reader`] is all of it
 //! running in a task:
 //!
 //! ```no_run
@@ -39,7 +39,7 @@ pub use follow::{Followed, Follower, Progress};
 pub use line::Line;
 pub use options::{Begin, Options};
 pub use resend::{Backoff, PaymentStore, Resend, Resender};
-pub use shell::{ArchiveSeals, Links, Reader};
+pub use shell::{Links, Reader};
 pub use view::{Status, View};
 
 pub use self::core::Core;

@@ -1,9 +1,10 @@
 //! Driving the follower: validators' logs in, batches to the writer, and acknowledgements and stuck payments out.
 //!
+//! What a validator has pruned, or cannot be asked for, the follower gets from the other archives. If nobody has part of a
+//! log, that log waits and the others go on, until the operator says to skip it.
+//!
 //! This runs on a thread of its own. When the writer is behind, the thread blocks, and so the links back up.
 
-mod peers;
-mod refill;
 mod stalls;
 
 use std::sync::Arc;
@@ -12,12 +13,11 @@ use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{Evidence, Seal, SealOrVote, SecretKey, Sequence, Timestamp};
-use tallyline_reader::{ArchiveSeals, Begin, Followed, Follower, Links, Options, Resend};
+use tallyline_reader::{Begin, Followed, Follower, Links, Options, Resend};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use self::refill::Refill;
 use self::stalls::Stalls;
 use crate::error::Result;
 use crate::metrics::{Contact, Metrics};
@@ -34,9 +34,7 @@ pub(crate) struct Following {
     resends: mpsc::Receiver<Resend>,
     links: Links,
     follower: Follower,
-    refill: Refill,
     stalls: Stalls,
-    other_archives: ArchiveSeals,
     contacts: Vec<Contact>,
     started: Timestamp,
     /// Gives each log's first sequence number that was not yet written when the sync began.
@@ -60,9 +58,7 @@ impl Following {
         metrics.sample(&store, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
-            refill: Refill::start(&network, identity, links.now()),
             stalls: Stalls::new(stalls, links.now()),
-            other_archives: ArchiveSeals::start(&network, Some(identity)),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
             syncing: None,
@@ -79,13 +75,11 @@ impl Following {
         let (mut upkept, mut synced) = (Instant::now(), Instant::now());
         loop {
             let now = self.links.turn(&mut self.follower).await;
-            self.refill.feed(&mut self.follower, now);
             self.follower.handle_timeout(now);
-            let mut batch = self.drain(now);
+            let batch = self.drain(now)?;
             if upkept.elapsed() >= UPKEEP {
                 upkept = Instant::now();
                 self.find_bodies(now)?;
-                self.compare_seals(&mut batch)?;
                 self.resend();
                 self.report();
                 if self.stalls.is_pass_due(&self.store, now)? {
@@ -103,11 +97,11 @@ impl Following {
         }
     }
 
-    fn drain(&mut self, now: Timestamp) -> Vec<Followed> {
+    fn drain(&mut self, now: Timestamp) -> Result<Vec<Followed>> {
         let (mut batch, arrived) = (Vec::new(), Instant::now());
         while let Some(followed) = self.follower.poll_followed() {
             match &followed {
-                &Followed::Pruned(validator, first) => self.refill.handle_pruned(validator, first),
+                Followed::Heads(seals) => self.compare_seals(seals, &mut batch)?,
                 Followed::Record(record) => {
                     let ahead = record.header().timestamp.0.wrapping_sub(now.0).cast_signed();
                     self.contacts[record.header().validator.as_usize()].last = Some((arrived, ahead));
@@ -116,25 +110,25 @@ impl Following {
             }
             batch.push(followed);
         }
-        batch
+        Ok(batch)
     }
 
-    /// A body that is slow to come may be on our own disk, from before a restart, or on another archive's.
+    /// A body that is slow to come may be on our own disk, from before a restart.
     fn find_bodies(&mut self, now: Timestamp) -> Result<()> {
-        let mut missing = Vec::new();
-        for root in self.follower.overdue().into_iter().chain(self.stalls.bodies()) {
-            match self.store.index.bundle(&root)? {
-                Some(_) => self.follower.hold(root),
-                None => missing.push(root),
+        for (stall, root) in self.stalls.bodies() {
+            self.follower.fetch(stall.validator, stall.next, root, now);
+        }
+        for root in self.follower.overdue() {
+            if self.store.index.bundle(&root)?.is_some() {
+                self.follower.hold(root);
             }
         }
-        self.refill.ask(&self.follower, missing, now);
         Ok(())
     }
 
     /// Finds a fork whose other side went to another archive.
-    fn compare_seals(&mut self, batch: &mut Vec<Followed>) -> Result<()> {
-        while let Some(theirs @ Seal { header, .. }) = self.other_archives.poll() {
+    fn compare_seals(&self, seals: &[Seal], batch: &mut Vec<Followed>) -> Result<()> {
+        for &theirs @ Seal { header, .. } in seals {
             let ours = self.store.records(header.validator, header.sequence, 1)?.pop();
             if let Some(ours) = ours.filter(|ours| ours.seal.header != header) {
                 let fork = Evidence::Fork(SealOrVote::Seal(ours.seal), SealOrVote::Seal(theirs));
@@ -170,7 +164,9 @@ impl Following {
             self.metrics.monitor.set_ready();
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
-            let (needed, pruned) = (self.store.network.quorum().size(), self.refill.pruned(&self.follower));
+            let network = &self.store.network;
+            let pruned = network.validators().filter(|&(it, _)| self.follower.progress(it).pruned).count();
+            let needed = network.quorum().size();
             self.metrics.monitor.set_not_ready(format!(
                 "catching up: {connected} validators are connected and {needed} are needed; \
                  {pruned} logs are pruned and must come from another archive (if none has them, see `skip_lost_history`)"

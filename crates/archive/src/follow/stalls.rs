@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::store::Store;
 use crate::writer::Stall;
 
-/// Longer than the refill's lull.
+/// Longer than the follower takes to turn to another archive.
 const STANDSTILL: Duration = Duration::from_secs(3);
 
 pub(super) struct Stalls(Vec<Watched>);
@@ -33,8 +33,8 @@ impl Stalls {
     }
 
     /// Nobody else may have a record that names these, so the follower might never ask for them.
-    pub fn bodies(&self) -> impl Iterator<Item = BundleRoot> {
-        self.0.iter().filter_map(|watched| watched.stall.body)
+    pub fn bodies(&self) -> impl Iterator<Item = (&Stall, BundleRoot)> {
+        self.0.iter().filter_map(|watched| Some((&watched.stall, watched.stall.body?)))
     }
 
     /// True once a log has got what it lacked and stopped again, or all of them have got past the damaged journal.

@@ -166,7 +166,7 @@ impl Bodies {
     }
 
     /// Keeps a notice if its body is wanted for that very stamp. Returns false if it proves to be forged.
-    pub(super) fn add_loss(&mut self, network: &Network, notice: LossNotice, now: Timestamp) -> bool {
+    fn add_loss(&mut self, network: &Network, notice: LossNotice, now: Timestamp) -> bool {
         let LostBody { validator, sequence, bundle, .. } = notice.lost;
         let (stamper, stampers) =
             ((validator, sequence), self.wanted.get(&bundle).map_or(&[][..], |it| &it.stampers));

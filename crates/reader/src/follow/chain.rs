@@ -135,6 +135,10 @@ impl Chain {
         matches!(self.to_receive, Start::At(next) if next < self.retained_from)
     }
 
+    pub(super) fn has_pruned_untaken(&self) -> bool {
+        self.taken.map_or(Sequence(0), |seal| seal.header.sequence.next()) < self.retained_from
+    }
+
     pub(super) fn to_receive(&self) -> Start {
         self.to_receive
     }

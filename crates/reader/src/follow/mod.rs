@@ -75,6 +75,8 @@ pub struct Progress {
     pub connected: bool,
     /// Whether it is known to have a good deal more than has been taken, or has not been heard from yet.
     pub behind: bool,
+    /// Whether it has pruned the next record to be taken, so that only an archive can help.
+    pub pruned: bool,
     /// The last seal taken.
     pub taken: Option<Seal>,
 }
@@ -355,7 +357,12 @@ impl Follower {
     /// How far `validator`'s log has been followed.
     pub fn progress(&self, validator: ValidatorIndex) -> Progress {
         let chain = &self.chains[validator.as_usize()];
-        Progress { connected: chain.link == Link::Up, behind: chain.is_behind(), taken: chain.taken }
+        Progress {
+            connected: chain.link == Link::Up,
+            behind: chain.is_behind(),
+            pruned: chain.has_pruned_untaken(),
+            taken: chain.taken,
+        }
     }
 
     /// Whether logs that a quorum needs still have a backlog.
@@ -488,28 +495,14 @@ impl Follower {
         (chain.accepted, chain.taken) = (Some((seal, seal.header.hash(&self.network))), Some(seal));
     }
 
-    /// Roots that are needed and slow to come. A consumer with a disk may have them to [`Self::supply`].
+    /// Roots that are needed and slow to come. A consumer with a disk may [`Self::hold`] them already.
     pub fn overdue(&self) -> Vec<BundleRoot> {
         self.bodies.overdue()
     }
 
-    /// Takes a bundle from elsewhere, as if it had been fetched.
-    pub fn supply(&mut self, bundle: Arc<Bundle>) {
-        if self.bodies.hold(bundle.root()) {
-            self.followed.push_back(Followed::Bundle(bundle));
-        }
-    }
-
-    /// Takes a loss notice from elsewhere, which is checked like any other.
-    pub fn supply_loss(&mut self, notice: LossNotice, now: Timestamp) {
-        self.bodies.add_loss(&self.network, notice, now);
-    }
-
-    /// Takes a record of `validator` from elsewhere, as if it had come on its link, even if that is down.
-    pub fn supply_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
-        if self.receive(validator, record, Origin::Validator, now) {
-            self.chains[validator.as_usize()].heard(now);
-        }
+    /// Fetches a bundle that `validator`'s seal `sequence` stamps, although that record has not come.
+    pub fn fetch(&mut self, validator: ValidatorIndex, sequence: Sequence, root: BundleRoot, now: Timestamp) {
+        self.bodies.want(root, validator, sequence, now);
     }
 
     /// Says that the consumer already has this bundle, so that it is neither fetched nor yielded.

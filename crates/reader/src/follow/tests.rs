@@ -26,7 +26,7 @@ fn taken(follower: &mut Follower) -> Vec<u64> {
 #[test]
 fn no_record_overtakes_one_that_is_being_checked() {
     let (sample, mut follower, log) = start();
-    log.into_iter().for_each(|record| follower.supply_record(ONLY, record, NOW));
+    log.into_iter().for_each(|record| follower.handle_record(ONLY, record, NOW));
     let checks = follower.poll_checks(2).unwrap();
     assert!(taken(&mut follower).is_empty());
     follower.handle_verdicts(checks.run(&sample.network), NOW);
@@ -36,10 +36,10 @@ fn no_record_overtakes_one_that_is_being_checked() {
 #[test]
 fn verdicts_from_before_a_jump_are_dropped() {
     let (sample, mut follower, log) = start();
-    follower.supply_record(ONLY, log[0].clone(), NOW);
+    follower.handle_record(ONLY, log[0].clone(), NOW);
     let checks = follower.poll_checks(2).unwrap();
     follower.resume_after(log[2].seal, NOW);
-    follower.supply_record(ONLY, log[3].clone(), NOW);
+    follower.handle_record(ONLY, log[3].clone(), NOW);
     follower.handle_verdicts(checks.run(&sample.network), NOW);
     assert_eq!(taken(&mut follower), [3]);
 }

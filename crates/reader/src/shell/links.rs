@@ -1,4 +1,4 @@
-//! A follower's links to the validators.
+//! A follower's links to the validators and the archives.
 //!
 //! All that needs none of the follower's state is done before it gets its input. One thread reads the sockets,
 //! decodes frames and hashes bodies (`dialer`), and two check records (`checking`).
@@ -12,15 +12,17 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::archive_links::ArchiveLinks;
 use super::checking::Checkers;
 use super::dialer::{self, Arrivals, Dialer, QUEUED_RECORDS, QUEUED_REPLIES, Reply, Session};
 use crate::follow::{self, Follower};
 use crate::timing::BATCH_INTERVAL;
 
-/// Links to every validator, which reconnect by themselves until this is dropped.
+/// Links to every validator and archive, which reconnect by themselves until this is dropped.
 #[derive(Debug)]
 pub struct Links {
     peers: Vec<Peer>,
+    archives: ArchiveLinks,
     pub(super) arrivals: Arc<Arrivals>,
     started: (Instant, Timestamp),
     last_turn: Instant,
@@ -35,7 +37,7 @@ struct Peer {
 }
 
 impl Links {
-    /// Starts connecting, on threads of its own.
+    /// Starts connecting, on threads of its own. An archive whose link key is `identity` is left out.
     pub fn start(network: &Arc<Network>, identity: Option<&SecretKey>) -> Self {
         let (arrivals, mut dialers) = (Arc::<Arrivals>::default(), Vec::new());
         let peer = |(validator, _)| {
@@ -48,6 +50,7 @@ impl Links {
         let (now, checkers) = (Instant::now(), Checkers::start(network, &arrivals));
         Self {
             peers,
+            archives: ArchiveLinks::start(network, identity, &arrivals),
             arrivals,
             started: (now, SystemClock.now()),
             last_turn: now,
@@ -74,12 +77,14 @@ impl Links {
         for (validator, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
             peer.deliver(validator, follower, now);
         }
+        self.archives.deliver(follower, now);
         self.checkers.exchange(follower, now);
         now
     }
 
     /// Sends what `follower` has to send. [`Self::turn`] does so too.
     pub fn flush(&mut self, follower: &mut Follower) {
+        self.archives.flush(follower);
         while let Some((validator, message)) = follower.poll_transmit() {
             let Some(session) = &self.peers[validator.as_usize()].session else { continue };
             let for_log = matches!(message, ToValidator::Greeting(_) | ToValidator::Follow(_));

@@ -1,12 +1,10 @@
 //! Sockets, tasks and clocks. Nothing here makes a decision of the protocol's.
 
 mod archive_links;
-mod archives;
 mod checking;
 mod dialer;
 mod links;
 mod reader;
 
-pub use archives::ArchiveSeals;
 pub use links::Links;
 pub use reader::Reader;

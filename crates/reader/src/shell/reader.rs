@@ -7,7 +7,6 @@ use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, ValidatorSe
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::archive_links::ArchiveLinks;
 use super::dialer::Arrivals;
 use super::links::Links;
 use crate::{Core, Event, Followed, Options};
@@ -71,7 +70,6 @@ async fn run(
     reports: mpsc::Sender<Vec<Event>>,
     mut asked: mpsc::Receiver<Question>,
 ) {
-    let mut archives = ArchiveLinks::start(&network, options.identity.as_ref(), &links.arrivals);
     let mut core = Core::new(network, &options, links.now());
     let mut warned = ValidatorSet::default();
     loop {
@@ -85,13 +83,11 @@ async fn run(
         };
         let Ok(room) = room else { return };
         let now = links.turn(&mut core.follower).await;
-        archives.deliver(&mut core.follower, now);
         let questions = std::iter::from_fn(|| asked.try_recv().ok());
         questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
         core.follower.handle_timeout(now);
         // Requests leave before the view's work. After a long turn they would be overdue as soon as they were sent.
         links.flush(&mut core.follower);
-        archives.flush(&mut core.follower);
         core.feed_view(now, |followed| {
             if let Followed::Pruned(validator, _) = followed
                 && warned.insert(*validator)

@@ -1,7 +1,5 @@
 //! The follower against validators that are slow, lossy or lying.
 
-use std::sync::Arc;
-
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, Sequence, Signature, ValidatorIndex};
 use tallyline_reader::{Begin, Followed, Options};
@@ -51,10 +49,8 @@ fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
     assert_eq!((rig.taken(0), rig.taken(1)), (vec![], vec![0]));
 
     assert_eq!(rig.core.follower.overdue(), [secret.bundle]);
-    rig.core
-        .follower
-        .supply(Arc::new(Bundle::decode(&rig.sample.network, rig.bodies[&secret.bundle].clone()).unwrap()));
-    rig.run(ms(10));
+    rig.validators[0].serves = Serves::Honestly;
+    rig.run(ms(4000));
     assert_eq!(rig.taken(0), [0, 1]);
 }
 
