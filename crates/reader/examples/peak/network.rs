@@ -316,7 +316,11 @@ impl Model {
     fn answers(&self, validator: u16, now: Timestamp) -> bool {
         let withholds =
             self.lies(validator, Trouble::Withholding) || self.lie(validator, now) == Some(Lie::Hide);
-        !withholds && !self.is_frozen(validator, now)
+        !withholds && !self.hides(validator, now) && !self.is_frozen(validator, now)
+    }
+
+    fn hides(&self, validator: u16, now: Timestamp) -> bool {
+        self.lies(validator, Trouble::Hiding) && FREEZE.contains(&now.since(self.load.start))
     }
 
     fn clock(&self, validator: u16, now: Timestamp) -> Timestamp {
@@ -342,6 +346,9 @@ impl Model {
         }
         if self.lie(validator, at.min(self.load.start + LIES.end - SEAL_INTERVAL)) == Some(Lie::Hide) {
             at = (self.load.start + LIES.end).max(at + TRAIL_STEP * u32::from(validator));
+        }
+        if self.hides(validator, at) && validator.is_multiple_of(2) {
+            at = self.load.start + FREEZE.end;
         }
         let (bytes, one_way) = (wire::encode(message), self.one_way(validator));
         if self.scenario.has(Trouble::SlowStart) && !is_log {

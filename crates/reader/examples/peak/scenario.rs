@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use self::Trouble::{
-    Cheats, Duplicates, Excluding, Frozen, Lying, NearestFrozen, Paused, Pruning, Skewed, SlowStart, Stalls,
-    Withholding,
+    Cheats, Duplicates, Excluding, Frozen, Hiding, Lying, NearestFrozen, Paused, Pruning, Skewed, SlowStart,
+    Stalls, Withholding,
 };
 
 /// When a [`Trouble::Paused`] reader does nothing, from the start of the load.
 pub const PAUSE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(34);
 
-pub const SCENARIOS: [Scenario; 21] = [
+pub const SCENARIOS: [Scenario; 22] = [
     Scenario::new("ordinary", &[]),
     // 800 payments a second each, in 20 bundles. A relay cuts about 14, so this errs on the dear side.
     Scenario { bundle_payments: 40, ..Scenario::new("150-gateways", &[]) },
@@ -20,6 +20,7 @@ pub const SCENARIOS: [Scenario; 21] = [
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("cheats", &[Cheats]),
     Scenario::new("29-lying", &[Cheats, Lying]),
+    Scenario::new("29-hiding", &[Hiding, SlowStart]),
     Scenario::new("29-skewed", &[Skewed]),
     Scenario::new("29-frozen", &[Frozen]),
     Scenario::new("stalls", &[Stalls]),
@@ -54,6 +55,8 @@ pub enum Trouble {
     /// For seven seconds 29 liars backdate, postdate, or hold back their logs. Those stay behind after that, each
     /// by a different time, as the logs did whose old bodies a reader had to fetch again.
     Lying,
+    /// For ten seconds 29 liars give no bodies, and every other one holds back its log, which then comes all at once.
+    Hiding,
     /// One bundle in eight has a rival of a payment in the bundle before, and some validators vote for each.
     Cheats,
     /// 29 clocks are two seconds fast or slow.
