@@ -68,8 +68,8 @@ struct Wanted {
     stamped_by: ValidatorSet,
     /// Whose answer is being waited for.
     asked: Option<Peer>,
-    /// Who was asked last, and how many requests there have been.
-    last: Option<Peer>,
+    /// Who was asked last and when, and how many requests there have been.
+    last: Option<(Peer, Timestamp)>,
     tries: u32,
     /// Whether a stamper has denied having it. In a backlog, the others are likely to have pruned it too.
     is_denied: bool,
@@ -361,25 +361,29 @@ impl Bodies {
         let have_failed = tries >= STAMPER_TRIES
             || (is_denied && self.catching_up)
             || stamper.is_some_and(|offer| offer.latency > slow_answer());
-        let is_archives_turn = have_failed && !matches!(last, Some(Peer::Archive(_)));
+        let is_archives_turn = have_failed && !matches!(last, Some((Peer::Archive(_), _)));
         match if is_archives_turn { archive.or(stamper) } else { stamper.or(archive) } {
             Some(offer) => self.ask(root, offer, now),
             None => self.back_off(root, now),
         }
     }
 
-    /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`.
+    /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`. When many fall silent
+    /// together, trying them in turn would take long. So after a failure, those that are still answering go first.
     fn best_offer(&self, root: &BundleRoot, skipped: usize) -> Option<Offer> {
-        let stampers = &self.wanted[root].stampers;
+        let Wanted { stampers, last, .. } = &self.wanted[root];
         let lone = stampers.len() <= self.byzantine;
         let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
             let source = &self.sources[stamper.as_usize()];
             let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
             let may_have_it =
                 sequence >= source.retained_from && !self.losses.contains((stamper, sequence), *root);
-            (may_have_it && source.can_be_asked(root, lone)).then_some(offer)
+            let is_answering = last
+                .is_some_and(|(_, asked_at)| source.answered_at > asked_at + self.near / 2)
+                && offer.latency < slow_answer();
+            (may_have_it && source.can_be_asked(root, lone)).then_some((is_answering, offer))
         });
-        offers.min_by_key(|offer| offer.latency)
+        offers.min_by_key(|&(is_answering, offer)| (!is_answering, offer.latency)).map(|(_, offer)| offer)
     }
 
     /// The archives that are answering take turns. They serve many readers, so they are given the longest wait.
@@ -400,7 +404,7 @@ impl Bodies {
         let timeout = self.timeout(latency, self.wanted[&root].tries);
         self.wanted
             .entry(root)
-            .and_modify(|it| (it.last, it.tries) = (Some(peer), it.tries.saturating_add(1)));
+            .and_modify(|it| (it.last, it.tries) = (Some((peer, now)), it.tries.saturating_add(1)));
         self.source(peer).ask(sequence, root, now);
         self.wait(root, Some(peer), now + timeout);
     }

@@ -33,6 +33,8 @@ pub(super) struct Source {
     pub(super) lone_budget: TokenBucket,
     /// The oldest seal whose bodies it says that it has.
     pub(super) retained_from: Sequence,
+    /// When it last answered a request.
+    pub(super) answered_at: Timestamp,
     /// Requests that have yet to leave.
     pub(super) unsent: Vec<(Sequence, BundleRoot)>,
     owed: BTreeMap<BundleRoot, Timestamp>,
@@ -49,6 +51,7 @@ impl Source {
             latency: Duration::ZERO,
             lone_budget,
             retained_from: Sequence(0),
+            answered_at: Timestamp::ZERO,
             unsent: Vec::new(),
             owed: BTreeMap::new(),
             overdue: None,
@@ -99,6 +102,7 @@ impl Source {
     pub(super) fn answered(&mut self, root: &BundleRoot, now: Timestamp) -> bool {
         let Some(asked_at) = self.owed.remove(root) else { return false };
         let took = now.since(asked_at);
+        self.answered_at = now;
         self.round_trip = self.round_trip.map(|quickest| quickest.min(took));
         // One answer counts as only so slow, so that a stall is forgiven in seconds.
         self.latency = (3 * self.latency + took.min(self.round_trip.unwrap_or(took) + MAX_ROUND_TRIP)) / 4;
