@@ -61,6 +61,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [Following](reader-following.md): 150 logs in step, and whom to ask for a body.
 - [A reader misses nothing](reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
+- [Far behind, and among liars](reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
 - [Jumps and gaps](jumps-and-gaps.md): what a reader says about a stretch of a log that it skips.
 - [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.

@@ -1,5 +1,7 @@
 # Following 150 logs
 
+Who is asked after a request has failed is superseded by [A reader that is far behind](reader-catches-up.md).
+
 ## The problem
 
 A record is no use until the reader has the bodies that it names. Fetching them must add nothing to the payee's wait,
