@@ -10,7 +10,7 @@ pub(crate) struct TokenBucket {
     /// This and `balance` are in millionths, so that frequent small top-ups lose nothing to rounding.
     full: i128,
     balance: i128,
-    refilled: Timestamp,
+    updated_at: Timestamp,
 }
 
 impl TokenBucket {
@@ -18,13 +18,13 @@ impl TokenBucket {
     pub(crate) fn new(per_s: u64, burst: u64) -> Self {
         let per_s = i128::from(per_s.min(u64::from(u32::MAX)));
         let full = i128::from(burst) * MICROS_PER_S;
-        Self { per_s, full, balance: full, refilled: Timestamp::ZERO }
+        Self { per_s, full, balance: full, updated_at: Timestamp::ZERO }
     }
 
     pub(crate) fn advance(&mut self, now: Timestamp) {
-        let elapsed_us = i128::from(now.0.saturating_sub(self.refilled.0));
+        let elapsed_us = i128::from(now.0.saturating_sub(self.updated_at.0));
         self.balance = self.full.min(self.balance + elapsed_us * self.per_s);
-        self.refilled = now;
+        self.updated_at = now;
     }
 
     pub(crate) fn spend(&mut self, cost: usize) {

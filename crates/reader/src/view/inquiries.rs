@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
-use tallyline_protocol::{PaymentId, Timestamp};
+use tallyline_protocol::{Body, Bundle, Network, PaymentId, Receipt, Timestamp};
 
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
 
@@ -44,8 +44,23 @@ impl Inquiries {
         self.open.remove(id);
     }
 
-    pub(super) fn is_open(&self, id: &PaymentId) -> bool {
-        self.open.contains(id)
+    /// The receipts of an answer that are wanted and hold, up to the first that does not, and the bundles that they name.
+    pub(super) fn check_answer<'a>(
+        &self,
+        network: &Network,
+        receipts: &'a [Receipt],
+        bodies: Vec<Body>,
+    ) -> (Vec<(&'a Receipt, PaymentId)>, Vec<Bundle>) {
+        let is_wanted = |receipt: &&Receipt| self.open.contains(&receipt.payment().id(network));
+        let proved = |receipt| Some((receipt, Receipt::verify(receipt, network).ok()?.id()));
+        let receipts: Vec<_> = receipts.iter().filter(is_wanted).map_while(proved).collect();
+        let roots = receipts
+            .iter()
+            .flat_map(|(receipt, id)| receipt.0.parts.iter().map(|part| part.place.bundle(id)));
+        let roots: Vec<_> = roots.flatten().collect();
+        let bundles =
+            bodies.into_iter().take(roots.len()).filter_map(|body| Bundle::decode(network, body).ok());
+        (receipts, bundles.filter(|bundle| roots.contains(&bundle.root())).collect())
     }
 
     /// The next question. New payments go first, so that old ones which nobody can prove do not hold them up.

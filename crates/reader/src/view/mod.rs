@@ -10,6 +10,7 @@
 //! Every range worked out here is true for good, so a payment's range is the intersection of all that it has been given.
 //! The first is "no earlier than the past-perfect point when it was listed", unless it may have had votes before.
 
+mod accuse;
 mod crosscheck;
 mod disputes;
 mod heads;
@@ -30,9 +31,9 @@ mod validity;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, CastVote, Confirmation, DeathProof, Evidence, Fate, LostBody, Network, Order,
-    PaymentId, Place, ProofError, Quorum, Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorIndex,
-    ValidatorSet, VerifiedRecord,
+    Body, Bundle, BundleRoot, Confirmation, DeathProof, Evidence, Fate, LostBody, Network, Order, PaymentId,
+    Place, ProofError, Quorum, Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorIndex, ValidatorSet,
+    VerifiedRecord,
 };
 
 use self::crosscheck::Crosscheck;
@@ -154,19 +155,9 @@ impl View {
     /// Takes an archive's answer to [`Self::poll_inquiry`], which may be forged. With its bundles, one receipt's votes
     /// count for every payment in them.
     fn handle_inquiry_answer(&mut self, receipts: &[Receipt], bodies: Vec<Body>, now: Timestamp) {
-        let is_wanted = |receipt: &&Receipt| self.inquiries.is_open(&receipt.payment().id(&self.network));
-        let proved = |receipt| Some((receipt, Receipt::verify(receipt, &self.network).ok()?.id()));
-        let receipts: Vec<_> = receipts.iter().filter(is_wanted).map_while(proved).collect();
-        let roots = receipts
-            .iter()
-            .flat_map(|(receipt, id)| receipt.0.parts.iter().map(|part| part.place.bundle(id)));
-        let roots: Vec<_> = roots.flatten().collect();
-        for body in bodies.into_iter().take(roots.len()) {
-            if let Some(bundle) =
-                Bundle::decode(&self.network, body).ok().filter(|it| roots.contains(&it.root()))
-            {
-                self.handle_followed(Followed::Bundle(Arc::new(bundle)), now);
-            }
+        let (receipts, bundles) = self.inquiries.check_answer(&self.network, receipts, bodies);
+        for bundle in bundles {
+            self.handle_followed(Followed::Bundle(Arc::new(bundle)), now);
         }
         for &(receipt, id) in &receipts {
             self.take_receipt(receipt, id, now);
@@ -364,7 +355,9 @@ impl View {
                 remembered.invalid = Some(Vec::new())
             }
             None if stampers == 0 => self.unchecked.push(bundle, self.heads.reachable(), now),
-            Some(invalid) if !invalid.is_empty() => self.accuse_if_invalid(bundle, cast),
+            Some(invalid) if !invalid.is_empty() => {
+                accuse::if_invalid(&self.store, &mut self.report, bundle, cast)
+            }
             _ => {}
         }
         if more_later_votes > 0 {
@@ -386,22 +379,9 @@ impl View {
         let casts: Vec<_> =
             invalid.iter().flat_map(|&position| tally.casts(position.into())).cloned().collect();
         self.store[bundle].invalid = Some(invalid);
-        casts.iter().for_each(|cast| self.accuse_if_invalid(bundle, cast));
+        casts.iter().for_each(|cast| accuse::if_invalid(&self.store, &mut self.report, bundle, cast));
         self.mark_changed(bundle);
         checked
-    }
-
-    fn accuse_if_invalid(&mut self, bundle: BundleKey, cast: &Cast) {
-        if !self.report.convicted("invalid_vote").contains(cast.validator())
-            && let Some(&position) =
-                self.store[bundle].invalid.iter().flatten().find(|&&at| cast.covers(at.into()))
-        {
-            self.report.accuse(Evidence::InvalidVote(proofs::quote(
-                &self.store,
-                Key { bundle, position },
-                cast,
-            )));
-        }
     }
 
     fn mark_changed(&mut self, bundle: BundleKey) {
@@ -554,7 +534,7 @@ impl View {
             && let Some(review) = self.reviews.poll(now)
         {
             if review.has_new_votes {
-                self.accuse_double_voters(review.bundle);
+                accuse::double_voters(&self.store, &mut self.report, review.bundle);
                 payments += self.narrow(review.bundle);
             }
             let before = open.len();
@@ -594,28 +574,6 @@ impl View {
         let count = confirmed.len();
         self.report_bounds(bundle, confirmed);
         count
-    }
-
-    /// Looks for validators that voted for one of a bundle's payments in another bundle too.
-    fn accuse_double_voters(&mut self, bundle: BundleKey) {
-        let remembered = &self.store[bundle];
-        if !remembered.is_copied && remembered.copies.is_empty() {
-            return;
-        }
-        let mut copies = Vec::new();
-        for key in (0..).take(remembered.slots.len()).map(|position| Key { bundle, position }) {
-            let Some(first) = self.store.first_copy(key) else { continue };
-            copies.clear();
-            copies.extend(self.store.places(first));
-            // The bundle with the entry looks at all the copies that it lists.
-            let is_unlisted = !copies.contains(&key) && remembered.tally.votes_for(key.index()) > 0;
-            copies.extend(is_unlisted.then_some(key));
-            if copies.len() > 1 && (first == key || is_unlisted) {
-                let evidence =
-                    proofs::double_votes(&self.store, &copies, self.report.convicted("double_vote"));
-                evidence.into_iter().for_each(|evidence| self.report.accuse(evidence));
-            }
-        }
     }
 
     fn judge(&mut self, dispute @ &Dispute { key, .. }: &Dispute) {
