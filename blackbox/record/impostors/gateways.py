@@ -86,8 +86,8 @@ class Gateways:
 
         await link.accept(key)
         while True:
-            frame = await link.receive()
-            for payment in decode(frame[1:], lambda d: d.list(partial(Payment.decode, self.session.network))):
+            frame = await link.receive()  # After the tag comes which attempt it is.
+            for payment in decode(frame[2:], lambda d: d.list(partial(Payment.decode, self.session.network))):
                 self._answering.add(task := asyncio.create_task(answer(payment)))
                 task.add_done_callback(self._answering.discard)
 
