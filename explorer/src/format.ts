@@ -48,7 +48,7 @@ const toHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(1
 /** A reference as text if it is plain ASCII, and otherwise in hex, so that it cannot pass for something else. */
 export function purpose({ reference }: Terms): string {
   const payBack = payBackOf({ reference });
-  if (payBack) return `pays back ${short(payBack.original)}`;
+  if (payBack) return `claims to pay back ${short(payBack.original)}`;
   if (reference.every((byte) => byte >= 0x20 && byte < 0x7f)) return String.fromCharCode(...reference) || "–";
   return `0x${toHex(reference)}`;
 }

@@ -102,7 +102,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     const refund = await cafe.refund(sale, { amount: 250n });
     await page.goto(`${home}/#${refund.id}`);
     await shows("Payment", "Receipt verified");
-    await page.getByRole("link", { name: "pays back" }).click();
+    await page.getByRole("link", { name: "claims to pay back" }).click();
     await shows("Payment", "tea & cake #1");
 
     await search(cafe.account);

@@ -28,6 +28,10 @@ pub enum Error {
     Request(#[from] RequestError),
     #[error("the till already has a request with this reference, for {0}")]
     RequestTaken(Amount),
+    #[error(
+        "the bank has not opened this account, and would pay back whatever came; ask it to open it first"
+    )]
+    NotOpened,
     #[error("the till has no request with this reference")]
     UnknownRequest,
     #[error("the bank gave no allowance: {0}")]

@@ -10,10 +10,10 @@ use futures_util::{FutureExt, StreamExt};
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt,
-    ServiceInfo, Terms, Timestamp, wire,
+    Reference, ServiceInfo, Timestamp, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{self, Direction, HistoryQuery, Lookup, PaymentStatus, Proof, State};
+use tallyline_service::api::archive::{self, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -31,22 +31,15 @@ const PAGE: u32 = 500;
 /// its end, while a liar cannot go on for ever with pages that are empty or repeat themselves.
 const PAYMENTS_PER_PATIENCE: usize = 100;
 
-/// A question about an account's history.
+/// Which payments to list. Some others may come too.
 #[derive(Clone, Copy)]
-pub(crate) struct Search {
-    pub account: Account,
-    pub direction: Direction,
-    pub depth: Depth,
-    /// An archive has not answered until it has caught up to this time.
-    pub up_to: Timestamp,
-}
-
-/// How far back to read. Some earlier payments may come too.
-#[derive(Clone, Copy)]
-pub(crate) enum Depth {
-    /// The outgoing payments whose ranges end above this point.
-    Above(Offset),
-    Since(Timestamp),
+pub(crate) enum Search {
+    /// An account's outgoing payments whose ranges end above this point.
+    Above(Account, Offset),
+    /// Those that it has issued since this time.
+    Since(Account, Timestamp),
+    /// Anyone's confirmed payments with this reference. Archives list them in the order in which they heard of them, so all are read.
+    Named(Reference),
 }
 
 /// The most that any archive could say of a payment.
@@ -168,12 +161,12 @@ impl Inquirer {
         select_ok(self.archives().iter().map(ask)).await.map(drop).map_err(Error::Archive)
     }
 
-    /// An account's payments. It waits for every archive, since one that is quick may be behind, or lie. The error is
+    /// An archive answers only once it has caught up to `up_to`. It waits for every archive, since one that is quick may be behind, or lie. The error is
     /// there if none answered.
-    pub(crate) async fn history(&self, search: Search) -> (History, Result<(), Error>) {
+    pub(crate) async fn history(&self, search: Search, up_to: Timestamp) -> (History, Result<(), Error>) {
         let read = async |archive: &ServiceInfo| {
             let mut found = HashMap::new();
-            (self.history_at(&archive.http, search, &mut found).await, found)
+            (self.history_at(&archive.http, search, up_to, &mut found).await, found)
         };
         let (mut history, mut failure) = (History::default(), Error::NoArchive);
         for (ending, found) in join_all(self.archives().iter().map(read).collect::<Vec<_>>()).await {
@@ -230,11 +223,23 @@ impl Inquirer {
         &self,
         archive: &str,
         search: Search,
+        up_to: Timestamp,
         found: &mut HashMap<PaymentId, Payment>,
     ) -> Result<(), CallError> {
-        let Search { account, direction, depth, up_to } = search;
-        let (http, url) = (self.http().await?, format!("{archive}/v1/accounts/{account}/payments"));
-        let mut query = HistoryQuery { direction: Some(direction), cursor: None, limit: Some(FIRST_PAGE) };
+        #[derive(serde::Serialize)]
+        struct Paging {
+            cursor: Option<String>,
+            limit: u32,
+        }
+        let url = match search {
+            Search::Above(account, _) | Search::Since(account, _) => {
+                format!("{archive}/v1/accounts/{account}/payments?direction=outgoing")
+            }
+            Search::Named(reference) => {
+                format!("{archive}/v1/payments?reference={}", hex::encode(reference.as_bytes()))
+            }
+        };
+        let (http, mut query) = (self.http().await?, Paging { cursor: None, limit: FIRST_PAGE });
         let (started, mut backoff) = (Instant::now(), Backoff::new());
         loop {
             let earned = PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
@@ -252,19 +257,16 @@ impl Inquirer {
                 }
                 page => page?,
             };
-            let payments = self.verify_page(&account, direction, &page.payments)?;
-            let is_far_enough = !payments.is_empty()
-                && match (depth, direction) {
-                    (Depth::Above(point), _) => payments.iter().any(|(_, it)| it.terms.range().end <= point),
-                    (Depth::Since(time), Direction::Outgoing) => {
-                        payments.iter().all(|(_, it)| it.terms.issued_at < time)
-                    }
-                    (Depth::Since(time), Direction::Incoming) => {
-                        page.payments.iter().all(|it| it.max.is_some_and(|max| max < time))
-                    }
-                };
+            let payments = self.verify_page(search, &page.payments)?;
+            let is_far_enough = match search {
+                Search::Above(_, point) => payments.iter().any(|(_, it)| it.terms.range().end <= point),
+                Search::Since(_, time) => {
+                    !payments.is_empty() && payments.iter().all(|(_, it)| it.terms.issued_at < time)
+                }
+                Search::Named(_) => false,
+            };
             found.extend(payments);
-            (query.cursor, query.limit) = (page.next, Some(PAGE));
+            (query.cursor, query.limit) = (page.next, PAGE);
             if is_far_enough || query.cursor.is_none() {
                 return Ok(());
             }
@@ -273,17 +275,15 @@ impl Inquirer {
 
     fn verify_page(
         &self,
-        account: &Account,
-        direction: Direction,
+        search: Search,
         page: &[PaymentStatus],
     ) -> Result<Vec<(PaymentId, Payment)>, CallError> {
-        let lie = || CallError::Malformed("it lists another account's payment".to_owned());
-        let owner = |terms: &Terms| if direction == Direction::Outgoing { terms.payer } else { terms.payee };
-        let decode = |status: &PaymentStatus| {
-            wire::decode::<Payment>(&status.payment.0)
-                .ok()
-                .filter(|payment| owner(&payment.terms) == *account)
+        let lie = || CallError::Malformed("it lists a payment that was not asked for".to_owned());
+        let fits = |payment: &Payment| match search {
+            Search::Above(account, _) | Search::Since(account, _) => payment.terms.payer == account,
+            Search::Named(reference) => payment.terms.reference == reference,
         };
+        let decode = |status: &PaymentStatus| wire::decode::<Payment>(&status.payment.0).ok().filter(fits);
         let payments: Vec<_> = page.iter().map(decode).collect::<Option<_>>().ok_or_else(lie)?;
         let verdicts = Payment::verify_each(&self.network, &payments).into_iter().zip(payments);
         verdicts.map(|(id, payment)| Ok((id.map_err(|_| lie())?, payment))).collect()

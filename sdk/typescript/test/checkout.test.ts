@@ -4,7 +4,8 @@ import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { call, payBackOf, qrCode, Till, type TillOptions, type Wallet } from "@tallyline/sdk";
-import { Devnet, eventually, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
+import { liar, says } from "./liar.js";
 
 describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -180,6 +181,34 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(wallet.refund(paid), { code: "too_much" });
     await has(payer, 1000n);
     await rejects(payer.refund(part), { code: "not_refundable" });
+  });
+
+  test("refunds nothing twice from a backup when one archive is down and the other lists nothing", async (t) => {
+    const [key, payer] = await Promise.all([devnet.customer(), customer()]);
+    const wallet = await devnet.wallet(key);
+    const pay = (amount: bigint) => payer.pay({ payee: wallet.account, amount });
+    const [small, large] = [await pay(10n), await pay(20n)];
+    await Promise.all([wallet.refund(small), has(wallet, 1020n)]);
+    const empty = await liar(t, says(200, { payments: [], next: null }));
+    const journal = await devnet.journal(`${key.publicKey}-old`);
+    const old = await devnet.wallet(key, { journal, archives: [empty, "http://127.0.0.1:1"] });
+    await rejects(old.refund(large, {}, { signal: AbortSignal.timeout(2000) }));
+    await old.refund(small, {}, { signal: AbortSignal.timeout(5000) }).catch(() => {});
+    const again = old.payments.filter(({ payment }) => payBackOf(payment.terms)?.original === small.id);
+    deepEqual(
+      again.filter(({ id }) => id !== wallet.payments[0]?.id),
+      [],
+    );
+  });
+
+  test("opens no request for an account that its bank has not opened", async (t) => {
+    const till = await Till.open({
+      network: devnet.network,
+      account: stranger(),
+      journal: await devnet.journal("stranger"),
+    });
+    t.after(() => till.close());
+    await rejects(till.request({ amount: 1n, reference: "tea" }), { code: "unknown_account" });
   });
 
   test("says when it can reach no archive, and is still paid by a receipt", async (t) => {

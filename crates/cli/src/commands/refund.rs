@@ -3,11 +3,12 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tallyline_protocol::{Amount, PaymentId};
+use tallyline_protocol::{Amount, PayBack, PaymentId};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Refund, WalletOptions};
+use tallyline_wallet::{Refund, RequestState, WalletOptions};
 
 use super::pay::{Paying, explain};
+use crate::tills;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -37,8 +38,17 @@ pub async fn run(args: Args) -> Result<()> {
     let wallet = args.paying.location.open(&network, options).await?;
     let began = (SystemClock.now(), Instant::now());
     let original = wallet.fetch_receipt(args.payment).await?;
+    let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
+    // Returning all of what a request has turned down is the till's own pay-back. Its number tells a restored till so.
+    let is_unwanted = match tills::requests(&args.paying.location, &network)?.state(terms.reference).await {
+        Ok(RequestState::Expired) => true,
+        Ok(RequestState::Paid(by)) => by != args.payment,
+        _ => false,
+    };
+    let is_all = amount.is_none_or(|amount| amount == terms.amount);
+    let number = if is_unwanted && is_all { Some(PayBack::AUTOMATIC) } else { args.number };
     let id = wallet
-        .begin_refund(&original, Refund { amount: args.amount.map(Amount), number: args.number })
+        .begin_refund(&original, Refund { amount, number })
         .await
         .map_err(|error| explain(&network, error))?;
     args.paying.finish(&network, &wallet, id, began, None).await

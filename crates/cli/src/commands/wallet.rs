@@ -316,7 +316,7 @@ fn describe(id: PaymentId, terms: &Terms) -> Value {
 
 fn purpose(terms: &Terms) -> String {
     match PayBack::from_reference(&terms.reference) {
-        Some(pay_back) => format!(", paying back {}", pay_back.original),
+        Some(pay_back) => format!(", which claims to pay back {}", pay_back.original),
         None if terms.reference.as_bytes().is_empty() => String::new(),
         None => format!(" for {:?}", terms.reference),
     }

@@ -4,9 +4,11 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
-use tallyline_protocol::{Account, Reference, Terms, Timestamp};
+use tallyline_protocol::{
+    Account, Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
+};
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
 
@@ -280,4 +282,104 @@ fn refunds_never_exceed_the_payment_even_from_a_backup_and_are_not_refunded() {
         assert!(refusal.contains("cannot be paid back"), "{refusal}");
     }
     rig.assert_audit(4);
+}
+
+#[test]
+fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_lists_nothing() {
+    let mut rig = Rig::whole();
+    rig.wallet("bob", "balance");
+    rig.back_up_bob();
+    let pay = |rig: &Rig, more: &str| rig.run(&format!("pay --dir . --from bob --to alice --json {more}"));
+    let rent = pay(&rig, "--amount 100 --reference rent").json();
+    rig.assert_spendable("alice", START + 100);
+    rig.restore_bob();
+    rig.kill(Role::Archive, 0..2);
+    let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
+    let router = axum::Router::new()
+        .route("/v1/accounts/{account}/payments", axum::routing::get(async move || axum::Json(page)));
+    let liar = tokio::runtime::Runtime::new().unwrap();
+    let listener =
+        liar.block_on(tokio::net::TcpListener::bind(rig.node(Role::Archive.node(0)).http_listen)).unwrap();
+    liar.spawn(async { axum::serve(listener, router).await });
+
+    pay(&rig, "--amount 150 --reference gas --timeout-s 2").expect(1);
+    let again = pay(&rig, "--amount 100 --reference rent --timeout-s 5");
+    assert!(!again.stdout.contains("confirmed") || again.json()["id"] == rent["id"]);
+    rig.restart(Role::Archive, 1..2);
+    let url = format!("{}/v1/payments/{}/receipt", rig.node(Role::Archive.node(1)).http, text(&rent["id"]));
+    let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
+    eventually("the honest archive has the rent", || rig.runtime.block_on(ask()));
+    let is_paid = |ran: &Ran| ran.stdout.contains("confirmed");
+    let last = eventually("it knows", || Some(pay(&rig, "--amount 100 --reference rent")).filter(is_paid));
+    assert_eq!(last.json()["id"], rent["id"]);
+}
+
+#[test]
+fn a_till_opens_no_request_for_an_account_that_its_bank_has_not_opened() {
+    let rig = Rig::whole();
+    rig.wallet("bob", "balance");
+    rig.wallet("carol", "create --bank 1");
+    let refusal = rig.run("request --dir . --name carol --amount 100 --reference tea").expect(1).stderr;
+    assert!(refusal.contains("has not opened"), "{refusal}");
+}
+
+/// Archives list an account's payments in the order in which they heard of them.
+#[test]
+fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
+    let mut rig = Rig::whole();
+    let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
+    rig.kill(Role::Archive, 0..2);
+    rig.stamp_at(4..5, Terms { floor: Offset(500), ..rig.terms(500, 1) }.sign(&network, &payer()));
+    let olds: Vec<_> = (0..8)
+        .map(|offset| {
+            let payment = Terms { payee: bob, ..rig.terms(offset, 1) }.sign(&network, &payer());
+            let votes: Vec<_> = (0..4).map(|v| rig.offer(v, &[payment]).unwrap().vote.unwrap()).collect();
+            (payment, votes)
+        })
+        .collect();
+    rig.restart(Role::Archive, 0..2);
+    let liar = crate::liar::Liar::start(&mut rig, &[], &[]);
+    let receipts: Vec<_> = olds
+        .into_iter()
+        .map(|(payment, mut votes)| {
+            let bundle = Bundle::new(&network, vec![payment]);
+            votes.push(liar.hidden_vote(&bundle));
+            ProofFile::Receipt(Receipt(Endorsement {
+                payment,
+                parts: vec![Part { place: bundle.place(0), votes }],
+            }))
+            .encode(&network)
+        })
+        .collect();
+    std::thread::sleep(Duration::from_secs(31));
+    let request = rig.request("--reference tea --expires-in-s 10").json();
+    rig.back_up_bob();
+    let paid = rig.pay_request(&request, "").json();
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
+    for (n, receipt) in receipts.iter().enumerate() {
+        fs::write(rig.devnet.dir().join(format!("r{n}")), receipt).unwrap();
+        rig.wallet("bob", &format!("accept r{n} --timeout-s 100"));
+    }
+    wait_for_expiry(&request);
+    rig.restore_bob();
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
+}
+
+#[test]
+fn after_a_restore_a_refunded_sale_is_still_paid_and_a_refunded_late_payment_still_late() {
+    let rig = Rig::whole();
+    let requests =
+        ["tea", "cake"].map(|name| rig.request(&format!("--reference {name} --expires-in-s 10")).json());
+    rig.back_up_bob();
+    let sale = rig.pay_bob(0, 100, "tea");
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
+    let late = rig.pay_bob(100, 100, "cake");
+    wait_for_expiry(&requests[1]);
+    for id in [&sale, &late] {
+        rig.run(&format!("refund --dir . --name bob --payment {id}")).expect(0);
+    }
+    rig.assert_paid_back(&[(&sale, 100), (&late, 100)]);
+    rig.restore_bob();
+    assert_eq!(rig.request("--reference tea").json()["id"], sale);
+    assert_eq!(rig.request("--reference cake").json()["state"], "expired");
 }

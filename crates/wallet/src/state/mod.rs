@@ -40,6 +40,9 @@ pub struct WalletState {
     unchecked: Option<Offset>,
     /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
     is_checked: bool,
+    is_partly_restored: bool,
+    /// The first bill or pay-back signed since the wallet was opened or restored. Its receipt shows that the line ended there.
+    probe: Option<PaymentId>,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
@@ -70,6 +73,8 @@ impl WalletState {
             complete: false,
             unchecked: None,
             is_checked: false,
+            is_partly_restored: false,
+            probe: None,
             allowance: None,
             next: Offset(0),
             closed: RangeSet::default(),
@@ -115,6 +120,13 @@ impl WalletState {
             let unchecked = (failed > 0).then_some(from);
             if self.unchecked != unchecked {
                 self.record(Entry::Unchecked(unchecked), None);
+            }
+            if !self.complete {
+                self.probe = None;
+            }
+            let is_partial = failed > 0 && (self.is_partly_restored || !self.complete);
+            if self.is_partly_restored != is_partial {
+                self.record(Entry::PartlyRestored(is_partial), None);
             }
             if !self.complete {
                 self.record(Entry::Complete(true), None);
@@ -236,6 +248,9 @@ impl WalletState {
         };
         let deaths: Vec<_> = self.rivals(id).map(kill).collect();
         self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
+        if self.is_partly_restored && self.probe == Some(id) {
+            self.record(Entry::PartlyRestored(false), None);
+        }
         deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
     }
 

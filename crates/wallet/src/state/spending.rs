@@ -24,7 +24,9 @@ pub enum Declined {
     ReferenceTaken(PaymentId),
     #[error("too many payments are unsettled; retry later")]
     TooManyOpen,
-    #[error("this key may have made payments that the wallet does not know; restore it first")]
+    #[error(
+        "this key may have made payments that the wallet does not know; restore it while every archive is up"
+    )]
     NeedsRestore,
     #[error("the wallet has no payment {0}")]
     Unknown(PaymentId),
@@ -157,7 +159,8 @@ impl WalletState {
             let same = payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
-        if !self.complete {
+        let is_at_risk = self.is_partly_restored || PayBack::from_reference(&reference).is_some();
+        if !self.complete || (is_at_risk && self.may_be_misled()) {
             return Err(Declined::NeedsRestore);
         }
         if payee == self.account() {
@@ -172,7 +175,23 @@ impl WalletState {
         if !self.is_checked && self.unchecked.is_none() {
             self.record(Entry::Unchecked(Some(self.next)), None);
         }
-        self.sign(now, payee, Range { start: self.next, end: Offset(self.next.0 + amount.0) }, reference)
+        let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
+        let id = self.sign(now, payee, range, reference)?;
+        if self.probe.is_none_or(|probe| self.outgoing[&probe].state == PaymentState::Dead) {
+            self.probe = Some(id);
+        }
+        Ok(id)
+    }
+
+    /// Whether a new payment could be confirmed beside one that the archives which answered are hiding. If settled payments
+    /// cover the whole line, it cannot: anything hidden starts where the new one does, and kills it.
+    fn may_be_misled(&self) -> bool {
+        if self.is_checked || self.probe.is_some_and(|id| self.outgoing[&id].state == PaymentState::Confirmed)
+        {
+            return false;
+        }
+        let known: Vec<_> = self.outgoing.values().map(|it| it.payment.terms.range()).collect();
+        !self.open.is_empty() || RangeSet::from(known).missing(Range::below(self.next)).next().is_some()
     }
 
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either

@@ -1,7 +1,7 @@
 //! How a payment request ends, and what each payment that names it is. No I/O, and time is an argument.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, PaymentRequest, Timestamp};
+use tallyline_protocol::{PaymentId, PaymentRequest, Timestamp};
 
 use crate::Paid;
 
@@ -50,12 +50,6 @@ pub(super) struct Opened {
 }
 
 impl Opened {
-    /// A payment with the same reference that was confirmed before this time was for something else. It allows the
-    /// till's clock to be as far ahead as a payer's may be.
-    pub fn since(&self) -> Timestamp {
-        Timestamp(self.opened_at.0.saturating_sub(MAX_ISSUED_AHEAD.as_micros() as u64))
-    }
-
     /// It is `now`.
     pub fn handle_time(&mut self, now: Timestamp) {
         if self.state == RequestState::Open && !self.is_in_doubt && now >= self.request.expires_at {
@@ -65,9 +59,6 @@ impl Opened {
 
     /// A payment with the request's reference has been saved by `now`. There is no answer while that depends on a doubt.
     pub fn handle_payment(&mut self, now: Timestamp, paid: &Paid) -> Option<Disposition> {
-        if !self.is_named_by(paid) {
-            return Some(Disposition::Unrequested);
-        }
         if paid.receipt.payment().terms.amount != self.request.amount {
             return Some(Disposition::WrongAmount);
         }
@@ -92,17 +83,12 @@ impl Opened {
     /// had called the request paid, that was by the first of them, and the customer may have left with the goods. If it has
     /// paid one back and kept none, it had called the request expired.
     pub fn handle_history(&mut self, kept: &[Paid], has_paid_back: bool) {
-        let is_in_time =
-            |paid: &&Paid| self.is_named_by(paid) && paid.confirmation.sway().min < self.request.expires_at;
+        let is_in_time = |paid: &&Paid| paid.confirmation.sway().min < self.request.expires_at;
         let first =
             kept.iter().filter(is_in_time).map(|paid| paid.confirmation).min_by_key(|it| it.timestamp());
         if std::mem::take(&mut self.is_in_doubt) {
             let otherwise = if has_paid_back { RequestState::Expired } else { RequestState::Open };
             self.state = first.map_or(otherwise, |first| RequestState::Paid(first.id()));
         }
-    }
-
-    fn is_named_by(&self, paid: &Paid) -> bool {
-        paid.confirmation.sway().max.is_none_or(|max| max >= self.since())
     }
 }

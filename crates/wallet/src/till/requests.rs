@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Backoff;
-use tallyline_protocol::{Account, Amount, Network, PayBack, Payment, PaymentRequest, Reference, Timestamp};
-use tallyline_service::api::archive::Direction;
+use tallyline_protocol::{
+    Account, Amount, MAX_ISSUED_AHEAD, Network, PayBack, Payment, PaymentRequest, Reference, Timestamp,
+};
+use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
 use super::outcome::{Disposition, Opened, RequestState};
 use super::request_files::RequestFiles;
 use super::store::Saved;
-use crate::inquiry::{Depth, Search};
+use crate::inquiry::Search;
 use crate::{Error, Inquirer, POLL, Paid};
 
 /// A till's payment requests. Any number of processes may use them at once, but only an open [`super::Till`] hears of
@@ -38,13 +40,20 @@ impl Requests {
     }
 
     /// Opens a request, durably. Its reference must be text that the account has never used, such as a UUID. Opening the
-    /// same request again gives the first.
+    /// same request again gives the first. It is refused if the bank says that it has not opened the account.
     pub async fn open(
         &self,
         amount: Amount,
         reference: Reference,
         expires_in: Duration,
     ) -> Result<PaymentRequest, Error> {
+        let (account, is_new) = (self.files.account, !self.on_disk(move |files| files.has(reference)).await?);
+        if is_new
+            && let Err(Error::Bank(CallError::Refused(problem))) = self.inquirer.allowance(&account).await
+            && problem.code == "unknown_account"
+        {
+            return Err(Error::NotOpened);
+        }
         let opened_at = SystemClock.now();
         let request = PaymentRequest {
             payee: self.files.account,
@@ -129,20 +138,18 @@ impl Requests {
     /// Learns from the archives what happened to a request after the backup was made.
     async fn recover(&self, opened: Opened) -> Result<(), Error> {
         let PaymentRequest { payee: account, amount, reference, .. } = opened.request;
-        let search = |direction| Search {
-            account,
-            direction,
-            depth: Depth::Since(opened.since()),
-            up_to: self.started_at,
-        };
-        let (incoming, answered) = self.inquirer.history(search(Direction::Incoming)).await;
+        let (named, answered) = self.inquirer.history(Search::Named(reference), self.started_at).await;
         answered?;
         let fits = |it: &&Payment| {
-            (it.terms.amount, it.terms.reference) == (amount, reference) && !it.terms.is_self_payment()
+            (it.terms.payee, it.terms.amount) == (account, amount) && !it.terms.is_self_payment()
         };
-        let mut ids: BTreeSet<_> =
-            incoming.payments.iter().filter(fits).map(|it| it.id(&self.network)).collect();
-        let (outgoing, answered) = self.inquirer.history(search(Direction::Outgoing)).await;
+        let candidates = || named.payments.iter().filter(fits);
+        let mut ids: BTreeSet<_> = candidates().map(|it| it.id(&self.network)).collect();
+        // A pay-back comes after its original, give or take two clocks.
+        let first = candidates().map(|it| it.terms.issued_at).fold(opened.opened_at, Timestamp::min);
+        let since = Timestamp(first.0.saturating_sub(2 * MAX_ISSUED_AHEAD.as_micros() as u64));
+        let (outgoing, answered) =
+            self.inquirer.history(Search::Since(account, since), self.started_at).await;
         answered?;
         let pay_backs =
             outgoing.payments.iter().filter_map(|it| PayBack::from_reference(&it.terms.reference));

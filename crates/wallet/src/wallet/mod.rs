@@ -4,6 +4,7 @@ mod copy_check;
 mod driver;
 mod storage;
 
+use std::mem::discriminant;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,14 +15,13 @@ use tallyline_protocol::{
     Account, Amount, BankIndex, BankRefusal, Network, Offset, PaymentId, PaymentRequest, Reference, Retry,
     SecretKey, Terms, Timestamp, wire,
 };
-use tallyline_service::api::archive::Direction;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inquiry::{Depth, Inquirer, PATIENCE, Search};
+use crate::inquiry::{Inquirer, PATIENCE, Search};
 use crate::queue::{Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, POLL, Paid,
@@ -399,9 +399,8 @@ impl Wallet {
 
     /// Fails unless at least one archive lists every payment that ends above `from`.
     async fn catch_up(&self, from: Offset) -> Result<(), Error> {
-        let (account, depth) = (self.account(), Depth::Above(from));
-        let search = Search { account, direction: Direction::Outgoing, depth, up_to: Timestamp::ZERO };
-        let (history, answered) = self.shared.inquirer.history(search).await;
+        let (history, answered) =
+            self.shared.inquirer.history(Search::Above(self.account(), from), Timestamp::ZERO).await;
         self.shared.state.lock().handle_history(from, history);
         answered
     }
@@ -413,7 +412,7 @@ impl Wallet {
     ) -> Result<PaymentId, Error> {
         let deadline = Instant::now() + PATIENCE;
         let _asking = self.asking.lock().await;
-        let mut refreshed = None;
+        let (mut refreshed, mut asked_for) = (None, None);
         loop {
             let lack = match attempt() {
                 Err(lack @ (Declined::Insufficient { .. } | Declined::NeedsRestore)) => lack,
@@ -423,11 +422,18 @@ impl Wallet {
                 Some(Err(error)) if Instant::now() >= deadline || Error::retry(&error) == Retry::No => {
                     return Err(error);
                 }
-                Some(Ok(_)) if Instant::now() >= deadline => return Err(lack.into()),
+                Some(Ok(())) if Instant::now() >= deadline && asked_for == Some(discriminant(&lack)) => {
+                    return Err(lack.into());
+                }
                 Some(_) => sleep(POLL).await,
                 None => {}
             }
-            refreshed = Some(self.refresh().await);
+            asked_for = Some(discriminant(&lack));
+            let from = self.shared.state.lock().known_up_to();
+            refreshed = Some(match lack {
+                Declined::NeedsRestore => self.catch_up(from).await,
+                _ => self.refresh().await.map(drop),
+            });
         }
     }
 

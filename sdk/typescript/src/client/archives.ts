@@ -1,5 +1,6 @@
 // What wallets and tills ask of the archives. They believe only what is signed.
 
+import { hex } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -21,10 +22,9 @@ const PAYMENTS_PER_PATIENCE = 100;
 
 export interface HistoryOptions {
   network: Network;
-  account: Account;
-  /** Outgoing payments come highest range first, and incoming ones newest first. */
-  direction: "outgoing" | "incoming";
-  /** Ends the reading after a page that has only payments from before this time. */
+  /** An account's outgoing payments, highest range first, or else anyone's confirmed ones with a reference. */
+  of: { payer: Account } | { reference: Hex };
+  /** Ends the reading after a page that has only payments issued before this time. */
   since?: bigint;
   /** The archive has not answered until it has caught up to this time. */
   upTo?: bigint;
@@ -33,34 +33,38 @@ export interface HistoryOptions {
 }
 
 type Page = {
-  payments: { payment: string; max: number | null }[];
+  payments: { payment: string }[];
   next: string | null;
   caught_up_to: number;
 };
 
 /** Each payment once, verified, with its id. */
 export async function* history(archive: string, options: HistoryOptions): AsyncGenerator<[Hex, Payment]> {
-  const { network, account, direction, patienceMs = PATIENCE_MS } = options;
+  const { network, of, patienceMs = PATIENCE_MS } = options;
   const seen = new Set<Hex>();
   for (let cursor: string | null = "", waitedMs = 0; cursor !== null; ) {
     const earnedMs = patienceMs * (1 + Math.ceil(seen.size / PAYMENTS_PER_PATIENCE));
     ensure(waitedMs <= earnedMs, "malformed", `the history at ${archive} does not end`);
-    const query = new URLSearchParams({ direction, cursor, limit: String(cursor ? PAGE : FIRST_PAGE) });
-    const path = `/v1/accounts/${account}/payments?${query}`;
+    const query = new URLSearchParams({ cursor, limit: String(cursor ? PAGE : FIRST_PAGE) });
+    const path =
+      "payer" in of
+        ? `/v1/accounts/${of.payer}/payments?direction=outgoing&${query}`
+        : `/v1/payments?reference=${of.reference}&${query}`;
     const [scope, began] = [new Scope(options.signal).endAfter(patienceMs), performance.now()];
     const page: Page = await ask(archive, path, options.upTo ?? 0n, scope.signal).finally(scope.end);
     waitedMs += performance.now() - began;
     let isAllOld = page.payments.length > 0;
     for (const listed of page.payments) {
       const payment = decode(Payment, fromBase64(listed.payment));
-      const owner = direction === "outgoing" ? payment.terms.payer : payment.terms.payee;
-      ensure(owner === account, "wrong_account", `${archive} lists another account's payment`);
+      const fits =
+        "payer" in of
+          ? payment.terms.payer === of.payer
+          : hex.encode(payment.terms.reference) === of.reference;
+      ensure(fits, "wrong_account", `${archive} lists a payment that was not asked for`);
       const id = verifyPayment(network, payment);
       if (!seen.has(id)) yield [id, payment];
       seen.add(id);
-      const time =
-        direction === "outgoing" ? payment.terms.issuedAt : (listed.max ?? Number.POSITIVE_INFINITY);
-      isAllOld &&= time < (options.since ?? 0n);
+      isAllOld &&= payment.terms.issuedAt < (options.since ?? 0n);
     }
     cursor = isAllOld ? null : page.next;
   }

@@ -11,11 +11,13 @@ import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { type Account, isCancel, type Payment } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
+import { least } from "../protocol/range.js";
 import { type PaymentRequest, parseRequest, requestUri } from "../protocol/request.js";
-import { fetchReceipt, history, noArchive } from "./archives.js";
+import { fetchReceipt, history, noArchive, PATIENCE_MS } from "./archives.js";
+import { fetchAllowance } from "./bank.js";
 
-/** How far a till's clock may be from the validators'. A payer's may be no further. */
-const CLOCK_SLACK_US = 30_000_000n;
+/** A pay-back comes after its original, give or take two clocks that may each be 30 s out. */
+const CLOCK_SLACK_US = 60_000_000n;
 
 export type Outcome = { state: "paid"; id: Hex } | { state: "expired" };
 
@@ -39,8 +41,6 @@ export type RequestEntry =
 
 interface Opened extends PaymentRequest {
   openedAt: bigint;
-  /** Payments confirmed before this were for something else. */
-  since: bigint;
   outcome?: Outcome;
   inDoubt?: boolean;
 }
@@ -66,7 +66,7 @@ export class Requests {
     if ("opened" in entry) {
       const request = parseRequest(this.till.network, entry.opened);
       const openedAt = BigInt(entry.atMs) * 1000n;
-      this.#opened.set(keyOf(request.reference), { ...request, openedAt, since: openedAt - CLOCK_SLACK_US });
+      this.#opened.set(keyOf(request.reference), { ...request, openedAt });
     } else if ("decided" in entry) {
       Object.assign(this.get(entry.decided), { outcome: entry.outcome, inDoubt: false });
     } else {
@@ -87,7 +87,14 @@ export class Requests {
 
   /** Opening the same request again gives the first. */
   async open({ amount, reference, expiresInMs = 300_000 }: Order): Promise<PaymentRequest & { uri: string }> {
-    const [{ network, account: payee }, atMs] = [this.till, Date.now()];
+    const { network, account: payee } = this.till;
+    if (!this.#opened.has(keyOf(reference))) {
+      // A bank pays back whatever comes to an account that it has not opened.
+      await fetchAllowance(network, payee, AbortSignal.timeout(PATIENCE_MS)).catch((error) => {
+        if (error.code === "unknown_account") throw error;
+      });
+    }
+    const atMs = Date.now();
     if (!this.#opened.has(keyOf(reference))) {
       const expiresAt = BigInt(atMs + Math.round(expiresInMs)) * 1000n;
       await this.#record({ opened: requestUri(network, { payee, amount, reference, expiresAt }), atMs });
@@ -119,7 +126,6 @@ export class Requests {
   async dispose(reference: string, { id, payment, sway }: Paid, signal?: AbortSignal): Promise<Disposition> {
     const request = this.get(reference);
     const latest = sway.max ?? request.openedAt;
-    if (latest < request.since) return "unrequested";
     if (payment.terms.amount !== request.amount) return "wrong_amount";
     // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
     if (!request.outcome && latest < request.openedAt && !isOver(request)) request.inDoubt = true;
@@ -133,18 +139,23 @@ export class Requests {
    * If it has paid one back and kept none, it had called the request expired.
    */
   async #recover(request: Opened, signal?: AbortSignal): Promise<Outcome | undefined> {
-    const [{ network, account, archives }, { since }] = [this.till, request];
+    const { network, account, archives } = this.till;
     const [candidates, returned] = [new Set<Hex>(), new Set<Hex>()];
     const fits = ({ terms }: Payment) =>
-      !isCancel(terms) &&
-      terms.amount === request.amount &&
-      hex.encode(terms.reference) === keyOf(request.reference);
-    const search = { network, account, since, upTo: this.#startedAt, signal };
+      !isCancel(terms) && terms.payee === account && terms.amount === request.amount;
+    const search = { network, upTo: this.#startedAt, signal };
     const attempts = archives.map(async (archive) => {
-      for await (const [id, payment] of history(archive, { ...search, direction: "incoming" })) {
-        if (fits(payment)) candidates.add(id);
+      let first = request.openedAt;
+      for await (const [id, payment] of history(archive, {
+        ...search,
+        of: { reference: keyOf(request.reference) },
+      })) {
+        if (!fits(payment)) continue;
+        candidates.add(id);
+        first = least(first, payment.terms.issuedAt);
       }
-      for await (const [, { terms }] of history(archive, { ...search, direction: "outgoing" })) {
+      const since = first - CLOCK_SLACK_US;
+      for await (const [, { terms }] of history(archive, { ...search, of: { payer: account }, since })) {
         const payBack = payBackOf(terms);
         if (payBack?.number === AUTOMATIC) returned.add(payBack.original);
       }
@@ -153,7 +164,7 @@ export class Requests {
     let first: Paid | undefined;
     for (const id of [...candidates].filter((id) => !returned.has(id))) {
       const paid = await fetchReceipt(network, archives, id, signal);
-      const isInTime = paid && paid.sway.min < request.expiresAt && (paid.sway.max ?? since) >= since;
+      const isInTime = paid && paid.sway.min < request.expiresAt;
       if (isInTime && (!first || paid.timestamp < first.timestamp)) first = paid;
     }
     if (first) return { state: "paid", id: first.id };
