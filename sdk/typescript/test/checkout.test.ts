@@ -150,8 +150,11 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await has(payer, 1000n);
     await first.close();
     shop.restore(false);
+    // With no archive, so that it does not hear of the payment first.
+    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
+    await second.till.request({ amount: 100n, reference: "tea", expiresInMs: 20_000 });
+    await second.close();
     const { till } = await shop.open();
-    await till.request({ amount: 100n, reference: "tea", expiresInMs: 20_000 });
     await till.accept(proof);
     deepEqual(await till.outcome("tea"), { state: "expired" });
   });
