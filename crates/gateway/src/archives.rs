@@ -15,6 +15,7 @@ use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
 use tokio::sync::Semaphore;
 
+/// A lookup is a round trip and a read from disk, so an archive that takes longer is down or lying.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Anyone can replay old payments, and each costs the archives a lookup and us a quorum of signatures.
 const MAX_INQUIRIES: usize = 32;

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tallyline_link::{Error, Link, Listener, Receiver, Sender, SharedRate};
 use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, SIGN_OF_LIFE_AFTER, ToGateway};
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Payment};
-use tallyline_relay::{Relay, Replies, Submitter};
+use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
 use tallyline_service::Monitor;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -20,8 +20,6 @@ use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price};
 
 /// The largest submission, with its variant number.
 pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
-/// Replies pile up while one cannot be written, so this bounds the memory that a deaf wallet holds.
-const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 /// What links with no reputation may submit together during a flood. Finding as many forgeries takes a sixth of a core.
 const DOUBTED_PAYMENTS_PER_S: u32 = 2000;
 /// The same for links that have been blamed. It is enough to keep the alarm raised while they go on.
@@ -106,7 +104,7 @@ impl Wallet {
             let reply = match replies.try_next() {
                 Some(reply) => reply,
                 None => {
-                    timeout(WRITE_PATIENCE, sender.flush()).await.map_err(|_| Error::TimedOut)??;
+                    timeout(TIMEOUT, sender.flush()).await.map_err(|_| Error::TimedOut)??;
                     tokio::select! {
                         reply = replies.next() => reply.ok_or(Error::TimedOut)?,
                         () = self.submitted.notified().then(|()| sleep(SIGN_OF_LIFE_AFTER)) => FromGateway::Alive,
@@ -114,9 +112,7 @@ impl Wallet {
                 }
             };
             self.judge(&reply);
-            timeout(WRITE_PATIENCE, sender.feed(&wire::encode(&reply)))
-                .await
-                .map_err(|_| Error::TimedOut)??;
+            timeout(TIMEOUT, sender.feed(&wire::encode(&reply))).await.map_err(|_| Error::TimedOut)??;
         }
     }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tallyline_protocol::Timestamp;
 
 /// The least time between two bundles that are worth their votes. Each validator gets 2,000 a second at the peak.
-const INTERVAL: Duration = Duration::from_millis(8);
+/// Timeouts are looked at as often, and nothing on the usual path waits for that.
+pub(crate) const INTERVAL: Duration = Duration::from_millis(8);
 /// How many payments make a bundle worth its votes.
 const ENOUGH: usize = 64;
 /// How many smaller bundles all gateways together may cut in a second.

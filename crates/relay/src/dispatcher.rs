@@ -8,12 +8,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
 use tallyline_protocol::{LEAST_COST, Network, Payment, Timestamp, ValidatorIndex};
 
-use crate::cadence::Cadence;
+use crate::cadence::{Cadence, INTERVAL};
 use crate::clients::{Client, Clients, Registered};
 use crate::collector::{Collector, Progress};
 use crate::fanout::FanOut;
@@ -22,9 +21,6 @@ use crate::intake::{Intake, Line, Waiting};
 use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::window::Window;
-
-/// How often timeouts and fetches are looked at. Nothing on the usual path waits for it.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A full window is spent in about this many bundles: few enough to be cheap, and enough to keep the pipe full.
 const BUNDLES_PER_WINDOW: usize = 8;
@@ -168,7 +164,7 @@ impl Dispatcher {
         if now < self.next_sweep {
             return;
         }
-        self.next_sweep = now + SWEEP_INTERVAL;
+        self.next_sweep = now + INTERVAL;
         let expired = self.intake.expire(now);
         let busy = self.book(now, expired.len());
         self.clients

@@ -21,10 +21,7 @@ use tallyline_protocol::{BundleRoot, Quorum, Timestamp, ValidatorIndex};
 
 use crate::flight::{FlightId, TIMEOUT};
 use crate::output::{Measure, Output};
-use crate::window::{LATE, Window};
-
-/// How long a finished bundle is kept for those that skipped it. It covers a stall, and not an outage.
-const RECENT: Duration = Duration::from_secs(2);
+use crate::window::{LATE, MEMORY, Window};
 
 #[derive(Debug)]
 struct Outgoing {
@@ -148,7 +145,7 @@ impl FanOut {
     /// has swallowed a window of bundles would never be sent another.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some(oldest) =
-            self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - RECENT)
+            self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - MEMORY)
         {
             let (id, _) = oldest.remove_entry();
             self.peers.iter_mut().for_each(|peer| _ = peer.skipped.remove(&id));

@@ -32,6 +32,7 @@ mod window;
 
 pub use clients::Client;
 pub use dispatcher::Dispatcher;
+pub use flight::TIMEOUT;
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};

@@ -23,9 +23,10 @@ pub(crate) const LATE: Duration = Duration::from_millis(350);
 /// only a short queue if the quorum comes to need it.
 const BEHIND: Duration = Duration::from_millis(200);
 
-/// How long evidence counts. A window with no sign of a queue for this long opens again, and one that has been cut for
-/// this long to no effect concludes that the delay is not a queue.
-const MEMORY: Duration = Duration::from_secs(2);
+/// What tells a stall from a lasting change. A finished bundle is kept this long for those that skipped it. A window with
+/// no sign of a queue for this long opens again, and one that has been cut for this long to no effect concludes that the
+/// delay is not a queue.
+pub(crate) const MEMORY: Duration = Duration::from_secs(2);
 
 /// In payments. One more bundle still fits in a validator's credit, so validators never stop reading a relay's link.
 const WIDEST: usize = LISTED_CREDIT - tallyline_protocol::MAX_BUNDLE_PAYMENTS;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tallyline_devnet::Role;
+use tallyline_devnet::{Plan, Role};
 use tallyline_service::api::client;
 
 use crate::program::{Background, eventually};
@@ -113,6 +113,23 @@ fn a_payment_through_two_gateways_is_logged_once() {
         }
     }
     rig.assert_audit(10);
+}
+
+#[test]
+fn a_payment_that_half_the_validators_stamped_and_forgot_still_gets_its_receipt() {
+    let tuning = [(Role::Validator, toml::toml! { tuning = { recent_payments = 40 } })].into();
+    let mut rig = Rig::start(&Plan { archives: 1, tuning, ..Plan::default() });
+    let payment = rig.payment(0, 10);
+    // An archive would take it to the other validators by itself.
+    rig.kill(Role::Archive, 0..1);
+    rig.stamp_at(0..3, payment);
+    (10..30).for_each(|offset| rig.stamp_at(0..3, rig.payment(offset, 1)));
+    let answer = rig.offer(0, &[payment]).unwrap();
+    assert!(answer.vote.is_none() && answer.earlier.is_empty(), "it is not forgotten: {answer:?}");
+    assert!(rig.runtime.block_on(rig.post(0, &payment)).is_err());
+
+    rig.restart(Role::Archive, 0..1);
+    eventually("the payer has a receipt", || rig.runtime.block_on(rig.post(0, &payment)).ok());
 }
 
 #[test]

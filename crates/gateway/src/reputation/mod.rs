@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{BatchEntry, ReceiptBatch, Timestamp};
 
+/// Waste is counted over this long, so that one bad bundle does not pass for a flood.
 const WINDOW: Duration = Duration::from_secs(1);
 /// More wasted payments than this in one window are a flood.
 const FLOOD: usize = 200;

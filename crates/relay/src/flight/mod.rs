@@ -30,9 +30,9 @@ use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Quorum, Signature, Times
 use crate::shelf::Shelf;
 use crate::window::Sent;
 
-/// How long an answer that may never come is waited for: a liar's, or the last vote of a contested payment. It is far
-/// longer than any queue that the window allows.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an answer that may never come is waited for: a liar's, the last vote of a contested payment, or a deaf
+/// wallet's reading of its replies. It is far longer than any queue that the window allows.
+pub const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The source that is the flight's own bundle.
 pub(crate) const OWN: usize = 0;

@@ -11,7 +11,7 @@ use crate::dice::ms;
 /// The payments a second that the network is built for.
 pub const PEAK: u32 = 120_000;
 /// The highest rate at which [`Size::reference`], with no fault, has a p99 under 300 ms.
-pub const CAPACITY: u32 = 170_000;
+pub const CAPACITY: u32 = 210_000;
 /// A machine that loses no time, with a link that never fills.
 pub const STEADY: Machine =
     Machine { bytes_per_s: 1 << 40, stolen_percent: 0, longest_stall: Duration::ZERO };

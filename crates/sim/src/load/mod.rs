@@ -5,7 +5,7 @@
 //!
 //! 150 validators at full rate would take hours, so one simulated payment stands for [`Load::scale`] real ones:
 //! it costs that many times the work and the bytes, and the limits that can be set are that many times smaller.
-//! Every rate and count here is in real payments. `journal/simulated-load.md` says what this hides.
+//! Every rate and count here is in real payments. The journal's entry on overload in the simulator says what this hides.
 
 mod bench;
 mod cases;

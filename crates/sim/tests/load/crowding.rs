@@ -39,7 +39,7 @@ fn a_crowded_gateway_costs_no_payment_its_second() {
 }
 
 #[test]
-#[ignore = "missed: p99 is 448 and 471 ms, since payers leave a gateway only when it refuses them"]
+#[ignore = "missed: p99 is 450 and 485 ms, since payers leave a gateway only when it refuses them"]
 fn a_crowded_gateway_is_eased_before_anything_needs_a_second_copy() {
     for (per_ms, cost_us, limit_ms) in [([1, 5], 1200, 160), ([2, 0], 600, 220)] {
         let figures = run(crowded(per_ms, cost_us));
@@ -50,7 +50,7 @@ fn a_crowded_gateway_is_eased_before_anything_needs_a_second_copy() {
 }
 
 #[test]
-#[ignore = "missed: p99 is 465 ms"]
+#[ignore = "missed: p99 is 695 ms"]
 fn a_gateway_with_four_times_what_it_can_send_delays_few() {
     let figures = run(crowded([1, 5], 4000));
     assert!(figures.latency_ms(99, ..) <= 200 && figures.work(..).duplicates < 720);

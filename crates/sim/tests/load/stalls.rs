@@ -65,13 +65,13 @@ fn a_longer_pause_of_a_needed_validator_or_its_witness_is_soon_made_up() {
 }
 
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.7 s and one of 2 s costs 5.6 s, and payments are shed meanwhile"]
+#[ignore = "missed: a pause of 1 s costs 1.8 s and one of 2 s costs 5.5 s, and payments are shed meanwhile"]
 fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen, for_ms));
 }
 
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 4.8 s, and payments are shed meanwhile"]
+#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 5.0 s, and payments are shed meanwhile"]
 fn so_does_its_witness() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
 }
@@ -93,7 +93,7 @@ fn a_gateway_that_is_cut_off_from_its_quorum_costs_no_payment_its_second() {
 }
 
 #[test]
-#[ignore = "missed: p99 is 706 ms and the slowest 719, since the gateway still gives signs of life"]
+#[ignore = "missed: p99 is 707 ms and the slowest 719, since the gateway still gives signs of life"]
 fn a_gateway_that_is_cut_off_from_its_quorum_is_soon_passed_by() {
     is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 300, 400);
 }
@@ -142,7 +142,7 @@ fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
 }
 
 #[test]
-#[ignore = "missed: the slowest takes 3.7 s"]
+#[ignore = "missed: the slowest takes 3.5 s"]
 fn so_do_four() {
     assert!(run(with_quota(4, 400, 10_000)).latency_ms(100, ..) < 1000);
 }
@@ -202,7 +202,7 @@ fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotte
 }
 
 #[test]
-#[ignore = "missed: new payments alone fill the network, so 9,300 of 3,080,000 receipts have to come from an archive"]
+#[ignore = "missed: new payments alone fill the network, so 9,400 of 3,080,000 receipts have to come from an archive"]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
     assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }

@@ -100,7 +100,7 @@ fn answers_lost_on_a_live_link_are_asked_for_again() {
 }
 
 #[test]
-#[ignore = "missed: the slowest takes 5,145 ms, which is the retransmission timeout"]
+#[ignore = "missed: the slowest takes 5,147 ms, which is the retransmission timeout"]
 fn answers_lost_on_a_live_link_are_soon_asked_for_again() {
     losing_answers(1300);
 }
