@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price};
+use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price, repeats};
 
 /// The largest submission, with its variant number.
 pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + 1;
@@ -78,6 +78,7 @@ impl Wallet {
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 self.submitted.notify_one();
+                self.handle_waste(repeats(&payments), 0);
                 self.submit(&submitter, &rates, attempt, payments).await;
             }
         }
@@ -126,11 +127,14 @@ impl Wallet {
             FromGateway::Failed(failed) => {
                 let count =
                     |is_one: fn(&Failure) -> bool| failed.iter().filter(|(_, why)| is_one(why)).count();
-                let (invalid, waste) = (count(|why| matches!(why, Failure::Invalid(_))), count(is_waste));
-                self.reputation.lock().handle_failures(waste, invalid);
-                self.alarm.lock().handle_waste(Instant::now(), waste);
+                self.handle_waste(count(is_waste), count(|why| matches!(why, Failure::Invalid(_))));
             }
         }
+    }
+
+    fn handle_waste(&self, waste: usize, invalid: usize) {
+        self.reputation.lock().handle_failures(waste, invalid);
+        self.alarm.lock().handle_waste(Instant::now(), waste);
     }
 }
 

@@ -13,10 +13,11 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::{Attempt, Failure};
-use tallyline_protocol::{BatchEntry, ReceiptBatch, Timestamp};
+use tallyline_protocol::{BatchEntry, Payment, ReceiptBatch, Timestamp};
 
 /// Waste is counted over this long, so that one bad bundle does not pass for a flood.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -90,6 +91,14 @@ impl Alarm {
 /// needs no account at all.
 pub(crate) fn is_waste(failure: &Failure) -> bool {
     !matches!(failure, Failure::Busy { .. } | Failure::NoQuorum)
+}
+
+/// How many of these payments are copies of another. The relay answers all the copies that it has in hand as one, so
+/// its answers never show a flood of them.
+pub(crate) fn repeats(payments: &[Payment]) -> usize {
+    let distinct: HashSet<_> =
+        payments.iter().map(|payment| payment.signature.0.first_chunk::<16>()).collect();
+    payments.len() - distinct.len()
 }
 
 pub(crate) fn price(attempt: Attempt) -> usize {

@@ -71,3 +71,9 @@ fn a_forgery_or_a_replay_is_blamed_on_its_link_until_it_brings_something_new() {
         assert!(!reputation.is_blamed());
     }
 }
+
+#[test]
+fn every_copy_of_a_payment_but_the_first_is_a_repeat() {
+    let [one, other] = [0, 1].map(|offset| Sample::new(1, 6).payment(1, 2, offset, 1));
+    assert_eq!([repeats(&[one, other]), repeats(&[one, other, one, one])], [0, 2]);
+}

@@ -77,6 +77,11 @@ impl Attacker {
                 let submit = || wire::encode(&ToGateway::Submit(Attempt::First, payments()));
                 self.pour(self.connect(None).await?, FORGERIES_A_FRAME, submit).await
             }
+            Kind::Repeats => {
+                let copies = self.forgeries.of_unknown_bank(&self.network, 1).repeat(FORGERIES_A_FRAME);
+                let frame = wire::encode(&ToGateway::Submit(Attempt::First, copies));
+                self.pour(self.connect(None).await?, FORGERIES_A_FRAME, || frame.clone()).await
+            }
             Kind::ForgedChurn => {
                 let (mut receiver, mut sender) = self.connect(None).await?;
                 sender.feed(&submit(FORGERIES_A_LINK)).await?;

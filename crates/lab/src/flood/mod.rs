@@ -42,6 +42,8 @@ pub enum Kind {
     ReplaysHttp,
     /// Valid payments from a bank that does not exist, which anyone can make, on links to the gateways
     UnknownBank,
+    /// One of those, over and over
+    Repeats,
     /// Empty bundles, which are the most frames for the fewest bytes
     Scraps,
     /// Status queries at the archives
@@ -79,7 +81,7 @@ impl Kind {
     fn attackers(self, role: Role) -> usize {
         match (self, role) {
             (_, Role::Bank) => 0,
-            (Self::ForgedLinks | Self::Replays | Self::UnknownBank, Role::Gateway)
+            (Self::ForgedLinks | Self::Replays | Self::UnknownBank | Self::Repeats, Role::Gateway)
             | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
             (Self::ForgedChurn | Self::ForgedHttp | Self::ReplaysHttp, Role::Gateway)
             | (Self::Status, Role::Archive) => 128,
