@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the cases of docs/performance-one-machine.md, and prints one line for each. Needs Linux and jq.
+# Runs named cases of `tallyline-lab run`, and prints one line for each. Needs Linux and jq.
 #
 #   cargo build --release --workspace && bench/one-machine.sh small wide peak wide-busy
 #

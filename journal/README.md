@@ -110,3 +110,10 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Votes beyond the cut](votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
 - [Overload, from outside](overload-from-outside.md): giving a network a capacity small enough to check in full.
 - [Wallets, disks and floods, from outside](checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
+
+## Measurements of earlier versions
+
+- [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.
+- [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.
+- [On one machine](measurements/one-machine.md): with and without IFMA, saturation, readers, archives and audits.
+- [The first checks from outside](measurements/checks-from-outside.md): each run of the black box, and what it found.

@@ -33,5 +33,5 @@ node that watches its free space would not notice it.
 - A deposit of 2⁶⁴ − 1 was counted as malformed. It is well formed, but the bank was wrong to take it, and now
   [refuses it](bank-ledger.md).
 
-**Two misses were the system's**, both of direct payments under floods: see [the promises](../docs/promises.md#misses-under-floods). The first was excused for a
+**Two misses were the system's**, both of direct payments under floods: see [the promises](measurements/checks-from-outside.md#misses-under-floods). The first was excused for a
 while, since the attacker shared the wallet's address. Then the system was mended, and the excuse was taken out again.

@@ -54,7 +54,7 @@ The narrow links are those into the four that stutter (`bench/narrow-links.sh`, 
 The model charges a copy as much as a new payment. That is true of a validator that is short of network, as the starved machines were, but not of one that is short of CPU, which
 [checks no copy twice](validator-cpu.md). So with wide links the hedges went and little else changed. At 50 Mbit/s both are overloaded. The gain is the band between, where there was enough and the hedges spent it.
 
-On [separate machines](../docs/performance-faults.md#29-validators), with 29 validators at the peak and five frozen, hedges fell from 45,000–68,000 to 545–2,897.
+On [separate machines](measurements/faults-at-the-peak.md#29-validators), with 29 validators at the peak and five frozen, hedges fell from 45,000–68,000 to 545–2,897.
 Those machines were not short of anything, and p99 hardly moved: 177 to 198 ms before, and 157 to 184 after.
 
 ## Wrong guesses

@@ -40,7 +40,7 @@ The first two of those runs had 7 s of load with the freeze after 1 s, and the o
 
 ## What it showed
 
-[The runs](../docs/performance.md#the-present-code-in-slow-motion) are the first of 150 gateways with 150 validators since [their causes were mended](small-gateways.md). Before those, `4690bb8` ran for 4 s each, on a much busier machine:
+[The runs](measurements/separate-machines.md#the-present-code-in-slow-motion) are the first of 150 gateways with 150 validators since [their causes were mended](small-gateways.md). Before those, `4690bb8` ran for 4 s each, on a much busier machine:
 
 | | p99, ms | Slowest, ms |
 |---|---|---|

@@ -36,7 +36,7 @@ All ten at 70% confirmed about 88,000, where each can do 84,000.
 
 It was not enough. Five runs gave a p99 of 651 ms, 7.9 s, 502 ms, 449 ms and 32 s, on hosts much shorter of CPU than those that had given 12 and 18 s, and mostly with more cores, so the
 gain is not isolated. Nobody was left without a receipt. The guess that the model had it all was wrong in two ways. A starved machine slows its network too, and so the
-validators whose witnesses it holds. And it stalls rather than slows, taking out two validators at once where one can be spared. [The runs](../docs/performance.md#faults-at-the-peak).
+validators whose witnesses it holds. And it stalls rather than slows, taking out two validators at once where one can be spared. [The runs](measurements/separate-machines.md#faults-at-the-peak).
 
 ## What it costs
 
