@@ -19,7 +19,10 @@ What that gives up:
 
 - A receipt from an added bank rests on the quorum for its allowance, as banks' feeds and batches of receipts always have.
 - A liar that stamps a forged allowance of an added bank leaves no evidence of that. Its stamp confirms nothing.
-- Anyone can make a valid payment that no validator will stamp, by naming a bank that does not exist. Replaying a payment from the public log already cost the network as much.
+- Anyone can make a valid payment that no validator will stamp, by naming a bank that does not exist. I first judged that no worse than a replay, which was wrong:
+  gateways limited floods of replays and not of these, and a reviewer's flood left two thirds of honest payments unconfirmed. Every refusal now counts towards a gateway's flood alarm.
+- So the retries of a large suspended bank's wallets raise that alarm too, and links that have no receipts yet then share 2,000 payments a second at each gateway.
+  Exempting them would let anyone flood with that bank's payments from the log. Long-lived links are not slowed: the run below gave the same result before and after the change.
 
 **Smaller decisions.**
 
