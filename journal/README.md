@@ -98,6 +98,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 ## Testing
 
 - [The simulator](simulator.md): what it found, the seeds run, and the planted bugs.
+- [Overload in the simulator](overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
 - [Fuzzing](fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](ways-of-testing.md): which scripts, liars and imitations of power loss stay, and why.
 - [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. Superseded.

@@ -154,7 +154,8 @@ impl Window {
         self.timed_up_to = sent.at;
         let took = now.since(sent.at);
         if took <= self.late {
-            self.late_since = self.late_since.filter(|_| took > self.late * 9 / 10);
+            let clearly_prompt = self.late * if self.probes { 85 } else { 90 } / 100;
+            self.late_since = self.late_since.filter(|_| took > clearly_prompt);
             self.late = self.late.min(2 * took).max(self.target);
             let shown = self.size_shown_by(&sent, now) * if self.probes { 5 } else { 4 } / 4;
             self.limit = shown.clamp(self.limit, WIDEST);

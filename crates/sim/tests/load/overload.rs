@@ -59,10 +59,13 @@ fn a_gateway_s_false_signs_of_life_cost_no_payment_its_second() {
 /// The window is cut to nothing by the stall, and must grow back although no bundle is much quicker than a cut aims for.
 #[test]
 fn the_delay_ends_with_a_stall_on_a_slow_path() {
-    let slow = Trouble::Lie((0..SIZE.validators).collect(), Conduct::Late(ms(150)));
-    let stall = Trouble::Frozen((0..SIZE.validators / 3).collect());
-    let figures = run(SIZE.steady(12, PEAK).with(ms(1000)..ms(20_000), slow).with(ms(2000)..ms(3000), stall));
-    assert!(figures.latency_ms(99, 8000..) < 1000);
+    for slower_ms in [150, 200] {
+        let slow = Trouble::Lie((0..SIZE.validators).collect(), Conduct::Late(ms(slower_ms)));
+        let stall = Trouble::Frozen((0..SIZE.validators / 3).collect());
+        let figures =
+            run(SIZE.steady(12, PEAK).with(ms(1000)..ms(20_000), slow).with(ms(2000)..ms(3000), stall));
+        assert!(figures.latency_ms(99, 8000..) < 1000);
+    }
 }
 
 /// A pause makes them send second copies, whose receipts must not keep them behind.
