@@ -1,5 +1,5 @@
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BatchPlace, Bundle, Certificate, Exclusions, Stamp};
+use tallyline_protocol::{BankRefusal, BatchPlace, Bundle, Certificate, Exclusions, Stamp};
 
 use super::*;
 
@@ -76,4 +76,15 @@ fn a_forgery_or_a_replay_is_blamed_on_its_link_until_it_brings_something_new() {
 fn every_copy_of_a_payment_but_the_first_is_a_repeat() {
     let [one, other] = [0, 1].map(|offset| Sample::new(1, 6).payment(1, 2, offset, 1));
     assert_eq!([repeats(&[one, other]), repeats(&[one, other, one, one])], [0, 2]);
+}
+
+#[test]
+fn whatever_validators_refuse_is_waste_and_an_overload_is_not() {
+    let unknown_bank = Failure::Bank(BankRefusal::UnknownBank);
+    assert!(
+        [unknown_bank, Failure::Early, Failure::Overlaps, Failure::TooManyHoles(Vec::new())]
+            .iter()
+            .all(is_waste)
+    );
+    assert!(![Failure::Busy { retry_after_ms: 0 }, Failure::NoQuorum].iter().any(is_waste));
 }

@@ -114,16 +114,10 @@ fn payments_that_never_get_a_quorum_fail_the_run_without_a_violation() {
 
 #[test]
 fn honest_payments_are_confirmed_through_floods_of_forgeries_and_queries() {
-    for kind in ["forged-links", "forged-bundles", "status"] {
+    for kind in ["forged-links", "forged-bundles", "status", "unknown-bank", "repeats"] {
         let report = survive(2, &format!("--flood {kind}"), json!([]));
         assert!(report["flood"]["per_second"].as_u64() > Some(0), "{kind}");
     }
-}
-
-#[test]
-fn honest_payments_are_confirmed_through_a_flood_from_a_bank_that_does_not_exist() {
-    let report = survive(2, "--flood unknown-bank", json!([]));
-    assert!(report["flood"]["per_second"].as_u64() > Some(0));
 }
 
 /// It takes some gigabytes of socket buffers, most of them the attackers' own.
