@@ -111,6 +111,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 - [Votes beyond the cut](votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
 - [Overload, from outside](overload-from-outside.md): giving a network a capacity small enough to check in full.
 - [Wallets, disks and floods, from outside](checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
+- [A hostile review](hostile-review.md): each attack on the money paths, and how it ended.
 
 ## Measurements of earlier versions
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tallyline_devnet::Role::{self, Archive, Validator, Witness};
-use tallyline_devnet::{Devnet, Plan};
+use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Allowance, BankIndex, BankRefusal, Network, Offset, SecretKey, Terms};
 use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route};
@@ -14,6 +14,8 @@ use tokio::time::timeout;
 
 use crate::client::payer;
 use crate::forming::fund;
+use crate::liar::Liar;
+use crate::lying::alone;
 use crate::program::{Background, PATIENCE, Ran, eventually, run};
 use crate::rig::Rig;
 
@@ -246,4 +248,37 @@ fn with_no_archive_a_suspension_outlasts_the_loss_of_each_disk_in_turn() {
         }
     }
     rig.assert_audit(0);
+}
+
+#[test]
+fn a_suspended_bank_pays_back_once_it_is_resumed_and_the_old_suspension_cannot_be_replayed() {
+    let rig = Rig::exactly(&Plan::default());
+    propose(&rig, "--suspend 0", "old");
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "old").expect(0)));
+    publish(&rig, "old", 0..5).expect(0);
+    let unopened = rig.wallet("carol", "create --bank 0").remove(0)["account"].take();
+    rig.run(&format!("pay --dir . --from bob --to {} --amount 7", unopened.as_str().unwrap())).expect(0);
+    enact(&rig, "--resume 0").expect(0);
+    assert!(publish(&rig, "old", 0..5).expect(1).stderr.contains("version 2 has replaced it"));
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    rig.assert_spendable("bob", OPENING_DEPOSIT.0);
+}
+
+#[test]
+fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_spoils_no_bundle_and_no_statement() {
+    let mut rig = Rig::whole();
+    rig.run("member init --dir west --name west --bank host").expect(0);
+    enact(&rig, "--add west/public.toml").expect(0);
+    let (mut terms, honest) = (rig.terms(0, 500), rig.payment(0, 3));
+    terms.payer.bank = BankIndex(2);
+    let forged = terms.sign(rig.devnet.network(), &payer());
+    let log = [alone(&rig, forged)];
+    let _liar = Liar::start(&mut rig, &log, &log);
+    for validator in 0..5 {
+        let answer = rig.offer(validator, &[forged, honest]).unwrap();
+        assert_eq!(answer.refusals, [(0, Refusal::Bank(BankRefusal::ForgedAllowance))]);
+    }
+    rig.assert_audit(1);
+    let statement = rig.run("settle --network network.toml --statements books --json").json();
+    assert_eq!((&statement["payments"], &statement["positions"][1]["net"]), (&1.into(), &3.into()));
 }
