@@ -1,5 +1,7 @@
 # The archive that stopped 37 payments short
 
+Superseded in part by [One rule for re-sending](one-resend-rule.md), as to when an archive sends a payment again.
+
 150 validators on separate machines took 120,000 payments a second, with 29 frozen for 30 s. All 7,200,000 payments got
 receipts, and both plain readers confirmed them. The archive announced 7,199,963, and no more in the next 15 s. It was
 current with the logs, and had 2,698 open bundles.

@@ -1,5 +1,7 @@
 # Why an archive answered slowly
 
+Superseded in part by [The index on disk](index-on-disk.md), as to fjall, which is no longer used.
+
 The goal is a status in 10 ms at p99, at 120,000 payments a second on three cores. It was over 20 ms. **It is now 8 to 18 ms, so
 the goal is met in some runs and not in others, and over a longer run it is missed.**
 

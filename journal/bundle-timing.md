@@ -1,5 +1,7 @@
 # When a gateway cuts a bundle
 
+Superseded in part by [One design for overload](overload.md): bundles are still cut adaptively, but with other numbers, and the fixed setting is gone.
+
 ## The problem
 
 A bundle has a fixed cost whatever is in it: 150 writes and 150 reads for the gateway, a signature for each validator,

@@ -1,5 +1,7 @@
 # The courier: hedging without feeding an overload
 
+Superseded by [One design for overload](overload.md): a wallet now retries by a payment's age alone, and keeps no statistics.
+
 **Problem.** A payment must get past a dead, frozen, slow or lying gateway within a second. But every extra copy is
 load, and from one client an overloaded network looks just like a bad gateway.
 

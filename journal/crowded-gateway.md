@@ -1,5 +1,7 @@
 # A gateway with more than it can send
 
+Superseded by [One design for overload](overload.md): a wallet now leaves a gateway only on a refusal, silence or its deadline.
+
 ## The problem
 
 One gateway was given 2.8 times the others' share. p99 was 324 ms, with 47,179 hedges in 12 s. Its process used only 1.4 cores,

@@ -1,5 +1,7 @@
 # Floods
 
+Superseded in part by [One design for overload](overload.md), where it has validators answer "busy". They now stop reading the link instead.
+
 ## The problem
 
 Every queue was bounded and senders took turns, so floods were believed to be dealt with. None had been tried.

@@ -1,5 +1,7 @@
 # A gateway under overload, and stragglers
 
+Superseded in part by [One design for overload](overload.md), as to shedding and stragglers. What it says of forgers stands.
+
 ## The problem
 
 Load is open loop, and wallets retry. A gateway that takes everything builds a queue at the validators, every payment

@@ -1,5 +1,7 @@
 # Room for holes
 
+Superseded in part by [One rule for re-sending](one-resend-rule.md), as to how readers and archives fill holes.
+
 ## The problem
 
 A validator that misses payments, as a straggler or because gateways [spare it](sparing-slow-validators.md), has holes in their payers'

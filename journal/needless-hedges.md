@@ -1,5 +1,7 @@
 # Hedges that made the overload
 
+Superseded by [One design for overload](overload.md). The finding stands, but the rules that held hedges back are gone.
+
 ## The problem
 
 With 29 of 150 frozen at the peak, runs of the same code six minutes apart gave a p99 of 449 ms and of 32 s. The blame went to

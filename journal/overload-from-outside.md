@@ -1,5 +1,7 @@
 # Overload, from outside
 
+Superseded in part by [One design for overload](overload.md): the scenario stands, but validators no longer shed, and the gateway's settings are gone.
+
 **Problem.** The black-box check reads the whole log in Python, so it can judge some 100,000 payments. Real overload makes that many in a second.
 The network needs a small capacity, the same on any machine.
 

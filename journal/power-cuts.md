@@ -1,5 +1,7 @@
 # Power cuts for wallets, tills and banks
 
+Superseded in part by [The index on disk](index-on-disk.md), as to fjall, which is no longer used.
+
 **Problem.** Their tests used `kill -9`, which loses nothing, since the kernel has the writes. The store's `MemoryDisk`
 loses unsynced writes, but the till and the bank's books are partly in fjall, which opens real files.
 

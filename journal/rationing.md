@@ -1,5 +1,7 @@
 # Rationing a relay that is told `Busy`
 
+Superseded by [One design for overload](overload.md): validators no longer say `Busy`, so there is nothing to ration.
+
 **Problem.** With validators held to 800 payments a second by the strangers' quota and offered twice that, gateways fell to about 65 a second
 and stayed there after the load had gone ([overload, from outside](overload-from-outside.md)). In virtual time, four gateways fell to nothing.
 

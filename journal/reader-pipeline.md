@@ -1,5 +1,7 @@
 # Keeping up on real machines
 
+Superseded in part by [Stalls](reader-stalls.md), as to the tables, and by [A reader that is far behind](reader-catches-up.md), as to who is asked for a body.
+
 ## The problem
 
 150 validators at round trips of 20, 40 and 80 ms, 16 gateways, 120,000 payments and 2,500 bundles a second. The reader

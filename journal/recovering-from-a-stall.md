@@ -1,5 +1,7 @@
 # Recovering from a stall
 
+Superseded by [One design for overload](overload.md), which has no separate rules for a stall.
+
 ## The problem
 
 On 94 machines (150 validators at 20, 40 and 80 ms, 16 gateways, 120,000 a second) p50 was 102 ms and p99 about 120.

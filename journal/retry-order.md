@@ -1,5 +1,7 @@
 # Who waits in an overload
 
+Superseded by [One design for overload](overload.md): a wallet now says which attempt a copy is, and gateways serve them in that order.
+
 **Problem.** After 20 s at twice capacity, a shed payment waited up to 50 s while newer ones were served.
 
 **What cannot be avoided.** 32,000 payments at 800 a second take 40 s, so the last is served 20 s after the load has ended, and in any order somebody waits 20 s.

@@ -1,5 +1,7 @@
 # Many small gateways
 
+Superseded in part by [One design for overload](overload.md): the shared budget of small bundles stands, and the rules for runs, hedges and sparing are gone.
+
 ## The problem
 
 With 150 gateways at 120,000 payments a second, nine to a five-core machine, p99 was 10 s. Each cut a bundle every 25 ms, so

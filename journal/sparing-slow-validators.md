@@ -1,5 +1,7 @@
 # Sharing the one vote that a quorum can spare
 
+Superseded by [One design for overload](overload.md). Slow validators still take turns, but a congestion window for each now decides who is behind.
+
 ## The problem
 
 With 29 of 150 frozen at 120,000 payments a second, p99 was 12 and 18 s. A bundle then needs 120 of the other 121, so the
