@@ -8,12 +8,12 @@ use tallyline_protocol::Sequence;
 
 use super::ranges::{Ranges, Slice};
 
-/// After a slice, this many bytes of claims are logged for each account in it before the next. That is four times the size of an
+/// After a slice, this many bytes of claims are logged for each account in it before the next. That is twice the size of an
 /// account with no holes. Lower means faster restarts and less disk held, but more written.
-const SPACING_AN_ACCOUNT: usize = 88;
+const SPACING_AN_ACCOUNT: usize = 44;
 
-/// Holes make slices larger, and then they come no less often, until they are a third of the log.
-const LEAST_SPACING_A_BYTE: usize = 2;
+/// Holes make slices larger, and then they come no less often, until they are half of what the witness gets.
+const LEAST_SPACING_A_BYTE: usize = 1;
 
 /// What an entry counts for at the least, so that a long idle time does not make a long replay.
 const ENTRY_WEIGHT: u64 = 4096;
