@@ -1,6 +1,5 @@
 //! Nodes that die, and come back with or without their disks.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -71,11 +70,10 @@ fn tear_last_write(data: &Path) {
 #[test]
 fn a_torn_last_write_is_repaired_from_the_other_copy() {
     let mut rig = Rig::bare();
-    // These writes were synced, so a validator loses its copy of the body. One validator must keep it.
-    for (role, offset, torn) in [(Validator, 0, 0..5), (Witness, 10, 0..6)] {
+    for (role, offset) in [(Validator, 0), (Witness, 10)] {
         rig.stamp_at(0..6, rig.payment(offset, 10));
         rig.kill(role, 0..6);
-        torn.for_each(|index| tear_last_write(&rig.node(role.node(index)).data));
+        (0..6).for_each(|index| tear_last_write(&rig.node(role.node(index)).data));
         rig.restart(role, 0..6);
         rig.wait_ready();
         rig.assert_taken(offset, 1);
@@ -84,36 +82,41 @@ fn a_torn_last_write_is_repaired_from_the_other_copy() {
     rig.assert_audit(3);
 }
 
-/// Four payments, between which the first `losers` validators lose their disks, then every witness, then those validators again.
-fn lose_disks_in_turn(losers: usize) -> Rig {
+#[test]
+fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
     let mut rig = Rig::bare();
     rig.stamp_at(0..6, rig.payment(0, 10));
-    for (role, count, offset) in [(Validator, losers, 10), (Witness, 6, 20), (Validator, losers, 30)] {
-        rig.kill(role, 0..count);
-        rig.wipe(role, 0..count);
-        rig.restart(role, 0..count);
+    for (role, offset) in [(Validator, 10), (Witness, 20), (Validator, 30)] {
+        rig.kill(role, 0..6);
+        rig.wipe(role, 0..6);
+        rig.restart(role, 0..6);
         rig.wait_ready();
         rig.stamp_at(0..6, rig.payment(offset, 10));
         rig.assert_taken(0, 1);
     }
-    rig
+    rig.assert_audit(4);
 }
 
 #[test]
-fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
-    lose_disks_in_turn(5).assert_audit(4);
-}
-
-#[test]
-fn if_every_copy_of_a_body_is_lost_its_money_stays_taken_and_the_audit_names_its_payments() {
-    let rig = lose_disks_in_turn(6);
+fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audit_names_its_payment() {
+    let mut rig = Rig::bare();
+    rig.kill(Validator, 5..6);
+    let id = rig.submit(0, &rig.payment(0, 10)).unwrap().id();
+    rig.kill(Gateway, 0..2);
+    rig.kill(Validator, 0..5);
+    rig.wipe(Validator, 0..5);
+    rig.restart(Validator, 0..6);
+    rig.restart(Gateway, 0..2);
+    rig.wait_ready();
+    for validator in 0..5 {
+        assert_eq!(rig.offer(validator, &[rig.payment(0, 1)]).unwrap().vote, None);
+    }
+    rig.stamp_at(0..6, rig.payment(10, 10));
     rig.assert_audit(1);
     rig.run("audit --network network.toml --save-cut cut.json --json").json();
     let cut = std::fs::read(rig.devnet.dir().join("cut.json")).unwrap();
     let cut: tallyline_audit::Cut = serde_json::from_slice(&cut).unwrap();
-    let mut notices = BTreeMap::new();
-    cut.losses.iter().for_each(|notice| *notices.entry(&notice.lost.ids).or_insert(0) += 1);
-    assert_eq!(notices.into_values().collect::<Vec<_>>(), [6; 3]);
+    assert_eq!(cut.losses.iter().map(|notice| &notice.lost.ids[..]).collect::<Vec<_>>(), [[id]; 5]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tallyline_devnet::Role::{Archive, Validator, Witness};
 use tallyline_devnet::{NodeId, Plan};
-use tallyline_protocol::wire::{self, FromValidator, ToValidator};
+use tallyline_protocol::wire::{FromValidator, ToValidator};
 use tallyline_protocol::{Bundle, Payment, Sequence};
 
 use crate::program::{TALLYLINE, eventually};
@@ -165,10 +165,6 @@ fn a_damaged_entry_is_repaired_from_the_witness_or_else_named() {
     let request = ToValidator::GetBodies(vec![(sequence, answer.bundle)]);
     let served = ask(&rig, &request).unwrap();
     assert!(matches!(served, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]));
-
-    rot(&rig, validator, &wire::encode(&payment.signature));
-    let served = ask(&rig, &request).unwrap();
-    assert!(matches!(&served, FromValidator::Lost(notice) if notice.lost.ids == [id]), "{served:?}");
     rig.assert_audit(5);
 
     rig.kill(Validator, 0..1);

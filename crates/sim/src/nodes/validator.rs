@@ -10,8 +10,8 @@ use tallyline_protocol::{
     Body, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
 };
 use tallyline_validator::rules::{
-    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
-    check_batch, check_shown, loss_notice, prunable,
+    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Spread, Stamper, Step,
+    Submission, check_batch, check_shown, held_bodies, loss_notice, prunable,
 };
 
 use super::dialer::{Dialer, News};
@@ -286,14 +286,16 @@ impl Validator {
             return Ok(None);
         }
         let history = self.chain.history();
-        let (stamps, bodies) = (history.head(sequence)?.stamps, history.bodies(sequence)?);
-        if bodies.is_empty()
+        let (bodies, is_whole) = held_bodies(history, sequence)?;
+        let body = bodies.into_iter().find(|(held, _)| *held == root).map(|(_, body)| body);
+        if body.is_none()
+            && !is_whole
             && let Some(notice) = loss_notice(&self.identity, history, sequence, root)?
         {
             context.judge().lost(&notice.lost);
             context.send(link, &FromValidator::Lost(Box::new(notice)));
         }
-        Ok(stamps.iter().zip(bodies).find(|(stamp, _)| stamp.bundle == root).map(|(_, body)| body))
+        Ok(body)
     }
 
     fn servable(&mut self) -> Sequence {
@@ -383,7 +385,12 @@ impl Validator {
     fn handle_checked(&mut self, context: &mut Context, Checking { batch, verdicts, .. }: Checking) {
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
-                Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
+                Ok(bundle) => {
+                    // Every promise must hold whichever bodies the witness gets, so under faults it gets a quarter.
+                    let is_narrow = !context.is_under_load() && sent.root.0[0] < 64;
+                    let spread = if is_narrow { Spread::Narrow } else { Spread::Wide };
+                    self.stamper().handle_bundle(sent.client, bundle, spread);
+                }
                 Err(error) => {
                     self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
                     let refusal = FromValidator::Rejected(sent.root, error);

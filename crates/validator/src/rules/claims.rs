@@ -1,9 +1,12 @@
 //! What the log says of each stamped payment, which is all that the witness gets of it: a quarter of its bytes.
+//!
+//! A gateway sends its bundles to every validator, so their bodies outlive any one disk. Anyone else may have sent a bundle
+//! to this validator alone. Those are few, and the witness gets their bodies too.
 
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::{
-    Amount, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms, wire,
+    Amount, Body, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms, wire,
 };
 
 use super::Identity;
@@ -26,6 +29,8 @@ pub(super) struct Claim {
 pub(super) struct Payload<'a> {
     /// For each stamp, the payments that it does not leave out.
     pub claims: Vec<Vec<Claim>>,
+    /// The bodies of the stamps whose bundles came from no gateway.
+    pub bodies: Vec<(BundleRoot, Body)>,
     /// The checkpoint's share.
     pub slices: &'a [u8],
 }
@@ -43,9 +48,13 @@ impl Claim {
 }
 
 impl<'a> Payload<'a> {
-    /// `slices` is told how many bytes the claims took.
-    pub fn encode(claims: &[Vec<Claim>], slices: impl FnOnce(usize) -> Vec<u8>) -> bytes::Bytes {
-        let claims = wire::encode(claims);
+    /// `slices` is told how many bytes the rest took.
+    pub fn encode(
+        claims: &[Vec<Claim>],
+        bodies: &[(BundleRoot, Body)],
+        slices: impl FnOnce(usize) -> Vec<u8>,
+    ) -> bytes::Bytes {
+        let claims = wire::encode(&(claims, bodies));
         let slices = slices(claims.len());
         [&claims, &wire::encode(&slices.len()), &slices[..]].concat().into()
     }
@@ -57,6 +66,18 @@ impl<'a> Payload<'a> {
             .filter(|it| it.claims.len() == entry.head.stamps.len())
             .ok_or(Error::Foreign(entry.sequence()))
     }
+}
+
+/// The bodies that the validator still has of an entry's stamps, and whether that is all of them.
+pub fn held_bodies(
+    history: &History,
+    sequence: tallyline_protocol::Sequence,
+) -> Result<(Vec<(BundleRoot, Body)>, bool), Error> {
+    let (stamps, own) = (history.head(sequence)?.stamps, history.bodies(sequence)?);
+    if own.len() == stamps.len() {
+        return Ok((stamps.iter().map(|stamp| stamp.bundle).zip(own).collect(), true));
+    }
+    Ok((Payload::decode(&history.entry(sequence)?)?.bodies, false))
 }
 
 /// Signs what the validator knows of a bundle that seal `sequence` stamps, for when it does not have the body. The caller

@@ -28,7 +28,7 @@ mod timekeeper;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use claims::loss_notice;
+pub use claims::{held_bodies, loss_notice};
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
 pub use ranges::MOST_HOLES;
@@ -36,7 +36,7 @@ pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::prunable;
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown};
-pub use stamper::{Release, Stamper};
+pub use stamper::{Release, Spread, Stamper};
 use tallyline_chain::MAX_UNSIGNED;
 use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
 

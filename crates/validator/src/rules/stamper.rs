@@ -37,6 +37,15 @@ pub struct Release {
     pub answers: Vec<(Client, Answer)>,
 }
 
+/// How widely a bundle was probably sent. It decides only whether the witness gets the body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spread {
+    /// By a gateway, to every validator.
+    Wide,
+    /// By anyone else, perhaps to no other.
+    Narrow,
+}
+
 struct Unsigned {
     entry: Entry,
     outcomes: Vec<(Client, BundleRoot, Outcome)>,
@@ -48,7 +57,7 @@ pub struct Stamper {
     pace: Pace,
     memory: Memory,
     timekeeper: Timekeeper,
-    waiting: VecDeque<(Client, ValidBundle)>,
+    waiting: VecDeque<(Client, ValidBundle, Spread)>,
     waiting_payments: usize,
     unsigned: VecDeque<Unsigned>,
     /// The sequence numbers after the newest entry that each copy has synced.
@@ -96,9 +105,9 @@ impl Stamper {
     }
 
     /// Queues a bundle for the next entry. The caller bounds the queue by [`Self::waiting_payments`].
-    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle) {
+    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle, spread: Spread) {
         self.waiting_payments += bundle.ids().len();
-        self.waiting.push_back((client, bundle));
+        self.waiting.push_back((client, bundle, spread));
     }
 
     /// Says whether payments can reach the validator: some client that submits is connected, and there is room
@@ -144,12 +153,14 @@ impl Stamper {
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
         let (mut stamps, mut claims, mut bodies, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (client, bundle) in self.take_bundles() {
+        let mut narrow = Vec::new();
+        for (client, bundle, spread) in self.take_bundles() {
             let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
                 claims.push(std::mem::take(&mut outcome.claims));
                 bodies.push(bundle.body().clone());
+                narrow.extend((spread == Spread::Narrow).then(|| (bundle.root(), bundle.body().clone())));
             }
             outcomes.push((client, bundle.root(), outcome));
         }
@@ -161,7 +172,7 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        let (payload, replay_from) = self.memory.payload(sequence, &claims);
+        let (payload, replay_from) = self.memory.payload(sequence, &claims, &narrow);
         let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
@@ -216,9 +227,9 @@ impl Stamper {
         &self.memory
     }
 
-    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {
+    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle, Spread)> {
         let mut payments = 0;
-        let fits = |(_, bundle): &&(Client, ValidBundle)| {
+        let fits = |(_, bundle, _): &&(Client, ValidBundle, Spread)| {
             let before = payments;
             payments += bundle.ids().len();
             before < MAX_ENTRY_PAYMENTS
@@ -226,7 +237,7 @@ impl Stamper {
         let count = self.waiting.iter().take(MAX_SEAL_STAMPS).take_while(fits).count();
         self.waiting
             .drain(..count)
-            .inspect(|(_, bundle)| self.waiting_payments -= bundle.ids().len())
+            .inspect(|(_, bundle, _)| self.waiting_payments -= bundle.ids().len())
             .collect()
     }
 

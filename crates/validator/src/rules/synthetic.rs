@@ -84,8 +84,9 @@ impl Payers {
             stamps: SealHeader::stamps_root(&stamps),
             ..tip
         };
-        let payload =
-            Payload::encode(&claims, |bytes| checkpoint.slices_due(&self.ranges, header.sequence, bytes));
+        let payload = Payload::encode(&claims, &[], |bytes| {
+            checkpoint.slices_due(&self.ranges, header.sequence, bytes)
+        });
         let (payments, replay_from) = ((BUNDLES * PAYMENTS) as u32, checkpoint.replay_from());
         Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies: Vec::new() }
     }

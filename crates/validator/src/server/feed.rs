@@ -14,7 +14,7 @@ use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
+use crate::rules::{Amnesia, Identity, check_shown, held_bodies, loss_notice};
 
 const TAIL_BYTES: usize = 48 << 20;
 const TAIL_ENTRIES: usize = 1024;
@@ -55,21 +55,21 @@ struct Tail {
 pub(super) struct Bodies {
     pub(super) sequence: Sequence,
     held: Vec<(BundleRoot, Body)>,
+    is_whole: bool,
 }
 
 impl Bodies {
     fn new(head: &Head, bodies: Vec<Body>) -> Arc<Self> {
         let held = head.stamps.iter().map(|stamp| stamp.bundle).zip(bodies).collect();
-        Arc::new(Self { sequence: head.header.sequence, held })
+        Arc::new(Self { sequence: head.header.sequence, held, is_whole: true })
     }
 
     pub(super) fn get(&self, root: BundleRoot) -> Option<Body> {
         self.held.iter().find(|(held, _)| *held == root).map(|(_, body)| body.clone())
     }
 
-    /// An entry's bodies are lost all together or not at all.
-    pub(super) fn may_be_lost(&self) -> bool {
-        self.held.is_empty()
+    pub(super) fn may_have_lost(&self, root: BundleRoot) -> bool {
+        !self.is_whole && self.get(root).is_none()
     }
 
     fn bytes(&self) -> usize {
@@ -180,7 +180,8 @@ impl Feed {
             return Ok(Some(bodies.clone()));
         }
         let read = move |history: &History| {
-            Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
+            let (held, is_whole) = held_bodies(history, sequence)?;
+            Ok(Some(Arc::new(Bodies { sequence, held, is_whole })))
         };
         unless_pruned(self.read(kind, read).await)
     }

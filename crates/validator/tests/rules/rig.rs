@@ -126,7 +126,11 @@ impl Site {
     pub fn entry(&mut self, running: &mut Running, payments: &[Payment]) -> Entry {
         if !payments.is_empty() {
             let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
-            running.stamper.handle_bundle(Client(1), bundle.verify(&self.sample.network).unwrap());
+            running.stamper.handle_bundle(
+                Client(1),
+                bundle.verify(&self.sample.network).unwrap(),
+                tallyline_validator::rules::Spread::Wide,
+            );
         }
         self.wait(running.stamper.deadline().unwrap().saturating_sub(self.now.uptime));
         running.stamper.poll_entry(self.now).unwrap()
