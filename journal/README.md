@@ -43,6 +43,7 @@ figures are those of the day and the machine that it names. [docs/performance.md
 
 - [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
 - [Mending the log](mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
+- [A witness that keeps no payments](slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
 - [Seals in flight](seals-in-flight.md): pacing them over a distant witness's round trip.
 - [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
 - [Restart time](restart-time.md): loading shards as they lie in memory, and not replaying what they already hold.

@@ -1,5 +1,7 @@
 # Restart time
 
+Superseded by [A witness that keeps no payments](slim-witness.md) for the spacing of slices, empty disks and the latest times.
+
 ## The problem
 
 A validator with 14 million accounts must vote within 10 s of starting. [The packed table](holes.md) took that from 4.1 s to 9.7 under load, and to half a minute

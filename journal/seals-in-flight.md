@@ -1,5 +1,7 @@
 # Seals in flight to a distant witness
 
+Superseded by [A witness that keeps no payments](slim-witness.md).
+
 ## The problem
 
 In the worst fault run at the peak, the two validators furthest behind checked a batch in 8 ms and synced in 5, but waited over 256 ms for their witnesses

@@ -1,5 +1,7 @@
 # Where a validator's CPU goes
 
+Superseded by [A witness that keeps no payments](slim-witness.md) where it speaks of batches that gather for longer.
+
 ## The problem
 
 With 29 of 150 frozen at the peak, the slowest validators ran out of CPU. A profile of a real one at 120,000 payments a second, from 16 gateways,

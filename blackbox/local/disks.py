@@ -21,7 +21,7 @@ from .pruning import receipts_of
 from .rig import Node, Rig, wait_until
 
 OWN_DISK = "mount -t tmpfs -o size=4g tmpfs {} && echo mounted && exec sleep 600"
-COMPLAINT = re.compile("cannot mend|is damaged")
+COMPLAINT = re.compile("cannot repair|is damaged")
 PATIENCE_S = 10
 FLIPS = 200
 

@@ -4,7 +4,7 @@
 //! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
 //! validator continues after it, and the ranges that it took are still taken.
 //!
-//! The witness gets an entry only once the local disk has it, since it does not get the bodies. A restart signs whatever
+//! The witness gets an entry only once the local disk has it, since it does not get most bodies. A restart signs whatever
 //! the witness holds. So if it could be ahead, a mere power cut would leave ranges taken for payments that nobody has.
 
 use std::collections::VecDeque;

@@ -1,0 +1,99 @@
+# A witness that keeps no payments
+
+## The problem
+
+At full size (150 validators on 712 cores, 120,000 payments a second, `53a01c0`) p99 was 174 ms with no fault, and 369, 500 and 428 with the nearest 29 frozen.
+Moving the same bytes with no cryptography and no witnesses took 90 and 137. Throwaway changes to the frozen run each removed one suspect:
+
+| Probe | p99, ms | Slowest | So |
+|---|---|---|---|
+| Validators check no signatures (4.6 µs a payment, not 11.6) | 381, 420 | 512, 849 | Not their CPU. At 240,000 a second this too collapsed, to 8 s. |
+| Each witness on its own validator's machine | 209 | 362 | Mostly the witness's link, which tripled a machine's traffic. One run. |
+| Quorum 117 (β = 25, γ = 8) | 289 | 474 | Four spare votes help a little, and cost four liars. |
+| Quorum 90 | 165, 158 | 389, 329 | Slack hides everything. |
+
+The last row suggested **a second, lower quorum for money** (100 of 150, with timestamps still at 120). An exhaustive check found it safe, and it was rejected all the same.
+A payer could settle a payment that never gets a timestamp, two rival receipts would take 50 liars and not 90, and nothing would make gateways wait for the order.
+
+## Options
+
+| | Built | |
+|---|---|---|
+| The full witness | `64e57e5` is its last commit | It gets all 226 bytes of each payment, while the validator writes its own disk. |
+| **The slim witness** | From `ecde7b4` | It gets each payment's id, account and range, about 55 bytes, after the validator's own disk has the body. |
+| **Fewer and fuller batches and writes** | `2600877`, `f36e1c7`; `e4b58b5` is the last commit without | See below. It is independent of the first choice, and was kept too. |
+| Two witnesses, of which the first to answer counts | No | It doubles the traffic that the probes blamed, and a start would need both, since either may hold the newest seal. |
+
+Full against slim, at full size on the same machines within three minutes. The floor's p99 was 94 ms, and 139 with 29 out.
+
+| | Full | Slim |
+|---|---|---|
+| No fault, 10 s: p50, p99 | 120, 166 | 116, 151; and 118, 237 in the first run on fresh machines |
+| 29 frozen, one run each: p50, p99, slowest | 194, 330, 639 | 171, 276, 657 |
+| Bytes that a validator and its witness send and receive, for a payment | 710 | 344 |
+| CPU of the witness, µs a payment | 1.2 | 0.6 to 0.7 |
+
+Those runs had about a million accounts. With 14 million, the checkpoint adds half as much again to what the witness gets, or as much again if every account has holes.
+By arithmetic that is 390 to 450 bytes against 790 to 930: still half, but only just.
+
+**The two writes are in series.** A start signs whatever the witness holds. If the witness could be ahead, a power cut at every validator would leave ranges taken for payments
+that nobody has. The simulator catches that order as a planted bug. It costs the validator's own sync, 1.5 ms at full size.
+
+## A body that only the lost disk held
+
+An earlier entry rejected this design, because no reader could ever pass such a stamp. Three things now deal with it.
+
+1. **Bundles that came from no gateway still go to the witness whole.** They are the ones that few validators hold, and there are few of them. The first version left this out,
+   and the black box found bodies gone for good after it wiped nine of eleven validators and both archives.
+2. **A gateway's bundle is at the other validators and the archives,** and readers fetch it there.
+3. **Failing that, the validator signs a loss notice** with the ids that it voted for. After three seconds of looking elsewhere, a reader lists those ids as `lost`, which keeps P3.
+   It never lets that validator's head stand in for the missing vote, which keeps P1. A cut carries its notices, so auditors still agree, which keeps P7. The ranges stay taken, so P5 and P8 are untouched.
+
+A notice confirms nothing, so a liar gains nothing that it could not have by leaving the stamp out of its log. Notices are charged to its budget for bodies, and a reader keeps 8,192 ids for each
+validator, beyond which it sets that one head aside. In the simulator, liars send notices with any ids, any time and other validators' names, and two planted bugs show that the rules in point 3 are needed.
+
+What is weaker than before:
+
+- A vote whose bundle is gone cannot be proved, and cannot be cast again. For those payments the validator counts as one of the f. If the gateways cannot get a bundle that an archive has,
+  the payer's receipt comes from the archive, after 2 s.
+- If every validator that stamped a gateway's bundle loses its disk, and no archive has it, its payments are gone from the log. Only receipts still prove them.
+
+## Starting again
+
+An empty disk copies only the newest checkpoint cycle before it votes, and the older entries afterwards. Until then it answers a duplicate from before that cycle with a bare refusal, and the archives have the vote.
+
+Slices were spaced by bytes of log, so slimmer entries put four times as many payments between them. Nobody noticed until a start was timed. `bench/restart.sh`, 14 million accounts with an hour's holes,
+four idle cores without IFMA, three runs each:
+
+| Seconds | Cold page cache | Empty disk |
+|---|---|---|
+| `53a01c0` | 4.3, 4.1, 3.6 | 14.0, 8.5, 8.0, for a log of one cycle; it grew with the log |
+| Slim, same spacing (`f36e1c7`) | 10.8, 9.9, 9.1 | 11.6, 9.9, 9.2 |
+| Slim, half the spacing; on another, busy machine | 6.3, 5.3, 5.4 | 9.0, 8.8, 9.6 |
+
+That log has no bodies. A real one has them between the parts that a start reads, so a cold start may take longer. It was not timed under load.
+
+## One clock for batches and seals
+
+A bundle waited for a batch of signatures (2 ms, doubling under load), and then for a seal (5 ms, doubling with the seals in flight). Now a batch gathers for the seal interval and is sealed as soon as it is checked.
+Both doublings went, with three settings, and 16 seals may be in flight instead of 8. A validator also writes to a reader at most every 10 ms, since a reader's cost on those machines is in packets.
+
+Three alternate runs on an idle 32-core machine without IFMA, where a batch takes five times as long:
+
+| | Before: p50 | p99 | µs a payment | After: p50 | p99 | µs a payment |
+|---|---|---|---|---|---|---|
+| 6 validators, 60,000 a second | 51, 50, 49 | 83, 75, 77 | 43, 43, 41 | 41, 41, 41 | 77, 69, 69 | 42, 42, 43 |
+| 11 validators, 20,000 a second | 33, 34, 34 | 48, 51, 52 | 50, 52, 52 | 36, 34, 35 | 57, 56, 54 | 48, 47, 48 |
+
+So it gains under load, and costs about 5 ms of p99 at a light one. A payee's p99 is 8 ms behind the payer's, and was 4.
+
+## What is left
+
+Before that change, a validator's share at full size was 4.7 ms for signatures, 1.5 for its disk and 5 more for its witness, where it had been 6, 6.5 and 14.5 in all for the two writes.
+At 240,000 a second p99 was 469 ms, with the busiest machines 91% busy and a validator at 10.5 µs a payment. That is CPU. Its profile is flat: about half is the signature library, and nothing of our own is above 3%.
+
+## Wrong guesses
+
+- That the range table's shards all double in the same second. They are filled unevenly on purpose.
+- That the silence which declares a gap could be counted in the configured heartbeats. With slow heartbeats that hid pauses of two seconds, and the simulator failed P6 at once.
+- That 64 seals in flight would cost nothing. The simulator's short logs would then hardly ever be resynced from a checkpoint.
