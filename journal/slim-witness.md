@@ -47,7 +47,7 @@ An earlier entry rejected this design, because no reader could ever pass such a 
    and the black box found bodies gone for good after it wiped nine of eleven validators and both archives.
 2. **A gateway's bundle is at the other validators and the archives,** and readers fetch it there.
 3. **Failing that, the validator signs a loss notice** with the ids that it voted for. After three seconds of looking elsewhere, a reader lists those ids as `lost`, which keeps P3.
-   It never lets that validator's head stand in for the missing vote, which keeps P1. A cut carries its notices, so auditors still agree, which keeps P7. The ranges stay taken, so P5 and P8 are untouched.
+   It never lets that validator's head stand in for the missing vote, which keeps P1. A cut carries its notices, so auditors still agree, which keeps P7. If the bundle turns up later, the vote counts after all. The ranges stay taken, so P5 and P8 are untouched.
 
 A notice confirms nothing, so a liar gains nothing that it could not have by leaving the stamp out of its log. Notices are charged to its budget for bodies, and a reader keeps 8,192 ids for each
 validator, beyond which it sets that one head aside. In the simulator, liars send notices with any ids, any time and other validators' names, and two planted bugs show that the rules in point 3 are needed.

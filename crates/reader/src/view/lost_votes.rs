@@ -3,15 +3,27 @@
 //! Such a vote confirms nothing. But somebody may hold it, so its validator's head must not stand in for it, and its
 //! payment counts as listed from the moment of the notice. Both hold until the horizon has passed the payment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use tallyline_protocol::{LostBody, MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{
+    BundleRoot, LostBody, MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex, ValidatorSet,
+    VerifiedRecord,
+};
 
 /// Eight full bundles. All liars together can then take some tens of megabytes.
 const MOST_FOR_A_VALIDATOR: usize = 8192;
 
+/// Each holds a whole record in memory. An older one's vote is left to the archives.
+const MOST_STAMPS_FOR_A_VALIDATOR: usize = 16;
+
+/// A record, and the index of one of its stamps.
+type Passed = (Arc<VerifiedRecord>, usize);
+
 #[derive(Debug, Default)]
 pub(super) struct LostVotes {
+    /// The newest stamps that were passed without their bundles, which may yet come from another validator.
+    passed: BTreeMap<ValidatorIndex, VecDeque<Passed>>,
     payments: BTreeMap<PaymentId, Lost>,
     /// Each validator's, by the latest `issued_at` that they can have.
     by_validator: BTreeMap<ValidatorIndex, Vec<(Timestamp, PaymentId)>>,
@@ -42,6 +54,27 @@ impl LostVotes {
             self.payments.entry(id).or_insert(first).voters.insert(lost.validator);
         }
         Ok(())
+    }
+
+    pub fn handle_passed(&mut self, record: &Arc<VerifiedRecord>, index: usize) {
+        // Any other stamp without a bundle is from before the start.
+        let validator = record.header().validator;
+        if self.by_validator.contains_key(&validator) {
+            let stamps = self.passed.entry(validator).or_default();
+            stamps.push_front((record.clone(), index));
+            stamps.truncate(MOST_STAMPS_FOR_A_VALIDATOR);
+        }
+    }
+
+    /// The passed stamps on a bundle that has come after all.
+    pub fn take_passed(&mut self, root: BundleRoot) -> Vec<Passed> {
+        let mut found = Vec::new();
+        for stamps in self.passed.values_mut() {
+            let is_on_it = |(record, index): &Passed| record.stamps[*index].bundle == root;
+            found.extend(stamps.iter().filter(|passed| is_on_it(passed)).cloned());
+            stamps.retain(|passed| !is_on_it(passed));
+        }
+        found
     }
 
     pub fn get(&self, id: &PaymentId) -> Option<Lost> {

@@ -131,7 +131,11 @@ impl View {
                 self.report.push(Event::Start(start));
             }
             Followed::Bundle(bundle) if self.store.key_of(&bundle.root()).is_none() => {
-                self.take_bundle(&bundle, None, now);
+                let key = self.take_bundle(&bundle, None, now);
+                for (record, index) in self.lost_votes.take_passed(bundle.root()) {
+                    self.store.charge(key, size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]));
+                    self.take_stamp(key, record.header().validator, &Cast::logged(&record, index), now);
+                }
             }
             Followed::Lost(notice) => self.take_loss(&notice.lost),
             Followed::Record(record) => self.take_record(&record, now),
@@ -304,6 +308,8 @@ impl View {
             if let Some(bundle) = self.store.key_of(&stamp.bundle) {
                 bytes.take().into_iter().for_each(|bytes| self.store.charge(bundle, bytes));
                 self.take_stamp(bundle, header.validator, &Cast::logged(record, index), now);
+            } else {
+                self.lost_votes.handle_passed(record, index);
             }
         }
         self.heads.handle_seal(header);
