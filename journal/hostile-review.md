@@ -16,7 +16,7 @@ through the command line. The TypeScript SDK was read, and had the same faults.
 | Anyone | Fills each frame with copies of one such payment (`--flood repeats`). | The relay answers all the copies as one, so the alarm stayed silent. At 20,000 a second the p99 was 268 ms, against 24 under the first flood. | Copies within a submission count too: 26 and 41 ms. |
 | A customer and a liar | Pays a request, and then hands in eight old receipts that rest on hidden votes. The till is put back from a backup. | The till read one page of old payments, called the request expired and paid the sale back. | [It reads every payment with the reference.](checkout.md) |
 | An archive | Lists nothing to a restored wallet, while the other archive is down. | The wallet's first new payment stuck on a spent range. Its second went above that, and paid a bill again. | It signs no second payment until the first is confirmed. |
-| A customer | Pays with a reference that the merchant will use next, has that refunded, and pays again just before the request opens. | The till took the refunded payment for the sale, and paid the new one back as a duplicate. The fix for the next row had made this possible. | Not yet fixed. |
+| A customer | Pays with a reference that the merchant will use next, has that refunded, and pays again just before the request opens. | The till took the refunded payment for the sale, and paid the new one back as a duplicate. The fix for the next row had made this possible. | The early payment is judged alone, and one that was refunded before the request pays nothing. |
 | Nobody | The till's clock is 60 s ahead. | It kept a timely payment as unrequested, and let the request expire. | The request is paid, a minute late. |
 | Nobody | A request is opened for an account that its bank has not opened. | The till said "paid" while the bank paid it back. | The request is refused. |
 | A merchant | Refunds a late payment by hand, and puts back a backup. | "Expired" became "paid". | It stays expired. |
@@ -64,6 +64,8 @@ The tests `losses.rs`, `checkout.rs` and `amending.rs` in `crates/cli/tests/end_
   twice if the first payment after its backup never reached a validator, since its new payment then confirms in that hole. The same holds for an honest archive that has lost history.
 - **A bank that loses both copies of its journal credits what it had paid back.** A customer can prepare for that at no cost, by paying the same money
   to an unopened account of its own again and again. [Operations](../docs/operations.md) warns of the credit. The bank must check such an account's `received` before it lets anyone spend from it.
+- A restored till cannot tell a guessed reference from its own wrong clock. If an open request was never paid, an earlier payment with that reference and amount then pays it.
+  So does one that the merchant took by its receipt alone, while the till was not running. References that nobody can guess avoid both.
 - A liar's notice can name a contested payment, which readers then go on showing as pending.
 - A gateway believes a client that calls a retry a first attempt. Such a client gets its link's fair share ahead of honest retries, and no more.
 - The payments of a suspended bank's wallets now count towards the flood alarm, so a suspension may keep it raised. New links then share 2,000 payments a second at each gateway until their first receipt.

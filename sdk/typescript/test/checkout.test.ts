@@ -166,6 +166,19 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await till.next()).disposition, "unrequested");
   });
 
+  test("is not paid by an older payment with its reference, when one comes just before it", async (t) => {
+    const [shop, payer, other] = await Promise.all([merchant(t), customer(), customer()]);
+    const first = await shop.open();
+    const bill = { payee: first.wallet.account, amount: 100n, reference: "tea" };
+    await first.till.accept((await other.pay(bill)).proof);
+    await first.close();
+    const { id } = await payer.pay(bill);
+    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
+    await second.till.request({ amount: 100n, reference: "tea", expiresInMs: 20_000 });
+    await second.close();
+    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
+  });
+
   test("refunds in parts, never too much, and never a pay-back", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
     const first = await shop.open();

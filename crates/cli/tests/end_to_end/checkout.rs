@@ -383,3 +383,19 @@ fn after_a_restore_a_refunded_sale_is_still_paid_and_a_refunded_late_payment_sti
     assert_eq!(rig.request("--reference tea").json()["id"], sale);
     assert_eq!(rig.request("--reference cake").json()["state"], "expired");
 }
+
+/// A customer guesses the merchant's next references. Each earlier payment was a top-up, or was refunded.
+#[test]
+fn a_payment_that_was_dealt_with_before_a_request_was_opened_does_not_pay_it() {
+    let rig = Rig::whole();
+    let refund = |id: &str| rig.run(&format!("refund --dir . --name bob --payment {id}")).expect(0);
+    let [refunded, _top_up] = [(0, "order-18"), (100, "order-19")].map(|(at, it)| rig.pay_bob(at, 100, it));
+    assert!(rig.wallet("bob", "watch --count 2").iter().all(|it| it["disposition"] == "unrequested"));
+    refund(&refunded);
+    for (offset, reference) in [(200, "order-18"), (300, "order-19")] {
+        let new = rig.pay_bob(offset, 100, reference);
+        assert_eq!(rig.request(&format!("--reference {reference} --wait")).json()["id"], new);
+    }
+    refund(&rig.pay_bob(400, 100, "order-20"));
+    assert!(rig.request("--reference order-20 --wait").expect(1).stdout.contains("\"expired\""));
+}

@@ -1,5 +1,7 @@
 //! How a payment request ends, and what each payment that names it is. No I/O, and time is an argument.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, PaymentRequest, Timestamp};
 
@@ -39,6 +41,15 @@ impl Disposition {
     }
 }
 
+/// Why a payment cannot pay a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Returned {
+    /// The till has paid it back.
+    Unwanted,
+    /// The merchant had refunded some of it before the request was opened.
+    Refunded,
+}
+
 /// A request that a till has opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Opened {
@@ -47,6 +58,8 @@ pub(super) struct Opened {
     pub state: RequestState,
     /// It may have had an outcome that was lost when a backup was put back.
     pub is_in_doubt: bool,
+    /// The payment from before the request was opened, if one is what raised that doubt.
+    pub early: Option<PaymentId>,
 }
 
 impl Opened {
@@ -66,9 +79,10 @@ impl Opened {
         let id = paid.confirmation.id();
         if self.state == RequestState::Open {
             // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
-            self.is_in_doubt |= paid.confirmation.sway().max.is_some_and(|max| max < self.opened_at);
-            if !self.is_in_doubt {
-                self.state = RequestState::Paid(id);
+            match (self.is_in_doubt, self.is_early(paid)) {
+                (false, false) => self.state = RequestState::Paid(id),
+                (false, true) => (self.is_in_doubt, self.early) = (true, Some(id)),
+                (true, _) => {}
             }
         }
         match self.state {
@@ -79,16 +93,28 @@ impl Opened {
         }
     }
 
-    /// Ends a doubt, given the payments with the request's reference and amount that the till has not paid back. If it
-    /// had called the request paid, that was by the first of them, and the customer may have left with the goods. If it has
-    /// paid one back and kept none, it had called the request expired.
-    pub fn handle_history(&mut self, kept: &[Paid], has_paid_back: bool) {
-        let is_in_time = |paid: &&Paid| paid.confirmation.sway().min < self.request.expires_at;
-        let first =
-            kept.iter().filter(is_in_time).map(|paid| paid.confirmation).min_by_key(|it| it.timestamp());
-        if std::mem::take(&mut self.is_in_doubt) {
-            let otherwise = if has_paid_back { RequestState::Expired } else { RequestState::Open };
-            self.state = first.map_or(otherwise, |first| RequestState::Paid(first.id()));
+    /// Ends a doubt, given the payments with the request's reference and amount. If the till had called the request paid,
+    /// that was by the first that it has kept, and the customer may have left with the goods. If one has gone back and none
+    /// is kept, it had called the request expired.
+    ///
+    /// A customer can guess a reference and use it beforehand for something else. So an early payment that raised the doubt
+    /// is judged alone, unless the till has paid it back, and otherwise early ones come last.
+    pub fn handle_history(&mut self, kept: &[Paid], returned: &BTreeMap<PaymentId, Returned>) {
+        if !std::mem::take(&mut self.is_in_doubt) {
+            return;
         }
+        let in_time = kept.iter().filter(|paid| paid.confirmation.sway().min < self.request.expires_at);
+        let first = in_time.min_by_key(|paid| (self.is_early(paid), paid.confirmation.timestamp()));
+        self.state = match (self.early.take().map(|id| (id, returned.get(&id))), first) {
+            (Some((id, None)), _) => RequestState::Paid(id),
+            (Some((_, Some(Returned::Refunded))), _) => RequestState::Expired,
+            (_, Some(first)) => RequestState::Paid(first.confirmation.id()),
+            (_, None) if returned.is_empty() => RequestState::Open,
+            (_, None) => RequestState::Expired,
+        };
+    }
+
+    fn is_early(&self, paid: &Paid) -> bool {
+        paid.confirmation.sway().max.is_some_and(|max| max < self.opened_at)
     }
 }

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
-use tallyline_protocol::{Account, Amount, PaymentRequest, Reference, Timestamp, wire};
+use tallyline_protocol::{Account, Amount, PaymentId, PaymentRequest, Reference, Timestamp, wire};
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
 
@@ -17,8 +17,8 @@ use crate::fingerprint::fingerprint;
 
 const EXTENSION: &str = "request";
 
-/// The request, its expiry and opening, its state, and the file's fingerprint unless the request is in doubt.
-type Saved = (Reference, Amount, Timestamp, Timestamp, RequestState, Option<u128>);
+/// The request, its expiry and opening, its state, any early payment, and the file's fingerprint unless the request is in doubt.
+type Saved = (Reference, Amount, Timestamp, Timestamp, RequestState, Option<PaymentId>, Option<u128>);
 
 #[derive(Debug)]
 pub(super) struct RequestFiles {
@@ -85,23 +85,23 @@ impl RequestFiles {
         let checked =
             bytes.split_last_chunk().filter(|(saved, sum)| crc32fast::hash(saved).to_be_bytes() == **sum);
         let advice = "the request is damaged; move this file aside, and settle its payments by hand";
-        let (reference, amount, expires_at, opened_at, state, original): Saved = checked
+        let (reference, amount, expires_at, opened_at, state, early, original): Saved = checked
             .and_then(|(saved, _)| wire::decode(saved).ok())
             .ok_or(io::Error::new(ErrorKind::InvalidData, advice))?;
         let is_in_doubt = state == RequestState::Open && original != Some(fingerprint(&file.metadata()?));
         let request = PaymentRequest { payee: self.account, amount, reference, expires_at };
-        Ok(Some(Opened { request, opened_at, state, is_in_doubt }))
+        Ok(Some(Opened { request, opened_at, state, is_in_doubt, early }))
     }
 
     fn write(
         &self,
         path: &Path,
-        Opened { request, opened_at, state, is_in_doubt }: Opened,
+        Opened { request, opened_at, state, is_in_doubt, early }: Opened,
     ) -> io::Result<()> {
         let mut file = NamedTempFile::new_in(&self.folder)?;
         let original = (!is_in_doubt).then_some(fingerprint(&file.as_file().metadata()?));
         let saved: Saved =
-            (request.reference, request.amount, request.expires_at, opened_at, state, original);
+            (request.reference, request.amount, request.expires_at, opened_at, state, early, original);
         let saved = wire::encode(&saved);
         file.write_all(&[&saved[..], &crc32fast::hash(&saved).to_be_bytes()].concat())?;
         file.as_file().sync_all()?;

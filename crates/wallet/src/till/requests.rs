@@ -1,6 +1,6 @@
 //! Opening payment requests, and learning how they end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
-use super::outcome::{Disposition, Opened, RequestState};
+use super::outcome::{Disposition, Opened, RequestState, Returned};
 use super::request_files::RequestFiles;
 use super::store::Saved;
 use crate::inquiry::Search;
@@ -61,8 +61,13 @@ impl Requests {
             reference,
             expires_at: opened_at + expires_in,
         };
-        let new =
-            Opened { request: request.checked()?, opened_at, state: RequestState::Open, is_in_doubt: false };
+        let new = Opened {
+            request: request.checked()?,
+            opened_at,
+            state: RequestState::Open,
+            is_in_doubt: false,
+            early: None,
+        };
         let first = self
             .on_disk(move |files| files.update(reference, |opened| opened.get_or_insert(new).request))
             .await?;
@@ -144,23 +149,31 @@ impl Requests {
             (it.terms.payee, it.terms.amount) == (account, amount) && !it.terms.is_self_payment()
         };
         let candidates = || named.payments.iter().filter(fits);
-        let mut ids: BTreeSet<_> = candidates().map(|it| it.id(&self.network)).collect();
+        let ids: BTreeSet<_> = candidates().map(|it| it.id(&self.network)).collect();
         // A pay-back comes after its original, give or take two clocks.
         let first = candidates().map(|it| it.terms.issued_at).fold(opened.opened_at, Timestamp::min);
         let since = Timestamp(first.0.saturating_sub(2 * MAX_ISSUED_AHEAD.as_micros() as u64));
         let (outgoing, answered) =
             self.inquirer.history(Search::Since(account, since), self.started_at).await;
         answered?;
-        let pay_backs =
-            outgoing.payments.iter().filter_map(|it| PayBack::from_reference(&it.terms.reference));
-        let automatic = pay_backs.filter(|it| it.number == PayBack::AUTOMATIC);
-        let has_paid_back = automatic.filter(|it| ids.remove(&it.original)).count() > 0;
+        let mut returned = BTreeMap::new();
+        for Payment { terms, .. } in &outgoing.payments {
+            match PayBack::from_reference(&terms.reference).filter(|it| ids.contains(&it.original)) {
+                Some(PayBack { original, number: PayBack::AUTOMATIC }) => {
+                    returned.insert(original, Returned::Unwanted);
+                }
+                Some(PayBack { original, .. }) if terms.issued_at < opened.opened_at => {
+                    returned.entry(original).or_insert(Returned::Refunded);
+                }
+                _ => {}
+            }
+        }
         let mut kept = Vec::new();
-        for id in ids {
+        for id in ids.into_iter().filter(|id| !returned.contains_key(id)) {
             kept.extend(self.inquirer.receipt(id).await?);
         }
         let end_doubt = move |opened: &mut Option<Opened>| {
-            opened.iter_mut().for_each(|it| it.handle_history(&kept, has_paid_back))
+            opened.iter_mut().for_each(|it| it.handle_history(&kept, &returned))
         };
         self.on_disk(move |files| files.update(reference, end_doubt)).await
     }

@@ -106,9 +106,10 @@ fn a_till_whose_clock_is_an_hour_ahead_is_paid_all_the_same() {
         reference: terms.reference,
         expires_at: opened_at + hour,
     };
-    let mut opened = Opened { request, opened_at, state: RequestState::Open, is_in_doubt: false };
+    let mut opened =
+        Opened { request, opened_at, state: RequestState::Open, is_in_doubt: false, early: None };
     assert_eq!(opened.handle_payment(opened_at, &paid), None);
-    opened.handle_history(std::slice::from_ref(&paid), false);
+    opened.handle_history(std::slice::from_ref(&paid), &Default::default());
     assert_eq!(opened.handle_payment(opened_at, &paid), Some(Disposition::Paid));
 }
 

@@ -43,6 +43,8 @@ interface Opened extends PaymentRequest {
   openedAt: bigint;
   outcome?: Outcome;
   inDoubt?: boolean;
+  /** The payment from before the request was opened, if one is what raised that doubt. */
+  early?: Hex;
 }
 
 export interface Surroundings {
@@ -68,7 +70,7 @@ export class Requests {
       const openedAt = BigInt(entry.atMs) * 1000n;
       this.#opened.set(keyOf(request.reference), { ...request, openedAt });
     } else if ("decided" in entry) {
-      Object.assign(this.get(entry.decided), { outcome: entry.outcome, inDoubt: false });
+      Object.assign(this.get(entry.decided), { outcome: entry.outcome, inDoubt: false, early: undefined });
     } else {
       for (const request of this.#opened.values()) request.inDoubt = !request.outcome;
     }
@@ -128,7 +130,9 @@ export class Requests {
     const latest = sway.max ?? request.openedAt;
     if (payment.terms.amount !== request.amount) return "wrong_amount";
     // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
-    if (!request.outcome && latest < request.openedAt && !isOver(request)) request.inDoubt = true;
+    if (!request.outcome && !request.inDoubt && latest < request.openedAt && !isOver(request)) {
+      Object.assign(request, { inDoubt: true, early: id });
+    }
     const outcome = await this.settle(request.reference, id, signal);
     if (outcome?.state !== "paid") return "late";
     return outcome.id === id ? "paid" : "duplicate";
@@ -137,10 +141,13 @@ export class Requests {
   /**
    * The till may have called the request paid. If so, it was by the first payment in time that it did not pay back.
    * If it has paid one back and kept none, it had called the request expired.
+   *
+   * A customer can guess a reference and use it beforehand for something else. So an early payment that raised the doubt
+   * is judged alone, unless the till has paid it back, and otherwise early ones come last.
    */
   async #recover(request: Opened, signal?: AbortSignal): Promise<Outcome | undefined> {
     const { network, account, archives } = this.till;
-    const [candidates, returned] = [new Set<Hex>(), new Set<Hex>()];
+    const [candidates, unwanted, refunded] = [new Set<Hex>(), new Set<Hex>(), new Set<Hex>()];
     const fits = ({ terms }: Payment) =>
       !isCancel(terms) && terms.payee === account && terms.amount === request.amount;
     const search = { network, upTo: this.#startedAt, signal };
@@ -157,15 +164,23 @@ export class Requests {
       const since = first - CLOCK_SLACK_US;
       for await (const [, { terms }] of history(archive, { ...search, of: { payer: account }, since })) {
         const payBack = payBackOf(terms);
-        if (payBack?.number === AUTOMATIC) returned.add(payBack.original);
+        if (payBack?.number === AUTOMATIC) unwanted.add(payBack.original);
+        else if (payBack && terms.issuedAt < request.openedAt) refunded.add(payBack.original);
       }
     });
     if ((await Promise.allSettled(attempts)).every(({ status }) => status === "rejected")) throw noArchive();
+    const { early, openedAt } = request;
+    if (early && !unwanted.has(early))
+      return refunded.has(early) ? { state: "expired" } : { state: "paid", id: early };
+    const returned = new Set([...unwanted, ...refunded]);
+    const isEarly = ({ sway }: Paid) => (sway.max ?? openedAt) < openedAt;
+    const precedes = (a: Paid, b: Paid) =>
+      isEarly(a) === isEarly(b) ? a.timestamp < b.timestamp : isEarly(b);
     let first: Paid | undefined;
     for (const id of [...candidates].filter((id) => !returned.has(id))) {
       const paid = await fetchReceipt(network, archives, id, signal);
       const isInTime = paid && paid.sway.min < request.expiresAt;
-      if (isInTime && (!first || paid.timestamp < first.timestamp)) first = paid;
+      if (isInTime && (!first || precedes(paid, first))) first = paid;
     }
     if (first) return { state: "paid", id: first.id };
     return [...candidates].some((id) => returned.has(id)) ? { state: "expired" } : undefined;
