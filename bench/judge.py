@@ -17,18 +17,26 @@ from pathlib import Path
 from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
 
 
+def lab(programs, *arguments):
+    return subprocess.run([programs / "tallyline-lab", *arguments, "--json"], capture_output=True, text=True, check=False)
+
+
 def judge(run, programs):
     with tempfile.TemporaryDirectory() as folder:
         folder = Path(folder)
         for packed in run.glob("*.tar.zst"):
             subprocess.run(["tar", "-xf", packed, "-C", folder], check=False)
-        command = [programs / "tallyline-lab", "merge", folder, "--history", folder, "--partial", "--json"]
-        merged = subprocess.run(command, capture_output=True, text=True, check=False)
+        machines = {path.stem: json.loads(path.read_text()) for path in sorted(folder.glob("*.notes"))}
+        scenario = [notes.pop("scenario") for notes in machines.values()][0]
+        merged = lab(programs, "merge", folder, "--partial", *([] if scenario["record"] else ["--history", folder]))
         if not merged.stdout:
             return f"{run.name}: NO REPORT: {merged.stderr}"
         report = json.loads(merged.stdout)
-        machines = {path.stem: json.loads(path.read_text()) for path in sorted(folder.glob("*.notes"))}
-        scenario = [notes.pop("scenario") for notes in machines.values()][0]
+        holds = merged.returncode == 0
+        if scenario["record"]:
+            checked = lab(programs, "check", folder, "--others-paid")
+            report["check"], holds = json.loads(checked.stdout), holds and checked.returncode == 0
+            report["violations"] = report["check"]["violations"]
         if f"--rival-after-s={RIVAL_AFTER_S}" in scenario["load"]:
             report["late_rivals"] = late_rivals(folder, report, scenario)
         report["stages_ms"], report["counters"] = metrics(folder)
@@ -39,7 +47,7 @@ def judge(run, programs):
     is_whole = not any(key.startswith("missing") for notes in machines.values() for key in notes)
     is_whole &= report["check"]["readers"] == len(report["readers"]) == scenario["readers"]
     is_whole &= len(report["shard_p99_ms"]) == scenario["shards"]
-    passed = merged.returncode == 0 and is_whole
+    passed = holds and is_whole
     report.update(scenario=scenario, machines=machines, whole=is_whole, passed=passed)
     (run / "report.json").write_text(json.dumps(report, separators=(",", ":")) + "\n")
     return brief(run.name, report)

@@ -1,11 +1,13 @@
 """Which machine does what. A layout is a JSON file, in which `a3..5+b` means the machines a3, a4, a5 and b:
 
     {"validators": 150, "groups": ["near0..21", "mid0..21", "far0..21"], "weights": {"mid4": 0.5},
-     "gateways": "gw0..15", "loads": "gw0..15", "archives": "ar0", "readers": "rd0..1", "attackers": "ar1"}
+     "gateways": "gw0..15", "loads": "gw0..15", "archives": "ar0", "readers": "rd0..1", "attackers": "ar1",
+     "recorders": "rc0..2"}
 
 Groups get equal numbers of validators, the lowest indexes first. Within a group they are shared out by each machine's
 measured speed, or by its entry in `weights`, where 1 is a usual machine. One with none still holds witnesses.
 `loads` are the gateways' machines unless given. The first reader's machine gathers the results.
+In a scenario with `record=1`, the first of the `recorders` runs the black box's customers, and each other a full reader.
 """
 
 import hashlib
@@ -55,7 +57,8 @@ class Layout:
         self.gateways, self.readers = hosts(file["gateways"]), hosts(file["readers"])
         self.loads = hosts(file.get("loads", file["gateways"]))
         self.archives, self.attackers = hosts(file.get("archives", "")), hosts(file.get("attackers", ""))
-        roles = [*self.groups, self.gateways, self.loads, self.archives, self.readers, self.attackers]
+        self.recorders = hosts(file.get("recorders", ""))
+        roles = [*self.groups, self.gateways, self.loads, self.archives, self.readers, self.attackers, self.recorders]
         self.everyone = sorted({host for role in roles for host in role})
 
     def relative_speeds(self, speeds):

@@ -70,6 +70,7 @@ class Run:
         self.args, self.layout, self.host, self.text, self.seed = args, layout, args.host, text, seed
         self.scenario = scenarios.parse(text, layout.validators, len(layout.gateways))
         self.name = f"{time.strftime('%H%M%S', time.gmtime(seed))}-{self.scenario.name}"
+        self.recorders = layout.recorders if self.scenario.record else []
         self.visitor = Visitor(self.host, layout.readers[0], args.port)
         self.folder = args.work / "run"
         self.net, self.results = self.folder / "net", self.folder / "results"
@@ -80,11 +81,33 @@ class Run:
     def lab(self, command, *options):
         """Starts one of the lab's commands."""
         program = Path(self.scenario.programs or self.args.programs) / "tallyline-lab"
-        with open(self.results / f"{command}-{self.host}.log", "a") as log:
-            self.processes[command] = subprocess.Popen(
-                [program, command, *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True
+        return self.spawn(command, [program, command, *options])
+
+    def spawn(self, name, command, env=None):
+        with open(self.results / f"{name}-{self.host}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True, env=env
             )
-        return self.processes[command]
+        return self.processes[name]
+
+    def start_recorder(self):
+        scenario, place = self.scenario, self.layout.recorders.index(self.host)
+        options = [f"--network={self.net}/network.toml", f"--bin={scenario.programs or self.args.programs}"]
+        options += [f"--out={self.args.out / self.name}-record/{self.host}", f"--seed={self.seed}"]
+        if place:
+            # Faults strike the lowest indexes, and the even and the odd ones in different ways.
+            options += [f"--reader={self.host}", f"--log={place - 1}", f"--log={scenario.validators - place}"]
+        else:
+            options += [f"--faults={self.folder}/faults.json", f"--seconds={scenario.seconds}"]
+            options.append(f"--patience-s={scenario.patience_s}")
+        path = os.pathsep.join([str(Path(__file__).resolve().parents[1]), os.environ.get("PYTHONPATH", "")])
+        command = [sys.executable, "-P", "-m", "blackbox", "beside", *options]
+        self.spawn("record", command, env=os.environ | {"PYTHONPATH": path})
+
+    def next_line(self, command, deadline):
+        """The command's next line, if it prints one by then."""
+        output = self.processes[command].stdout
+        return output.readline() if select.select([output], [], [], max(0, deadline - time.time()))[0] else ""
 
     def tell(self, command, number):
         with suppress(KeyError, OSError):
@@ -142,14 +165,16 @@ class Run:
         if self.host in self.layout.readers:
             options = ["--until-told", f"--rivals={self.rivals}", f"--faults={self.folder}/faults.json"]
             self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), *options)
-        deadline = time.monotonic() + READY_S
-        for command in {"host", "watch"} & set(self.processes):
-            output = self.processes[command].stdout
-            if not (select.select([output], [], [], max(0, deadline - time.monotonic()))[0] and output.readline()):
+        if self.host in self.recorders:
+            self.start_recorder()
+        deadline = time.time() + READY_S
+        for command in {"host", "watch", "record"} & set(self.processes):
+            if not self.next_line(command, deadline):
                 self.notes[f"{command}_not_ready"] = True
         met = self.meet("ready", None, self.layout.everyone, READY_S + 10)
         self.start = math.ceil(met["time"] + self.scenario.lead_s)
         self.tell("host", self.start)
+        self.tell("record", self.start)
 
     def pay(self):
         """Starts whatever of the load is this machine's, and saves what it needs to go on after losing power."""
@@ -206,7 +231,11 @@ class Run:
             saved = json.loads((self.results / f"load-{self.host}.json").read_text())
             receipts = saved["paid"]["tally"]["honest_confirmed"]
             self.visitor.offer(self.name, self.own_rivals.read_bytes())
-        paid = self.meet("paid", receipts, self.layout.loads + self.layout.attackers, paid_by + 1 - time.time())
+        if self.host in self.recorders[:1]:
+            self.next_line("record", paid_by)
+        payers = self.layout.loads + self.layout.attackers + self.recorders[:1]
+        paid = self.meet("paid", receipts, payers, paid_by + 1 - time.time())
+        self.tell("record", math.ceil(paid["time"]))
         receipts, read_by = sum(paid["values"].values()), time.time() + scenario.catch_up_s
         self.notes["traffic"] = traffic()
         if "watch" in self.processes:
@@ -219,7 +248,11 @@ class Run:
             self.notes["reader_cut_short"] = True
             self.processes["watch"].terminate()
             self.wait("watch", read_by + SAVING_S)
-        self.meet("read", None, self.layout.readers + self.layout.archives, read_by + SAVING_S + 1 - time.time())
+        if "record" in self.processes and not self.wait("record", read_by):
+            self.notes["record_cut_short"] = True
+            self.processes["record"].terminate()
+            self.wait("record", read_by + SAVING_S)
+        self.meet("read", None, self.layout.readers + self.layout.archives + self.recorders, read_by + SAVING_S + 1 - time.time())
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.keep_last_words, self.placed.get(self.host, [])))
         self.stop()
@@ -274,6 +307,8 @@ def check(args, layout, texts):
             sys.exit(f"{scenario.name} sets the machines' clocks, and needs --may-step-clock")
         if scenario.flood and not layout.attackers:
             sys.exit(f"{scenario.name} needs a layout with attackers")
+        if scenario.record and (len(layout.recorders) < 2 or not layout.archives):
+            sys.exit("record=1 needs a layout with an archive and at least two recorders")
 
 
 def begin(args, layout):

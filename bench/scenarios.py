@@ -47,6 +47,8 @@ class Scenario:
     programs: str = ""
     gateway_hosts: str = ""
     flood: str = ""
+    #: 1 for the layout's `recorders` to make a record for `python3 -m blackbox check`. Each keeps its own part.
+    record: int = 0
     #: Milliseconds by which the machines of the first `f` validators really step their clocks, half each way.
     step_ms: int = 0
     #: Further options for `tallyline-lab load` and `host`, and settings for `plan`.

@@ -2,7 +2,9 @@
 
 import argparse
 import asyncio
+import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -12,7 +14,7 @@ from pathlib import Path
 from . import local
 from .check import judge
 from .local.scenarios import SCENARIOS
-from .record import EXTRAS, Recording, new_session
+from .record import EXTRAS, Recording, beside, new_session
 from .watch import watch
 
 
@@ -20,6 +22,19 @@ def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
     asyncio.run(Recording(session, options.also).run(options.seconds, options.rate))
+    return True
+
+
+def _beside(options) -> bool:
+    keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
+    session = beside.LargeSession(options.network, keys, options.out, tallyline, options.seed)
+    # So that a recording that is cut short still stops its reader.
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    if options.reader:
+        asyncio.run(beside.reader(session, options.reader, options.log))
+    else:
+        faults = json.loads(options.faults.read_text()) if options.faults else []
+        asyncio.run(beside.customers(session, faults, options.seconds, options.rate, options.patience_s))
     return True
 
 
@@ -85,6 +100,18 @@ def main() -> int:
     command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
     extras = "; ".join(f"{name}: {what}" for name, what in EXTRAS.items())
     command.add_argument("--also", action="append", default=[], choices=EXTRAS, help=extras)
+
+    command = commands.add_parser("beside", parents=[shared], help="record beside a large load, for bench/machines.py")
+    command.set_defaults(run=_beside)
+    command.add_argument("--network", type=path, required=True)
+    command.add_argument("--keys", type=path, help="the folder of bank-N.key [default: keys, beside the network file]")
+    command.add_argument("--out", type=path, required=True)
+    command.add_argument("--reader", metavar="NAME", help="run a full reader, instead of the customers")
+    command.add_argument("--log", type=int, action="append", default=[], help="a reader copies this validator's log")
+    command.add_argument("--faults", type=path, help="what `tallyline-lab host` was given")
+    command.add_argument("--seconds", type=float, default=30)
+    command.add_argument("--rate", type=float, default=12, help="plain payments a second, besides all the mischief")
+    command.add_argument("--patience-s", type=float, default=10, help="how long to wait for receipts after the end")
 
     command = commands.add_parser("watch", help="write down when faults that someone else carries out begin and end")
     command.set_defaults(run=_watch)

@@ -68,7 +68,7 @@ async def _poll(name: str, url: str, until: int, journal: Journal) -> list[Lapse
     """A node whose port refuses connections is certainly dead, and so is written down as away."""
     lapses, last_good, refused = [], now(), []
     while (asked := now()) < until:
-        state = await _state(url)
+        state = await state_of(url)
         if state == "refused":
             refused = [refused[0] if refused else now(), asked]
         elif refused:
@@ -87,7 +87,7 @@ async def _poll(name: str, url: str, until: int, journal: Journal) -> list[Lapse
     return lapses
 
 
-async def _state(url: str) -> str:
+async def state_of(url: str) -> str:
     parts = urlsplit(url)
     secure = parts.scheme == "https"
     try:

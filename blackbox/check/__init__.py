@@ -6,6 +6,7 @@ from pathlib import Path
 from . import (  # noqa: F401 (their checks)
     auditing,
     backups,
+    beside,
     clocks,
     disks,
     finality,
@@ -28,17 +29,18 @@ EXAMPLES = 3
 
 def judge(folder: Path) -> bool:
     """Prints a verdict, saves all of it in the record, and says whether every promise was kept."""
-    history = History(folder)
-    findings = {name: list(check.run(history)) for name, check in CHECKS.items()}
-    figures = _figures(history)
+    is_whole = (folder / "clients.jsonl").exists()
+    history, checks = (History(folder), CHECKS) if is_whole else (beside.Sample(folder), beside.BESIDE)
+    findings = {name: list(check.run(history)) for name, check in checks.items()}
+    figures = (_figures if is_whole else beside.figures)(history)
     for failure in (WRONG, STUCK, SLOW):
-        figures[failure] = sum(len(found) for name, found in findings.items() if CHECKS[name].failure == failure)
+        figures[failure] = sum(len(found) for name, found in findings.items() if checks[name].failure == failure)
     (folder / "verdict.json").write_text(json.dumps(figures | {"findings": findings}, indent=1))
-    lines = [f"{folder.name}: {sum(not found for found in findings.values())} of {len(CHECKS)} checks pass"]
+    lines = [f"{folder.name}: {sum(not found for found in findings.values())} of {len(checks)} checks pass"]
     lines.append("  " + ", ".join(f"{name} {value}" for name, value in figures.items()))
     for name, found in findings.items():
         if found:
-            lines.append(f"  {CHECKS[name].failure.upper()} {CHECKS[name].promise} {name}: {len(found)}")
+            lines.append(f"  {checks[name].failure.upper()} {checks[name].promise} {name}: {len(found)}")
             lines += [f"      {finding}" for finding in found[:EXAMPLES]]
     print("\n".join(lines), flush=True)
     return not any(findings.values())

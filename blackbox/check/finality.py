@@ -16,7 +16,7 @@ def every_proof_holds_and_answers_the_question(h: History):
         body, id, proof = answer["body"], answer["payment"].id, answer.get("proof")
         said = "confirmed" if "receipt" in body else body.get("state") or body.get("code")
         expected = {"confirmed": Endorsement, "dead": Death}.get(said)
-        if expected and not (isinstance(proof, expected) and proof.payment.id == id):
+        if expected and not answer.get("bare") and not (isinstance(proof, expected) and proof.payment.id == id):
             yield f"{id} was called {said} without its proof: {answer.get('refused', 'missing, or of something else')}"
 
 

@@ -1,5 +1,6 @@
 """Payments (protocol.md, section 4)."""
 
+import os
 from dataclasses import dataclass, replace
 from functools import cached_property
 
@@ -25,8 +26,14 @@ class Payment:
     signature: bytes
 
     @staticmethod
-    def signed(network: Network, key: SecretKey, **terms) -> "Payment":
+    def signed(network: Network, key: SecretKey, id_prefix: bytes = b"", **terms) -> "Payment":
+        """With an `id_prefix`, it changes the reference until the id begins so."""
         unsigned = Payment(network.id, network.id[:4], signature=b"", **terms)
+        reference, ending = unsigned.reference, integer(unsigned.limit) + unsigned.allowance
+        beginning = network.id + unsigned._terms()[: -len(reference + ending)]
+        while not digest(b"tl/payment", beginning + reference + ending).startswith(id_prefix):
+            reference = os.urandom(len(reference))
+        unsigned = replace(unsigned, reference=reference)
         return replace(unsigned, signature=key.sign(b"tl/payment", bytes.fromhex(unsigned.id)))
 
     @staticmethod
@@ -82,6 +89,9 @@ class Payment:
         )
 
 
+def allowance_hash(network: Network, account: Account, limit: int) -> bytes:
+    return digest(b"tl/allowance", network.id + account.encode() + integer(limit))
+
+
 def allowance_holds(network: Network, account: Account, limit: int, signature: bytes) -> bool:
-    hashed = digest(b"tl/allowance", network.id + account.encode() + integer(limit))
-    return holds(network.bank_keys[account.bank], b"tl/allowance", hashed, signature)
+    return holds(network.bank_keys[account.bank], b"tl/allowance", allowance_hash(network, account, limit), signature)

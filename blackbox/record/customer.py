@@ -4,7 +4,7 @@ import asyncio
 
 from ..journal import now
 from ..protocol.account import Account
-from ..protocol.payment import Payment
+from ..protocol.payment import Payment, allowance_hash
 from ..protocol.signatures import SecretKey
 from .http import Answer, call
 from .session import Session
@@ -35,12 +35,17 @@ class Customer:
     def __init__(self, session: Session, key: SecretKey | None = None, bank: int | None = None):
         self.session = session
         self.key = key or SecretKey()
-        self.account = Account(session.random.choice(sorted(session.tokens)) if bank is None else bank, self.key.public)
+        banks = sorted(session.tokens or session.bank_keys)
+        self.account = Account(session.random.choice(banks) if bank is None else bank, self.key.public)
         self.offset = 0
         self.limit = 0
         self.allowance = b""
 
     async def open(self, amount: int = 0) -> "Customer":
+        if bank := self.session.bank_keys.get(self.account.bank):
+            hashed = allowance_hash(self.session.network, self.account, amount)
+            self.limit, self.allowance = amount, bank.sign(b"tl/allowance", hashed)
+            return self
         name = str(self.account)
         opening = deposit(self.session, name, "opening", amount) if amount else insist(self.session, name, "PUT")
         self._take(await opening)
@@ -69,4 +74,4 @@ class Customer:
             "limit": self.limit,
             "allowance": self.allowance,
         }
-        return Payment.signed(network or self.session.network, self.key, **(terms | changes))
+        return Payment.signed(network or self.session.network, self.key, self.session.id_prefix, **(terms | changes))

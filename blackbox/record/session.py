@@ -12,6 +12,7 @@ from pathlib import Path
 from ..journal import SECOND, Journal, json_lines, now
 from ..protocol.network import Network
 from ..protocol.payment import Payment
+from ..protocol.signatures import SecretKey
 from .http import Answer, call
 
 HEDGE_AFTER_S = 0.25
@@ -32,30 +33,36 @@ class Session:
         self.journal = Journal(folder / "clients.jsonl")
         self.confirmed: list[Payment] = []
         self.sent: list[Payment] = []
+        self.kinds: dict[Payment, str] = {}
+        # The banks whose allowances the checker signs itself, and how every id of its payments begins.
+        self.bank_keys: dict[int, SecretKey] = {}
+        self.id_prefix = b""
         self.began = self.until = 0
         self.closed = False
 
     def running(self) -> bool:
         return now() < self.until
 
-    async def every(self, interval_s: float, story) -> None:
+    async def every(self, interval_s: float, story, until: int | None = None) -> None:
         """Starts `story` at a fixed rate whatever becomes of the earlier ones, then waits for them all."""
         due = now()
         async with asyncio.TaskGroup() as stories:
-            while due < self.until:
+            while due < (until or self.until):
                 await asyncio.sleep((due - now()) / SECOND)
                 stories.create_task(story(due))
                 due += int(interval_s * SECOND)
 
     def announce(self, payment: Payment, kind: str, due: int | None = None) -> None:
         self.sent.append(payment)
+        self.kinds[payment] = kind
         self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now())
 
-    async def submit(self, payment: Payment, gateway: int) -> Answer:
+    async def submit(self, payment: Payment, gateway: int, attempt: str = "first") -> Answer:
         assert not self.closed, "its votes could lie beyond the last cut"
         gateway %= len(self.network.gateways)
         asked = now()
-        answer = await call("POST", f"{self.network.gateways[gateway]}/v1/payments", {"payment": encoded(payment)})
+        url = f"{self.network.gateways[gateway]}/v1/payments?attempt={attempt}"
+        answer = await call("POST", url, {"payment": encoded(payment)})
         if answer.status:
             self.journal.write("answer", payment=encoded(payment), gateway=gateway, asked=asked, **vars(answer))
         else:

@@ -122,9 +122,11 @@ class Stories:
         """Spends a confirmed payment's last point again, which a validator that has forgotten it would stamp."""
         spent = [payment for payment in self.session.confirmed if payment.payer in self.signers]
         if spent:
-            old = self.random.choice(self.random.choice([spent, spent[-SPEND_AGAIN_WITHIN:]]))
-            payer = self.signers[old.payer]
-            await self._once(payer.sign(self._payee(payer), old.end - 1, 1), "hopeless")
+            await self.spend_once_more(self.random.choice(self.random.choice([spent, spent[-SPEND_AGAIN_WITHIN:]])))
+
+    async def spend_once_more(self, old: Payment) -> None:
+        payer = self.signers[old.payer]
+        await self._once(payer.sign(self._payee(payer), old.end - 1, 1), "hopeless")
 
     async def forge(self, due: int) -> None:
         """A bad payment in an honest payer's name, raced with the real one for the same range."""

@@ -1,0 +1,271 @@
+"""The checks of a record made beside a large load. It has no whole log, so they rest on receipts and on what readers said.
+
+They hold the system to the promises as worded: there is no time to recover, and nothing is excused for a hidden vote.
+"""
+
+import base64
+import itertools
+import math
+from collections import defaultdict
+from functools import cached_property
+from pathlib import Path
+
+from .. import journal
+from ..journal import SECOND
+from ..protocol.log import Export, Record
+from ..protocol.proof import Death, Endorsement, Vote
+from ..protocol.wire import decode
+from ..watch import CLOCKS_DIFFER
+from . import finality, liveness, money, validators  # noqa: F401 (their checks)
+from .history import LIES, History, indexes
+from .ledger import rival_pairs
+from .registry import CHECKS, SLOW, STUCK, WRONG, Check
+
+SHARED = """every_proof_holds_and_answers_the_question every_timestamp_lies_in_every_range a_reader_only_narrows
+an_archive_takes_nothing_back no_two_observers_order_payments_differently nothing_appears_below_past_perfect
+past_perfect_keeps_up an_archive_knows_all_below_its_past_perfect every_honest_payment_confirms
+evidence_verifies_and_names_only_liars whoever_forks_is_caught nothing_is_stamped_into_a_gap no_money_is_confirmed_twice
+nothing_hopeless_is_confirmed nothing_is_both_dead_and_confirmed refusals_are_true_and_say_whether_to_retry""".split()
+BESIDE: dict[str, Check] = {name: CHECKS[name] for name in SHARED}
+STOPS = {"kill", "pause", "power_loss", "old_disk", "empty_disk"}
+
+
+def check(promise: str, failure: str = WRONG):
+    def register(function):
+        BESIDE[function.__name__] = Check(promise, failure, function)
+        return function
+
+    return register
+
+
+class Sample(History):
+    """A folder with a folder from each recorder."""
+
+    def __init__(self, folder: Path):
+        parts = sorted(file.parent for file in folder.glob("*/clients.jsonl"))
+        readers = [part for part in parts if any(part.glob("reader-*.jsonl"))]
+        [customers] = [part for part in parts if part not in readers]
+        super().__init__(customers)
+        for part in readers:
+            self.readers |= {file.stem: journal.read(file) for file in part.glob("reader-*.jsonl")}
+            for event in journal.read(part / "clients.jsonl"):
+                self.events[event["event"]].append(event)
+        self.export = Export([[] for _ in range(self.quorum.n)], {})
+        for page in self.events.pop("log", []):
+            self.export.logs[page["validator"]] += [decode(base64.b64decode(r), Record.decode) for r in page["records"]]
+        self.lapses = self._lapses()
+        for validator, polls in self.lapses:
+            self.events["away"] += [{"nodes": [f"validator-{validator}"], **span} for span in _certainly_away(polls)]
+
+    def _lapses(self) -> list[tuple[int, list[dict]]]:
+        """Each run of polls that a validator failed, with the good one that ended it."""
+        runs = defaultdict(list)
+        for poll in self.events["poll"]:
+            runs[poll["validator"], poll["last_good"]].append(poll)
+        return [(validator, polls) for (validator, _), polls in runs.items()]
+
+    @cached_property
+    def given(self) -> list[tuple[dict, Endorsement]]:
+        """All the signed votes that were handed out, with the answer that they came in."""
+        proofs = [(answer, answer["proof"]) for answer in self.answers if "proof" in answer]
+        return [(a, e) for a, proof in proofs for e in (proof.rivals if isinstance(proof, Death) else [proof])]
+
+    @cached_property
+    def votes(self) -> dict[int, list[tuple[Vote, str, int]]]:
+        """Each honest validator's votes, with the payment and when the vote was first seen."""
+        seen = defaultdict(dict)
+        for answer, endorsement in sorted(self.given, key=lambda pair: pair[0]["at"]):
+            for validator, vote in endorsement.votes.items():
+                seen[validator].setdefault((vote, endorsement.payment.id), answer["at"])
+        return {v: [(*key, at) for key, at in seen[v].items()] for v in self.honest}
+
+    @cached_property
+    def outages(self) -> list[tuple[int, float]]:
+        """When more than f were lying, or not ready: from a validator's last good answer to its next."""
+        struck = {v for fault in self.faults for v in indexes(fault.nodes, "validator")}
+        spans = [
+            (v, polls[0]["last_good"], polls[-1]["at"] if polls[-1]["state"] == "ready" else math.inf)
+            for v, polls in self.lapses
+            if v in struck or not self.faults
+        ]
+        spans += [(v, f.start, f.end) for f in self.faults if f.kind in LIES for v in indexes(f.nodes, "validator")]
+        found = []
+        for start, end in itertools.pairwise(sorted({edge for span in spans for edge in span[1:]})):
+            if len({v for v, low, high in spans if low <= start < high}) > self.quorum.beta:
+                found.append((found.pop()[0] if found and found[-1][1] == start else start, end))
+        return found
+
+    @cached_property
+    def timed(self) -> list[tuple[dict, float]]:
+        def met_an_outage(due: int) -> bool:
+            return any(start - liveness.LIMIT <= due <= end for start, end in self.outages)
+
+        return [(sent, latency) for sent, latency in liveness.latencies(self) if not met_an_outage(sent["due"])]
+
+
+def _certainly_away(polls: list[dict]):
+    """From the end of one poll that was refused or unanswered, to the beginning of a later one."""
+    for away, run in itertools.groupby(polls, lambda poll: poll["state"] in ("refused", "silent")):
+        run = list(run)
+        start, end = run[0]["at"] + CLOCKS_DIFFER, run[-1]["asked"] - CLOCKS_DIFFER
+        if away and start < end:
+            yield {"start": start, "end": end}
+
+
+def _confirmed_by(events: list[dict]) -> set[str]:
+    return {event["id"] for event in events if event["event"] == "confirmed"}
+
+
+@check("P1", STUCK)
+def every_reader_and_archive_ends_with_every_confirmed_payment(h: Sample):
+    for name, events in h.readers.items():
+        yield from (f"{name} lacks {id}, of {h.timings[id][0][0]}" for id in h.timings.keys() - _confirmed_by(events))
+    for lookup in h.events["lookup"]:
+        payment, state = lookup["payment"], lookup["body"].get("state")
+        if lookup.get("last") and h.confirmed.get(payment.id) == payment and state != "confirmed":
+            yield f"archive-{lookup['archive']} ends with {state} for {payment.id}"
+
+
+@check("P1")
+def what_is_called_confirmed_has_a_quorum(h: Sample):
+    for event in h.events["votes"]:
+        voters = {vote["validator"] for vote in event["body"].get("votes", [])} | h.liars
+        if event["id"] in h.timings and event["id"] not in h.confirmed and len(voters) < h.quorum.alpha:
+            yield f"{h.timings[event['id']][0][0]} confirmed {event['id']}, which has at most {len(voters)} votes"
+
+
+@check("P3")
+def nobody_elses_payment_appears_below_past_perfect(h: Sample):
+    for name, events in h.readers.items():
+        past_perfect, when_seen = 0, {}
+        for event in events:
+            if event["event"] == "past_perfect":
+                past_perfect = event["timestamp"]
+            elif "id" in event:
+                when_seen.setdefault(event["id"], past_perfect)
+        for id, reports in h.timings.items():
+            if (earliest := min(timing.timestamp for _, timing in reports)) < when_seen.get(id, past_perfect):
+                yield f"{name} reported {when_seen.get(id, past_perfect)} without listing {id}, dated {earliest}"
+
+
+@check("P4", SLOW)
+def with_at_most_f_down_a_payment_takes_a_second_at_most(h: Sample):
+    for sent, latency in h.timed:
+        if liveness.LIMIT < latency < math.inf:
+            yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {liveness.circumstances(h, sent['due'])}"
+
+
+@check("P4", STUCK)
+def the_recording_is_whole(h: Sample):
+    if h.events["out of patience"] or not h.events["finished"]:
+        yield "the customers did not finish"
+    ended = {f"reader-{event['name']}" for event in h.events["read"] if event["code"] is None}
+    yield from (f"{name} quit, or did not catch up" for name in h.readers.keys() - ended)
+    yield from (f"validator {v} was not ready at the end" for v, polls in h.lapses if polls[-1]["state"] != "ready")
+    away = {validator for validator, _, _ in validators.absences(h)}
+    yield from (f"validator {v} was not seen away" for v in h.validators_in(*STOPS) - away)
+    if not (away or h.faults):
+        yield "nothing went wrong, so the record shows little"
+
+
+@check("P5")
+def no_validator_signs_a_lower_number_or_time(h: Sample):
+    """A vote that was in hand before a payment had been signed comes before every vote for that payment."""
+    signed = {}
+    for sent in h.events["sent"]:
+        signed.setdefault(sent["payment"].id, sent["at"])
+    for validator, votes in h.votes.items():
+        for (one, *_), (later, *_) in itertools.pairwise(sorted(votes)):
+            if later.timestamp < one.timestamp or (one.sequence == later.sequence and one.timestamp != later.timestamp):
+                yield f"validator {validator} signed {one[:2]} and {later[:2]}"
+        highest = -1
+        seen = [(at, True, vote.sequence) for vote, _, at in votes]
+        for _, in_hand, sequence in sorted(seen + [(signed[id], False, vote.sequence) for vote, id, _ in votes]):
+            if in_hand:
+                highest = max(highest, sequence)
+            elif sequence <= highest:
+                yield f"validator {validator} voted at {sequence} after it had given out {highest}"
+
+
+@check("P5")
+def no_honest_validator_votes_twice_or_for_rivals(h: Sample):
+    """Signed votes, and those that the archive says it has."""
+    voted: dict[str, dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for validator, votes in h.votes.items():
+        for vote, id, _ in votes:
+            voted[id][validator].add(vote.timestamp)
+    for event in h.events["votes"]:
+        for vote in event["body"].get("votes", []):
+            if vote["validator"] not in h.liars:
+                voted[event["id"]][vote["validator"]].add(vote["timestamp"])
+    for id, own in voted.items():
+        yield from (f"validator {v} voted for {id} at {sorted(times)}" for v, times in own.items() if len(times) > 1)
+    valid = {sent["payment"] for sent in h.events["sent"] if sent["payment"].is_valid(h.network)}
+    for one, other in rival_pairs(valid):
+        if both := voted[one.id].keys() & voted[other.id].keys():
+            yield f"validators {sorted(both)} voted for the rivals {one.id} and {other.id}"
+
+
+@check("P7")
+def each_copied_log_is_one_signed_chain_with_every_vote_given_out(h: Sample):
+    if not any(h.export.logs):
+        yield "no log was copied"
+    for validator, log in enumerate(h.export.logs):
+        previous, time = bytes(32), 0
+        for sequence, record in enumerate(log if validator in h.honest else []):
+            seal = record.seal
+            if (*seal[:2], seal.previous) != (validator, sequence, previous) or not record.holds(h.network):
+                yield f"validator {validator} breaks its chain at {sequence}"
+            elif seal.timestamp < time:
+                yield f"validator {validator} goes back in time at {sequence}"
+            previous, time = seal.hash(h.network), seal.timestamp
+        for vote, id, _ in h.votes.get(validator, []) if log else []:
+            found = log[vote.sequence : vote.sequence + 1]
+            if not any(seal.timestamp == vote.timestamp and vote.stamp in stamps for seal, stamps in found):
+                yield f"validator {validator}'s log lacks its vote at {vote.sequence} for {id}"
+
+
+@check("P6")
+def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
+    shown = {name: defaultdict(list) for name in h.readers}
+    for name, events in h.readers.items():
+        for event in (event for event in events if event["event"] == "gap"):
+            shown[name][event["validator"]].append((event["from"], event["to"]))
+    for validator, start, end in validators.absences(h):
+        gaps = {name: own[validator] for name, own in shown.items()}
+        if log := h.export.logs[validator]:
+            gaps["its signed log"] = [seal.gap for seal, _ in log if seal.gap]
+        for name, own in gaps.items():
+            if not validators.covered(own, start, end):
+                yield f"{name} shows no gap of validator {validator} for {start}..{end}"
+    for validator, votes in h.votes.items():
+        for low, high in {gap for own in shown.values() for gap in own[validator]}:
+            yield from (
+                f"validator {validator} voted for {id} in a gap" for v, id, _ in votes if low < v.timestamp < high
+            )
+
+
+def figures(h: Sample) -> dict:
+    zero, timed = h.events["started"][0]["at"], sorted(latency for _, latency in h.timed)
+    absences = validators.absences(h)
+    gone, back = min((a[1] for a in absences), default=0), max((a[2] for a in absences), default=math.inf)
+    held = [(answer["at"], answer["proof"]) for answer in h.answers if isinstance(answer.get("proof"), Endorsement)]
+    before = {receipt.payment for at, receipt in held if at < gone}
+    after = [sent["payment"] for sent in h.events["sent"] if sent["at"] > back]
+    return {
+        "sent": len(h.events["sent"]),
+        "confirmed": len(h.confirmed),
+        "others_sampled": len(h.timings.keys() - {sent["payment"].id for sent in h.events["sent"]}),
+        "proofs": sum("proof" in answer for answer in h.answers),
+        "votes": sum(map(len, h.votes.values())),
+        "seals_copied": sum(map(len, h.export.logs)),
+        "seen_away": len({validator for validator, _, _ in absences}),
+        "more_than_f_s": [[round((edge - zero) / SECOND, 1) for edge in outage] for outage in h.outages],
+        "rivals_after_return": sum(any(map(payment.is_rival, before)) for payment in after),
+        "accused": len(validators.accused(h)),
+        "timed": len(timed),
+        "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
+        "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
+        "slowest_of_all_ms": round(max((latency for _, latency in liveness.latencies(h)), default=0) / 1000, 0),
+        "recorder_late_ms": max((load["at"] - load["due"] for load in h.events["load"]), default=0) // 1000,
+    }

@@ -1,0 +1,260 @@
+"""Records beside a load that is too large to read in Python: the checker's own customers, and a sample of the rest.
+
+Its payments all have ids that begin with `PREFIX`, so a reader's output is cut down by `grep` to those, the one in 256 of
+everybody else's that happen to begin so too, and every event that is not about one payment.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import sys
+import tomllib
+from pathlib import Path
+
+from ..journal import SECOND, now
+from ..protocol.payment import Payment
+from ..protocol.signatures import SecretKey
+from ..watch import state_of
+from .http import call
+from .observers import Observers
+from .session import Session, encoded
+from .stories import Stories
+
+PREFIX = b"\0"
+OTHER_IDS = '"id":"(?!00)'
+# Cheating ends this long before the load does, so that what it leaves half done is over by then.
+QUIET_S = 4
+POLL_S = 0.5
+# How many of the payments confirmed last before validators went away are afterwards sent again, each with a rival.
+AT_RISK = 30
+LOOKUPS_AT_ONCE = 32
+PAGE = 300
+# The retry rule (protocol.md, section 9).
+FIRST_WAIT_S, LONGEST_WAIT_S, LEAST_AGE_S = 0.6, 4, 0.075
+
+
+class LargeSession(Session):
+    """It signs its customers' allowances itself, and leaves a gateway no sooner than a wallet should."""
+
+    def __init__(self, network: Path, keys: Path, folder: Path, tallyline: str, seed: int):
+        folder.mkdir(parents=True, exist_ok=True)
+        shutil.copy(network, folder / "network.toml")
+        super().__init__(folder, tallyline, {}, seed)
+        secrets = [SecretKey(bytes.fromhex(tomllib.loads(f.read_text())["signing"])) for f in keys.glob("bank-*.key")]
+        self.bank_keys = {self.network.bank_keys.index(secret.public): secret for secret in secrets}
+        self.id_prefix = PREFIX
+        self.confirmed_at: dict[str, int] = {}
+        self.receipts: dict[str, str] = {}
+
+    async def submit(self, payment: Payment, gateway: int, attempt: str = "first"):
+        answer = await super().submit(payment, gateway, attempt)
+        if answer.status == 200:
+            self.receipts[payment.id] = answer.body["receipt"]
+        return answer
+
+    async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
+        gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
+        began, copies, failures, broken = now(), [], 0, False
+
+        async def send(gateway: int, attempt: str):
+            answer = await self.submit(payment, gateway, attempt)
+            if answer.status == 200:
+                done.set()
+            return answer
+
+        def age_s() -> float:
+            return (now() - began) / SECOND
+
+        done = asyncio.Event()
+        finished = asyncio.create_task(done.wait())
+        try:
+            while not done.is_set():
+                attempt = "first" if not copies else "retry" if broken or age_s() < 1 else "backlog"
+                copies.append(newest := asyncio.create_task(send(gateway + len(copies), attempt)))
+                wait_s = min(max(age_s(), FIRST_WAIT_S), LONGEST_WAIT_S)
+                await asyncio.wait([newest, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                if newest.done() and not done.is_set():
+                    answer, failures = newest.result(), failures + 1
+                    broken |= not answer.status
+                    asked_s, age = answer.body.get("retry_after_ms", 0) / 1000, max(age_s(), LEAST_AGE_S)
+                    pause_s = min(max(asked_s, age / 8), age, LONGEST_WAIT_S) * self.random.uniform(0.5, 1)
+                    await asyncio.wait([finished], timeout=pause_s if failures > 1 else 0)
+        finally:
+            for task in [*copies, finished]:
+                task.cancel()
+        self.confirmed.append(payment)
+        self.confirmed_at[payment.id] = now()
+
+
+class Customers:
+    def __init__(self, session: LargeSession):
+        self.session, self.stories, self.observers = session, Stories(session), Observers(session)
+        self.first_absence: int | None = None
+
+    async def pay(self, rate: float, patience_s: float) -> None:
+        session, stories = self.session, self.stories
+        quiet = session.until - QUIET_S * SECOND
+        mischief = [
+            (1.0, stories.double_spend),
+            (0.5, stories.spend_again),
+            (2.0, stories.cancel),
+            (0.5, stories.forge),
+            (2.0, stories.walk_away),
+            (1.5, stories.pay_by_a_wrong_clock),
+        ]
+        await stories.open()
+        try:
+            async with asyncio.timeout((session.until - now()) / SECOND + patience_s):
+                await asyncio.sleep((session.began - now()) / SECOND)
+                await asyncio.gather(
+                    session.every(1 / rate, stories.pay),
+                    *(session.every(interval_s, story, quiet) for interval_s, story in mischief),
+                    self._try_their_memory(quiet),
+                    session.every(0.5, self.observers.ask_archives, quiet),
+                    session.every(0.2, self.observers.ask_status, quiet),
+                    session.every(0.1, self.observers.note_load),
+                )
+        except TimeoutError:
+            session.journal.write("out of patience")
+
+    async def _try_their_memory(self, at: int) -> None:
+        session = self.session
+        await asyncio.sleep((at - now()) / SECOND)
+        if self.first_absence:
+            before = [p for p in session.confirmed if session.confirmed_at[p.id] < self.first_absence]
+            at_risk = before[-AT_RISK:]
+            gateway = session.random.randrange(len(session.network.gateways))
+            rivals = [self.stories.spend_once_more(payment) for payment in at_risk]
+            await asyncio.gather(*rivals, *(session.submit(payment, gateway, "retry") for payment in at_risk[-5:]))
+
+    async def poll(self, validator: int, url: str) -> None:
+        """Writes down each change in what a validator's `/ready` says, and each answer but the usual one."""
+        await asyncio.sleep(POLL_S * validator / self.session.network.quorum.n)
+        was, last_good = "ready", now()
+        while True:
+            asked, state = now(), await state_of(url)
+            if state != "ready" or was != "ready":
+                self.session.journal.write("poll", validator=validator, asked=asked, state=state, last_good=last_good)
+            if state == "ready":
+                last_good = asked
+            elif was != "ready" and asked > self.session.began:
+                self.first_absence = self.first_absence or last_good + int(2 * POLL_S * SECOND)
+            was = state
+            await asyncio.sleep(POLL_S)
+
+    async def ask_about_everything(self) -> None:
+        session, turns = self.session, asyncio.Semaphore(LOOKUPS_AT_ONCE)
+        kinds, cheats = session.kinds, {cheat.account for cheat in self.stories.cheats}
+        doubted = [payment for payment in session.sent if kinds[payment] in ("rival", "hopeless")]
+        contested = {p.id for p in session.sent if any(map(p.is_rival, doubted))}
+
+        async def ask(payment: Payment, archive: int, url: str) -> None:
+            async with turns:
+                # As a payee must, in case a liar has hidden a vote in it.
+                if kinds[payment] == "rival" and payment.id in session.receipts:
+                    await call("POST", f"{url}/v1/receipts", {"proof": session.receipts[payment.id]})
+                if payment.payer in cheats or kinds[payment] == "hopeless":
+                    await session.look_up(payment, archive, last=True)
+                else:  # The same answer, without ten kilobytes of proof.
+                    asked, answer = now(), await call("GET", f"{url}/v1/payments/{payment.id}")
+                    notes = {"payment": encoded(payment), "archive": archive, "asked": asked, "last": True}
+                    session.journal.write("lookup", **notes, **vars(answer), bare=True)
+                if payment.id in contested:
+                    answer = await call("GET", f"{url}/v1/payments/{payment.id}/votes")
+                    session.journal.write("votes", id=payment.id, archive=archive, **vars(answer))
+
+        archives = list(enumerate(session.network.archives))
+        await asyncio.gather(*(ask(payment, *archive) for payment in session.sent for archive in archives))
+
+
+class Logs:
+    """Copies a few validators' signed logs, whole, from the first archive."""
+
+    def __init__(self, session: Session, validators: list[int]):
+        self.session, self.lengths = session, dict.fromkeys(validators, 0)
+
+    async def catch_up(self) -> None:
+        for validator in self.lengths:
+            url = f"{self.session.network.archives[0]}/v1/validators/{validator}/log?limit={PAGE}&from="
+            while records := (await call("GET", f"{url}{self.lengths[validator]}")).body.get("records"):
+                self.lengths[validator] += len(records)
+                self.session.journal.write("log", validator=validator, records=records)
+                if len(records) < PAGE:
+                    break
+
+    async def follow(self) -> None:
+        while True:
+            await self.catch_up()
+            await asyncio.sleep(1)
+
+
+async def _archives_have_passed(session: Session, time: int) -> None:
+    for url in session.network.archives:
+        while (await call("GET", f"{url}/v1/status")).body.get("caught_up_to", 0) < time:
+            await asyncio.sleep(0.1)
+
+
+async def _told() -> int:
+    return int(await asyncio.to_thread(sys.stdin.readline))
+
+
+@contextlib.asynccontextmanager
+async def _meanwhile(*jobs):
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        yield
+    finally:
+        for task in tasks:
+            if not task.cancel():
+                task.result()
+
+
+async def customers(session: LargeSession, faults: list[dict], seconds: float, rate: float, patience_s: float) -> None:
+    """Says `ready`, is told the start, says `paid` when it has, and ends when it has asked the archives."""
+    actors, journal = Customers(session), session.journal
+    print("ready", flush=True)
+    session.began = await _told() * SECOND
+    session.until = session.began + int(seconds * SECOND)
+    journal.write("started", at=session.began, until=session.until, extras=["beside"])
+    journal.write("schedule", zero=session.began, faults=[f | {"for_s": f.get("for_s") or seconds} for f in faults])
+    async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
+        await actors.pay(rate, patience_s)
+    print("paid", flush=True)
+    await _archives_have_passed(session, now())
+    await actors.ask_about_everything()
+    journal.write("finished")
+
+
+async def reader(session: Session, name: str, validators: list[int]) -> None:
+    """Says `ready`, is told the start, and is told a time up to which it must read."""
+    file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
+    with file.open("w") as kept, (session.folder / f"reader-{name}.log").open("w") as log:
+        sieve = ["grep", "--line-buffered", "-vP", OTHER_IDS]
+        grep = await asyncio.create_subprocess_exec(*sieve, stdin=out, stdout=kept, env=os.environ | {"LC_ALL": "C"})
+        follow = await session.start("follow", "--evidence", f"evidence/{name}", stdout=into, stderr=log)
+    os.close(out)
+    os.close(into)
+    logs = Logs(session, validators if session.network.archives else [])
+    try:
+        print("ready", flush=True)
+        await _told()
+        async with _meanwhile(logs.follow()):
+            until = await _told() * SECOND
+            while follow.returncode is None and _past_perfect(file) < until:
+                await asyncio.sleep(0.1)
+            await _archives_have_passed(session, until)
+        await logs.catch_up()
+        session.journal.write("read", name=name, code=follow.returncode)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            follow.kill()
+        await asyncio.gather(follow.wait(), grep.wait())
+
+
+def _past_perfect(file: Path) -> int:
+    with file.open("rb") as lines:
+        lines.seek(max(0, file.stat().st_size - 65536))
+        whole = lines.read().split(b"\n")[1:-1]
+    return next((json.loads(line)["timestamp"] for line in reversed(whole) if b'"past_perfect"' in line), 0)
