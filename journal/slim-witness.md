@@ -44,7 +44,9 @@ that nobody has. The simulator catches that order as a planted bug. It costs the
 An earlier entry rejected this design, because no reader could ever pass such a stamp. Three things now deal with it.
 
 1. **Bundles that came from no gateway still go to the witness whole.** They are the ones that few validators hold, and there are few of them. The first version left this out,
-   and the black box found bodies gone for good after it wiped nine of eleven validators and both archives.
+   and the black box found bodies gone for good after it wiped nine of eleven validators and both archives. That was not enough: when a payment goes by two gateways, each
+   bundle is stamped only by the validators that it reached first. So **an entry with at most 16 kB of bodies also goes whole**, which is every entry below about 14,000 payments a second.
+   Bytes matter only under load, and the black box runs far below that, so its passing says nothing of the peak. `witnessed_body_kib` moves the limit, up to a full witness.
 2. **A gateway's bundle is at the other validators and the archives,** and readers fetch it there.
 3. **Failing that, the validator signs a loss notice** with the ids that it voted for. After three seconds of looking elsewhere, a reader lists those ids as `lost`, which keeps P3.
    It never lets that validator's head stand in for the missing vote, which keeps P1. A cut carries its notices, so auditors still agree, which keeps P7. If the bundle turns up later, the vote counts after all. The ranges stay taken, so P5 and P8 are untouched.
@@ -56,7 +58,8 @@ What is weaker than before:
 
 - A vote whose bundle is gone cannot be proved, and cannot be cast again. For those payments the validator counts as one of the f. If the gateways cannot get a bundle that an archive has,
   the payer's receipt comes from the archive, after 2 s.
-- If every validator that stamped a gateway's bundle loses its disk, and no archive has it, its payments are gone from the log. Only receipts still prove them.
+- Under load, if every validator that stamped a gateway's bundle loses its disk, and no archive has it, its payments are gone from the log. Only receipts still prove them,
+  and a statement made earlier can be recomputed only from its own export.
 
 ## Starting again
 

@@ -99,7 +99,11 @@ fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
 
 #[test]
 fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audit_names_its_payment() {
-    let mut rig = Rig::bare();
+    // As at the peak, when entries are too large to go to the witness whole.
+    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 0 } })].into();
+    let plan =
+        tallyline_devnet::Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Default::default() };
+    let mut rig = Rig::start(&plan);
     rig.kill(Validator, 5..6);
     let id = rig.submit(0, &rig.payment(0, 10)).unwrap().id();
     rig.kill(Gateway, 0..2);

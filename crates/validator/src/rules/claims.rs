@@ -1,7 +1,7 @@
 //! What the log says of each stamped payment, which is all that the witness gets of it: a quarter of its bytes.
 //!
 //! A gateway sends its bundles to every validator, so their bodies outlive any one disk. Anyone else may have sent a bundle
-//! to this validator alone. Those are few, and the witness gets their bodies too.
+//! to this validator alone. Those are few, and the witness gets their bodies too, as it does all those of a small entry.
 
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Entry, Error, History};
@@ -29,7 +29,7 @@ pub(super) struct Claim {
 pub(super) struct Payload<'a> {
     /// For each stamp, the payments that it does not leave out.
     pub claims: Vec<Vec<Claim>>,
-    /// The bodies of the stamps whose bundles came from no gateway.
+    /// The bodies that the witness gets.
     pub bodies: Vec<(BundleRoot, Body)>,
     /// The checkpoint's share.
     pub slices: &'a [u8],

@@ -79,6 +79,8 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// How many entries may wait for the disks at once.
     pub seals_in_flight: usize,
+    /// The witness gets all the bodies of an entry if they come to no more than this, since that costs it next to nothing.
+    pub witnessed_body_bytes: usize,
     /// How many payments are remembered with their votes.
     pub recent_payments: usize,
     /// A checkpoint of few accounts is still spread over this much log.
@@ -97,6 +99,7 @@ impl Default for Pace {
             seal_interval: SEAL_INTERVAL,
             heartbeat: HEARTBEAT,
             seals_in_flight: MAX_UNSIGNED as usize,
+            witnessed_body_bytes: 16 << 10,
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,

@@ -153,14 +153,14 @@ impl Stamper {
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
         let (mut stamps, mut claims, mut bodies, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let mut narrow = Vec::new();
+        let mut witnessed = Vec::new();
         for (client, bundle, spread) in self.take_bundles() {
             let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
                 claims.push(std::mem::take(&mut outcome.claims));
                 bodies.push(bundle.body().clone());
-                narrow.extend((spread == Spread::Narrow).then(|| (bundle.root(), bundle.body().clone())));
+                witnessed.push((spread, (bundle.root(), bundle.body().clone())));
             }
             outcomes.push((client, bundle.root(), outcome));
         }
@@ -172,7 +172,11 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        let (payload, replay_from) = self.memory.payload(sequence, &claims, &narrow);
+        let is_small =
+            bodies.iter().map(|body| body.0.len()).sum::<usize>() <= self.pace.witnessed_body_bytes;
+        witnessed.retain(|&(spread, _)| is_small || spread == Spread::Narrow);
+        let witnessed: Vec<_> = witnessed.into_iter().map(|(_, body)| body).collect();
+        let (payload, replay_from) = self.memory.payload(sequence, &claims, &witnessed);
         let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;

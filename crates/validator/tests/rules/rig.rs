@@ -17,6 +17,7 @@ pub const PACE: Pace = Pace {
     seal_interval: Duration::from_millis(5),
     heartbeat: Duration::from_millis(100),
     seals_in_flight: 2,
+    witnessed_body_bytes: 0,
     recent_payments: 400,
     checkpoint_cycle_bytes: 32 << 10,
     shard_bits: 2,
