@@ -35,7 +35,8 @@ way to one of the rule itself.
 - **One customer delays a till's other pay-backs.** After 3,000 payments of the wrong amount, another customer's pay-back took 12 s. A new request was still
   paid within a second, and the merchant could still pay.
 - **A lost body holds up a payment that needs that vote.** Four validators voted in one bundle, the fifth in a bundle of its own before losing its disk, and the sixth for a rival.
-  A retry got "no quorum". The payer's receipt had it credited and settled once. Those are two faults where one is allowed.
+  A retry got "no quorum". The payer's receipt had it credited and settled once. Those are two faults where one is allowed. The witness has since come to keep
+  the bodies that strangers send, so the bundle would now have to come from a listed gateway. That was not tried.
 
 ## Attacks that failed
 
