@@ -23,6 +23,9 @@ all were soon penalised and the archive won. With 150, the first penalties had f
 The second and third rows looked like failures and were not: each moved the stall. Logs are read in step, so the slowest body in half a second of log sets
 the pace, and that was always one of the half dozen at the edge, which few validators had yet shown.
 
+On separate machines, with 150 validators at the peak that keep 10 s, the paused reader was level after 14 s, on two cores, with nothing missed (one run). On one machine, with
+6 validators at 60,000 a second, its CPU was back to normal after 7 s.
+
 An archive used to get what it lacked from other archives by code of its own, with five timers. It now uses this.
 
 ## When many fall silent together
@@ -38,13 +41,21 @@ Their worst seconds began when the hidden logs came back. Each log could then be
 the logs that a quorum needed. All logs now share five times the peak, each after a burst of 333. A quorum that is behind is still read flat out.
 The benchmark has too much CPU to show this, so it is inferred from the seconds in which the delay began.
 
-The same run showed a check gone empty. The lab asks a reader who voted for a double spend 3 s afterwards, and the reader remembered votes for 2.8 s. Recent votes now have
+In the next run, still on two cores, payers' p99 was 172 ms and the payees' 420 and 545. **The aim was 50 ms above the payer, so that is a miss.** It has two parts.
+
+- While the liars hid, a payee's p99 was about 220 ms in most seconds, and a payer's 140 to 190. That is what payers get with 29 validators frozen, and very likely for the same reason:
+  the payer counts the liars' votes, and the payee has to wait for nearly every honest one. No reader can mend that. The votes would have to come from the payer, as a receipt, or from its gateway.
+- In the two seconds in which the hidden logs came back and the forks began, p99 was 390 to 640 ms, and the reader took 1.5 of its two cores. Reading those logs still more slowly would help here, and
+  would delay a stalled honest log that a quorum needs. It was not tried.
+
+The first run showed a check gone empty. The lab asks a reader who voted for a double spend 3 s afterwards, and the reader remembered votes for 2.8 s. Recent votes now have
 half of 1,200 MiB, where they had a third of 900. Letting them borrow the share of undecided payments was tried first, and failed a test: the reader then
 learnt too late that undecided payments were piling up, and forgot some.
 
 ## Where the CPU goes
 
-About 1.5 cores: 0.6 for reading 30,000 records a second from sockets, 0.5 for checking their signatures, and 0.4 for deciding. So it follows the number of seals, and hardly the number of payments.
+About 1.5 cores: 0.6 for reading 30,000 records a second from sockets, 0.5 for checking their signatures, and 0.4 for deciding. So it follows the number of seals, and hardly the number of payments:
+on an idle machine, 1.72 cores at the peak and 1.87 at twice the peak, with the same p99. That processor lacked IFMA.
 
 | Sockets read every, turns every | Cores | p50, ms |
 |---|---|---|

@@ -53,6 +53,10 @@ The simulator found three faults in the first version. With very little memory, 
 A bundle that only a liar's stuck record named could be the first copy of a payment, and took the payment's entry with it when it was dropped.
 And an archive that denied a liar's invented bundle was passed over for honest validators' pruned ones.
 
+## After an outage
+
+Six of 11 validators were killed for 8 s, with 80,000 payments a second offered to a machine that could confirm less than half of that. Both readers ended with all 2,463,893 honest payments.
+
 ## Limits
 
 If no archive has a pruned stretch, that log waits for good and counts as down; with more than n − α of them the reader stops, and warns. Start it again
