@@ -90,10 +90,21 @@ Three alternate runs on an idle 32-core machine without IFMA, where a batch take
 
 So it gains under load, and costs about 5 ms of p99 at a light one. A payee's p99 is 8 ms behind the payer's, and was 4.
 
+At full size, in a later run on such machines and with changes to the gateways as well, so that the first row is only a guide:
+
+| | No fault: p50, p99 | 240,000 a second: p50, p99 | Validator there, µs a payment |
+|---|---|---|---|
+| Two clocks | 116, 151 | 182, 469 | 10.6 |
+| **One clock, at 5 ms** | 109, 155; 108, 127; 112, 145 | 133, 243 | 8.6 |
+| One clock, at 10 ms (`seal_interval_ms`) | 114, 133 | 140, 287 | 8.3 |
+
+Ten milliseconds saves 4 to 9% of the CPU, and adds 5 to 7 ms to the median. Its p99 is within the noise with no fault, and worse at twice the peak, so 5 stays.
+With 29 frozen the medians were 138 and 161; the p99 of those two runs, 367 and 285, was set by a limit in the gateways that has since been changed.
+
 ## What is left
 
-Before that change, a validator's share at full size was 4.7 ms for signatures, 1.5 for its disk and 5 more for its witness, where it had been 6, 6.5 and 14.5 in all for the two writes.
-At 240,000 a second p99 was 469 ms, with the busiest machines 91% busy and a validator at 10.5 µs a payment. That is CPU. Its profile is flat: about half is the signature library, and nothing of our own is above 3%.
+A validator's share at the peak is 2.5 ms of gathering on average, 5 for signatures, 1.4 for its disk and 4 more for its witness. Signatures took 6 before, and the two writes 14.5.
+Its profile is flat: about half is the signature library, and nothing of our own is above 3%.
 
 ## Wrong guesses
 
