@@ -1,118 +1,136 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry's
-figures are those of the day and the machine that it names. [docs/performance.md](../docs/performance.md) has the current ones.
+There is one entry for each design decision, with the problem, the options and their numbers, the choice, and the wrong guesses. An entry
+is history: its figures, names and paths are those of its day. [docs/](../docs) describes the system as it is now, and
+[docs/performance.md](../docs/performance.md) has the current figures. A superseded entry says at its top what replaced it.
 
-## Protocol
+## The ten that matter most
 
-- [Money as ranges](spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
-- [What is signed](what-is-signed.md): the encoding, the hashes, and what the network id covers.
-- [Amendments](amendments.md): adding and suspending banks, without any verifier having to know.
-- [Addresses](addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
-- [Which Ed25519](ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
-- [Receipts](receipts.md): a signature on each stamp, against Merkle paths and BLS.
-- [Allowances](allowances.md): carried in every payment, against cached or sent once.
-- [One rule for a payment's fate](one-fate-rule.md): how three programs came to disagree, and what they now share.
-- [One rule for re-sending](one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them.
-- [The release rule](refund-rule.md): a form of it that a bank can check without knowing every payment.
+1. [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
+2. [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
+3. [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice.
+4. [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
+5. [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
+6. [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
+7. [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
+8. [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups.
+9. [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
+10. [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
 
-## Wallets
+## The protocol
 
-- [Bills and receipts that outlive a backup](bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
-- [A checkout that ends definitely](checkout.md): why the till decides, and how it pays back once across backups.
-- [The purse](purse.md): never paying a bill twice, across crashes and lost disks.
-- [The courier](courier.md): hedging past a bad gateway without feeding an overload.
-- [Needless hedges](needless-hedges.md): how hedging turned stuttering validators into an overload.
-- [The TypeScript SDK](typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
+- [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances.
+- [What is signed](protocol/what-is-signed.md): the encoding, the hashes, and what the network id covers.
+- [Amendments](protocol/amendments.md): adding and suspending banks, without any verifier having to know.
+- [Addresses](protocol/addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
+- [Which Ed25519](protocol/ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
+- [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.
+- [Allowances](protocol/allowances.md): carried in every payment, against cached or sent once.
+- [One rule for a payment's fate](protocol/one-fate-rule.md): how three programs came to disagree, and what they now share.
+- [The release rule](protocol/refund-rule.md): a form of it that a bank can check without knowing every payment. *Partly superseded.*
+
+## Wallets and tills
+
+- [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives.
+- [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups.
+- [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
+- [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*
+- [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
+
+## Overload
+
+- [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
+- [Overload in the simulator](overload/overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
+- [A gateway under overload](overload/gateway-overload.md): what is shed and when; stragglers and forgers. *Partly superseded.*
+- [The courier](overload/courier.md): hedging past a bad gateway without feeding an overload. *Superseded.*
+- [Needless hedges](overload/needless-hedges.md): how hedging turned stuttering validators into an overload. *Superseded.*
+- [A crowded gateway](overload/crowded-gateway.md): moving load off it before anything is late. *Superseded.*
+- [Rationing](overload/rationing.md): why a relay collapsed under a quota, and how it now keeps to one. *Superseded.*
+- [Who waits in an overload](overload/retry-order.md): how much of a long wait is the backlog, and how much the order of retries. *Superseded.*
+- [Sparing slow validators](overload/sparing-slow-validators.md): sharing the one vote that a quorum can do without. *Superseded.*
+- [Recovering from a stall](overload/recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it. *Superseded.*
 
 ## Gateways
 
-- [Bundle timing](bundle-timing.md): adapting to load, against fixed intervals.
-- [Many small gateways](small-gateways.md): sharing one budget of bundles, and why 150 of them still missed.
-- [A crowded gateway](crowded-gateway.md): moving load off it before anything is late.
-- [Counting votes](counting-votes.md): a million votes a second, checked once and late.
-- [Duplicates](duplicates.md): answering a payment that comes again with its first votes.
-- [Overload](gateway-overload.md): what is shed and when; stragglers and forgers.
-- [Rationing](rationing.md): why a relay collapsed under a quota, and how it now keeps to one.
-- [Who waits in an overload](retry-order.md): how much of a long wait is the backlog, and how much the order of retries.
-- [Room for holes](holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour.
-- [Sparing slow validators](sparing-slow-validators.md): sharing the one vote that a quorum can do without.
-- [Recovering from a stall](recovering-from-a-stall.md): why a halt of one second cost nine, and what mended it.
+- [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
+- [Many small gateways](gateways/small-gateways.md): sharing one budget of bundles, and why 150 of them still missed. *Partly superseded.*
+- [Counting votes](gateways/counting-votes.md): a million votes a second, checked once and late.
+- [Duplicates](gateways/duplicates.md): answering a payment that comes again with its first votes.
+- [Stand-alone payments](gateways/stand-alone-payments.md): what a wallet on its own costs a gateway, and the size of its receipt.
 
 ## Validators and witnesses
 
-- [The witness](witness.md): restarting on an old or empty disk without ever signing twice.
-- [Mending the log](mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
-- [A witness that keeps no payments](slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
-- [Seals in flight](seals-in-flight.md): pacing them over a distant witness's round trip.
-- [The checkpoint](checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
-- [Restart time](restart-time.md): loading shards as they lie in memory, and not replaying what they already hold.
-- [The log on disk](log-on-disk.md): its format, and making syncs cheap.
-- [A validator's CPU](validator-cpu.md): larger batches when behind, and checking no copy twice.
+- [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
+- [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals.
+- [Repairing the log](validators/mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
+- [The checkpoint](validators/checkpoint-in-the-log.md): slices of the ranges ride in the log itself.
+- [Restart time](validators/restart-time.md): loading shards as they lie in memory, and not replaying what they already hold. *Partly superseded.*
+- [The log on disk](validators/log-on-disk.md): its format, and making syncs cheap.
+- [A validator's CPU](validators/validator-cpu.md): larger batches when behind, and checking no copy twice. *Partly superseded.*
+- [Room for holes](validators/holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour. *Partly superseded.*
+- [Seals in flight](validators/seals-in-flight.md): pacing them over a distant witness's round trip. *Superseded.*
 
-## Links
+## Links, floods and joining
 
-- [Links](links.md): TLS 1.3 with raw keys, and what the fan-out costs.
-- [The slow first second](cold-start.md): it was the kernel's receive window.
-- [Floods](floods.md): each kind of attack on each port, before and after.
-- [Joining](joining.md): two commands and no edits, and what `status` asks.
-- [Rate limiters](rate-limiters.md): a library for HTTP requests, and why links keep their own.
+- [Links](network/links.md): TLS 1.3 with raw keys, and what the fan-out costs.
+- [The slow first second](network/cold-start.md): it was the kernel's receive window.
+- [Floods](network/floods.md): each kind of attack on each port, before and after. *Partly superseded.*
+- [Joining](network/joining.md): two commands and no edits, and what `status` asks.
+- [Rate limiters](network/rate-limiters.md): a library for HTTP requests, and why links keep their own.
 
 ## Readers
 
-- [Following](reader-following.md): 150 logs in step, and whom to ask for a body.
-- [A reader misses nothing](reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
-- [Far behind, and among liars](reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
-- [Jumps and gaps](jumps-and-gaps.md): what a reader says about a stretch of a log that it skips.
-- [Votes by bundle](reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
-- [Forgetting](reader-forgetting.md): flat memory, and the horizon that it costs.
-- [The pipeline](reader-pipeline.md): keeping up on real machines.
-- [Stalls](reader-stalls.md): the slow seconds that were blamed on bodies, and were tables growing.
-- [Payees and liars](payees-and-liars.md): why logs that came back late put readers seconds behind, and when a payment is re-sent early.
+- [Following](readers/reader-following.md): 150 logs in step, and whom to ask for a body. *Partly superseded.*
+- [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
+- [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
+- [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them.
+- [Votes by bundle](readers/reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
+- [The pipeline](readers/reader-pipeline.md): keeping up on real machines. *Partly superseded.*
+- [Stalls](readers/reader-stalls.md): the slow seconds that were blamed on bodies, and were tables growing.
+- [Jumps and gaps](readers/jumps-and-gaps.md): what a reader says about a stretch of a log that it skips. *Superseded.*
+- [Forgetting](readers/reader-forgetting.md): flat memory, and the horizon that it costs. *Superseded.*
+- [Payees and liars](readers/payees-and-liars.md): why logs that came back late put readers seconds behind, and when a payment is re-sent early. *Superseded.*
 
-## Archives
+## Archives and their storage
 
-- [Storage](archive-storage.md): one journal, and an index that is a function of it.
-- [Latency](archive-latency.md): why statuses and tills waited, and what is still missed.
-- [Backlog](archive-backlog.md): why heavy hedging left an archive 37 payments short.
-- [Finding payments by reference](search-by-reference.md): why only confirmed payments are indexed, and what that costs.
-- [Packed receipts](packed-receipts.md): half the bytes, from the same seals.
-- [Stand-alone payments](stand-alone-payments.md): what a wallet on its own costs a gateway, and the size of its receipt.
-- [Bounded disputes](bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
-- [Outcomes](archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback.
-- [The explorer](explorer.md): one committed page, and showing 150 validators at once.
+- [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
+- [Latency](archives/archive-latency.md): why statuses and tills waited, and what is still missed. *Partly superseded.*
+- [Backlog](archives/archive-backlog.md): why heavy hedging left an archive 37 payments short. *Partly superseded.*
+- [An archive's horizon](archives/archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
+- [Finding payments by reference](archives/search-by-reference.md): why only confirmed payments are indexed, and what that costs.
+- [Packed receipts](archives/packed-receipts.md): half the bytes, from the same seals.
+- [Bounded disputes](archives/bounded-disputes.md): how one customer stopped its bank's credits, and why none now can.
+- [Outcomes](archives/archive-outcomes.md): deciding each payment's fate, and cursors that survive a rollback. *Partly superseded.*
+- [The explorer](archives/explorer.md): one committed page, and showing 150 validators at once.
+- [The index on disk](archives/index-on-disk.md): checked sorted files against fjall, RocksDB and redb, and the audit's sort against two libraries.
+- [Damaged stores](archives/damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used. *Partly superseded.*
 
 ## Banks, audit and settlement
 
-- [The bank's ledger](bank-ledger.md): crediting exactly once from archives that may lie.
-- [Old copies](old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills.
-- [A bounded ledger](bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
-- [An archive's horizon](archive-horizon.md): what it says after skipping history, when validators may lie about theirs.
-- [Paying back](paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember.
-- [A bank's mirror](bank-mirror.md): why it holds credits too, and how each copy mends the other.
-- [The index on disk](index-on-disk.md): checked sorted files against fjall, RocksDB and redb, and the audit's sort against two libraries.
-- [Damaged stores](damaged-stores.md): what one flipped bit did to a bank and a till, and why fjall's journal is not used.
-- [The audit](audit.md): copy first, then compute, so that every source gives one digest.
-- [Statements](statements.md): they keep their own copy of the log, and an index of what is settled.
-- [Statements after a fork](statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
+- [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
+- [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
+- [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember.
+- [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other.
+- [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
+- [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
+- [Statements after a fork](banks/statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
 
 ## Testing
 
-- [The simulator](simulator.md): what it found, the seeds run, and the planted bugs.
-- [Overload in the simulator](overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
-- [Fuzzing](fuzzing.md): the targets, their runs and their findings.
-- [Three ways to test the whole](ways-of-testing.md): which scripts, liars and imitations of power loss stay, and why.
-- [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. Superseded.
-- [Load](lab-load.md): a generator that cannot flatter.
-- [Faults](lab-faults.md): liars, cuts and power loss, with no hooks in the product.
-- [Checking a run at the peak](lab-checking-at-the-peak.md): a sample of the accounts, and a census of the rest.
-- [Power cuts](power-cuts.md): the same for wallets, tills and banks.
-- [Schemathesis](schemathesis.md): the HTTP APIs against their own documents.
-- [A devnet's processes](devnet-processes.md): ports, and ending with the parent.
-- [Votes beyond the cut](votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
-- [Overload, from outside](overload-from-outside.md): giving a network a capacity small enough to check in full.
-- [Wallets, disks and floods, from outside](checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
-- [A hostile review](hostile-review.md): each attack on the money paths, and how it ended.
+- [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
+- [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
+- [Three ways to test the whole](testing/ways-of-testing.md): which scripts, liars and imitations of power loss stay, and why.
+- [Load](testing/lab-load.md): a generator that cannot flatter.
+- [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.
+- [Checking a run at the peak](testing/lab-checking-at-the-peak.md): a sample of the accounts, and a census of the rest.
+- [Power cuts](testing/power-cuts.md): losing unsynced writes under wallets, tills and banks. *Partly superseded.*
+- [Schemathesis](testing/schemathesis.md): the HTTP APIs against their own documents.
+- [A devnet's processes](testing/devnet-processes.md): ports, and ending with the parent.
+- [Votes beyond the cut](testing/votes-beyond-the-cut.md): a failed black-box check that was the checker's own fault.
+- [Overload, from outside](testing/overload-from-outside.md): giving a network a capacity small enough to check in full. *Partly superseded.*
+- [Wallets, disks and floods, from outside](testing/checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
+- [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
+- [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
 ## Measurements of earlier versions
 

@@ -1,6 +1,6 @@
 # The first checks from outside
 
-> An old record, kept as it was written. It is of the code before [one design for overload](../overload.md).
+> An old record, kept as it was written. It is of the code before [one design for overload](../overload/overload.md).
 > [docs/promises.md](../../docs/promises.md) says what is checked now.
 
 [blackbox/](../../blackbox) was written from the documents, without reading the implementation. `python3 -m blackbox local`
@@ -76,7 +76,7 @@ shared the attacker's address, and waited until one of the attacker's links had 
 A stranger's slot is now given away after 300 ms. The check holds that payment to 1 s, and also those of a wallet at another address.
 
 That wallet then **missed P4 under `forged-bundles`**: its payment took 1.8 s as the flood began, and one from the attacker's address 1.6 s. Four more tries gave 1.0 to 1.6 s. Strangers shared one budget
-for signatures. That was [mended](../floods.md) too. In one run of `0940656`, on a shared machine, all 83 checks passed in `floods`, and the slowest wallet took 225 ms.
+for signatures. That was [mended](../network/floods.md) too. In one run of `0940656`, on a shared machine, all 83 checks passed in `floods`, and the slowest wallet took 225 ms.
 
 ## P4 at the peak
 
@@ -113,12 +113,12 @@ At `c25d337` there were only 41 checks and four scenarios. Runs were on one mach
 | `0ca143c`, a test build | Nothing wrong or stuck. At a load average of 153, 475 payments and 5 credits took over 1 s. |
 | `f9305cb`, separate machines | Nothing. |
 | `800ebf6` | The second copy, below. |
-| `c25d337` | Nothing on one machine. On separate machines, 40 of 41: six votes lay beyond the last statement's cut. That record was not kept, but the finding was [reproduced and shown to be the checker's fault](../votes-beyond-the-cut.md). The check is unchanged; the recorder now sends nothing after the cut. |
+| `c25d337` | Nothing on one machine. On separate machines, 40 of 41: six votes lay beyond the last statement's cut. That record was not kept, but the finding was [reproduced and shown to be the checker's fault](../testing/votes-beyond-the-cut.md). The check is unchanged; the recorder now sends nothing after the cut. |
 | `750cf4a`, `0d904e9` | Nothing wrong or stuck, but with `overload` eased: see below. In the second, at a load average of 129, 55 payments and one credit took up to 1.5 s while the recorder itself was late. |
 | `d66b182` | Nothing: all 57 checks passed in the seven scenarios and on separate machines. The slowest timed payment took 613 ms, in `overload`. |
 | `5c35d8f` | Nothing wrong or stuck, but **P4 failed** in `overload`: the last fault below. Its other 56 checks passed, and all 57 in the other scenarios and on separate machines. |
 | `9137569` | Nothing: all 57 checks passed in the seven scenarios and on separate machines. |
-| Between that and `8c7f37d` | The [two misses under floods](#misses-under-floods). And `overload` left thousands unserved at 60 s, because [readers had been made to re-send sooner](../retry-order.md#what-made-it-marginal); that was undone. |
+| Between that and `8c7f37d` | The [two misses under floods](#misses-under-floods). And `overload` left thousands unserved at 60 s, because [readers had been made to re-send sooner](../overload/retry-order.md#what-made-it-marginal); that was undone. |
 | `8c7f37d` | Nothing: all 83 checks passed in the 14 scenarios and on separate machines. |
 | `4690bb8` and `9f7a69d`, with the newer checks | Known faults, which shows that those checks can fail. A rebuilt bank lost credits; an archive filled no holes; one pruned log gave an archive a horizon; an old till showed sales twice; an old wallet signed again for a paid bill. |
 | Between those and `cb7a3dd` | The last three faults below. On a shared machine, at load averages of 32 to 243, the 1 s limit was missed in several scenarios, by payments of up to 14.5 s, while the recorder itself ran late. |
@@ -133,9 +133,9 @@ At `c25d337` there were only 41 checks and four scenarios. Runs were on one mach
 - **A second copy of a validator was not stopped.** It never finished catching up, so it signed nothing, but it took the witness's link from
   the first 37 times in 13 s. Mended: such a copy now exits. That depends on a race, so `validator: a_second_copy_that_never_catches_up_gives_way` checks the rule too.
 - **After an overload, the network stayed at 60 payments a second for a minute.** The scenario was at first eased to fit, with other timing for the
-  gateways and more patience. [Both are undone](../overload-from-outside.md), and the relay is mended. Its first mending still left four payments at up to 1.3 s.
+  gateways and more patience. [Both are undone](../testing/overload-from-outside.md), and the relay is mended. Its first mending still left four payments at up to 1.3 s.
 - **At half of the quota, with no node down, two payments took 1.3 s.** In the first second of that load both gateways answered `busy`, and nothing pointed to a
-  starved machine. The run was not repeated. Mended: a relay [gathers fuller bundles](../rationing.md) as soon as they are seen to queue.
+  starved machine. The run was not repeated. Mended: a relay [gathers fuller bundles](../overload/rationing.md) as soon as they are seen to queue.
 - **One flipped bit made an archive throw away the rest of its journal**, without a word, as if it were a torn tail. Validators had pruned, so with one bit in each archive,
   13,277 payments became 2,584 for good. Mended: it keeps the damaged journal, salvages it, and fetches the rest.
 - **A late reader left a final payment `contested`, above its horizon.** The payment was dated 30 s ahead and had a bare quorum, the last validator had stamped a rival, and one log had

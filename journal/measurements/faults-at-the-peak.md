@@ -1,6 +1,6 @@
 # Faults at 120,000 payments a second
 
-> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload.md).
+> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload/overload.md).
 > [docs/performance.md](../../docs/performance.md) has the current figures.
 
 One run of each, on separate machines at round trips of 20, 40 and 80 ms, judged by the lab's checker. **No run had a violation, and every honest
@@ -21,7 +21,7 @@ On the [machines of the reference run](separate-machines.md#the-machines), whose
 In both misses the validators that fell furthest behind were on machines that lost a quarter of their time or more, as in [the frozen runs](separate-machines.md#faults-at-the-peak).
 
 **Payees were slow with liars:** p99 was 1.3 s at one reader and 10.9 s at the other, though both confirmed everything. The withheld logs came back and
-made readers narrow every range again, and the second reader's machine was short of CPU throughout. [That was mended](../payees-and-liars.md) and measured in a
+made readers narrow every range again, and the second reader's machine was short of CPU throughout. [That was mended](../readers/payees-and-liars.md) and measured in a
 benchmark, but this run was not repeated. A payment whose quorum rests on hidden votes can still take its payee 2 s.
 
 ## 29 validators
@@ -39,7 +39,7 @@ time, but for one that lost 17 to 20% in the first two runs. The reports are in 
 | `liars` | 122 | 132 | 164 | 340, 200 |
 | `disks`, with 2,306 rivals of payments stamped before | 138 | 213 | 269 | 676, 324 |
 
-`frozen` has five frozen for 30 s, five skewed by ±2 s and a gateway killed. It ran alternately with `1271b2e`, from before [hedges were held back](../needless-hedges.md).
+`frozen` has five frozen for 30 s, five skewed by ±2 s and a gateway killed. It ran alternately with `1271b2e`, from before [hedges were held back](../overload/needless-hedges.md).
 
 | `frozen`, three runs each | p99, ms | Worst second's p99 | Slowest, ms | Hedges | Validator, MiB |
 |---|---|---|---|---|---|
@@ -51,14 +51,14 @@ time, but for one that lost 17 to 20% in the first two runs. The reports are in 
 **Both versions meet the target here**, so it is the machines and the smaller committee that made the difference from the runs above, and the code's gain in latency is within the noise.
 
 **Payees miss their 200 ms** in most of these runs, in both versions: under `frozen`, 171 to 639 ms now and 186 to 569 before. In the two runs that were looked into, the tail was a few single seconds in which a reader fell
-up to 870 ms behind, the worst of them as the nearest validators were killed. That was chance: [the reader's largest table doubled](../reader-stalls.md) 9.7 s into every run. It has been mended, but these runs were not repeated.
+up to 870 ms behind, the worst of them as the nearest validators were killed. That was chance: [the reader's largest table doubled](../readers/reader-stalls.md) 9.7 s into every run. It has been mended, but these runs were not repeated.
 
 The same machines also ran `frozen` once with **150 validators at 15,000 a second**, five to a machine: p99 was 281 ms, the worst second's 401, and the slowest payment took 459.
 
 ## 11 validators
 
 Each on a 4-core machine with others' witnesses, and four gateways. f = 2, so with two out every other validator is needed. Commit `51ca04c`.
-These ran before [the slow first second](../cold-start.md) was cured, and that second often holds the slowest payment.
+These ran before [the slow first second](../network/cold-start.md) was cured, and that second often holds the slowest payment.
 
 | Fault | p99, ms | Slowest, ms |
 |---|---|---|
@@ -78,7 +78,7 @@ While clocks were stepped, no second's p99 was over 138 ms, against about 115 be
 stamped before they lost their disks, and neither stamped one.
 
 The `liars` run **failed the lab's check that readers converge**, on 26 double spends. Each had a receipt that rested on a liar's vote, and across machines the lab did not yet
-show readers such receipts, as it does on one. [That was mended](../lab-faults.md), and the run at 150 validators passed the same check.
+show readers such receipts, as it does on one. [That was mended](../testing/lab-faults.md), and the run at 150 validators passed the same check.
 
 | Outage | New payments under 1 s again | The slowest of the backlog | Missing afterwards |
 |---|---|---|---|
@@ -97,6 +97,6 @@ The whole outage was then run again at `5c35d8f`, on other machines: six validat
 with 13.9 million accounts and an empty page cache, and the reader showed its gap. All 91.2 million were confirmed, at a p99 of 291 ms. The slowest took 654 ms while it was down,
 and 303 ms after it was started.
 
-A [packed range table](../holes.md#cost) then made a start take 9.7 s with a warm cache, and [that was mended](../restart-time.md). The whole outage was run a third time at `e7a6768`, **on one shared machine**
+A [packed range table](../validators/holes.md#cost) then made a start take 9.7 s with a warm cache, and [that was mended](../validators/restart-time.md). The whole outage was run a third time at `e7a6768`, **on one shared machine**
 with four validators and no added delay (`bench/long-outage.py`, [report](runs/long-outage-one-machine.json)). The validator **voted 2.0 s after its process started**, with 13.9 million accounts and its log out of the page cache, and declared its gap.
 All 101.3 million payments were confirmed. The slowest took 395 ms while it was down, and 132 ms in the 15 s after its start. Before the kill one took 874 ms, and p99 over the whole run was 399 ms, with the load generator itself up to 421 ms late.

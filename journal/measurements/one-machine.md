@@ -1,6 +1,6 @@
 # Performance on one machine
 
-> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload.md).
+> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload/overload.md).
 > [docs/performance.md](../../docs/performance.md) has the current figures.
 
 Every process shares one machine here: validators, witnesses, gateways, two full readers, an archive and the load
@@ -40,7 +40,7 @@ Zen 5, 10 s each, alternately, with nothing else on the machine. Both versions m
 | `wide-busy`: 150 validators, 5,000/s | 300 | 183, 137, 193 | 257, 111, 170 |
 | `new-payers`: a validator's and a witness's µs a payment, once | 17, 4 | | 15.8, 1.0 |
 
-The payers' figures differ by less than the host's noise. The payees' gain is that [readers no longer stall](../reader-stalls.md).
+The payers' figures differ by less than the host's noise. The payees' gain is that [readers no longer stall](../readers/reader-stalls.md).
 
 On another day, `1271b2e` and `8c7f37d` ran in the same way, and **both missed the targets in most runs.** `8c7f37d` is nearly `4690bb8`, and `1271b2e` has the code of `9137569`, which the table above shows
 meeting them. Its validators' CPU ran from 13.6 to 17 µs a payment from one run to the next, and the load generator was up to 56 ms late, so the likely cause is the host's other tenants. Cells are p99 in ms, in order.
@@ -72,7 +72,7 @@ The last two cases overload this machine, so their latencies would grow with the
 750,000 checks of a payment a second, and at 44 µs that is 33 cores for the validators alone.
 
 One run of each at `ffef5c0`, in between, gave p99 of 58 ms, 541 ms, 20.8 s and 19.0 s (the last two in 10 s runs).
-Most of the CPU saved since comes from [checking batches with AVX2](../ed25519-library.md).
+Most of the CPU saved since comes from [checking batches with AVX2](../protocol/ed25519-library.md).
 
 ## With IFMA
 
@@ -145,6 +145,6 @@ Zen 3. `cargo run --release -p tallyline-reader --example peak -- sockets 12 SCE
 | `ordinary` | 1.75 | 0.35 | 42.6 | 100 | 68 |
 | `150-gateways` | 2.15 | 0.51 | 60.1 | 103 | 73 |
 
-Since gateways [make fewer bundles](../small-gateways.md), `150-gateways` takes 1.74 cores and 45.1 MB/s on the Zen 5.
+Since gateways [make fewer bundles](../gateways/small-gateways.md), `150-gateways` takes 1.74 cores and 45.1 MB/s on the Zen 5.
 At `ffef5c0` the decisions alone, with no sockets, took 1.88 and 2.17 cores. The journal has every run of the
-[archive](../archive-latency.md), the [audit](../audit.md) and [bundle and seal timing](../bundle-timing.md).
+[archive](../archives/archive-latency.md), the [audit](../banks/audit.md) and [bundle and seal timing](../gateways/bundle-timing.md).

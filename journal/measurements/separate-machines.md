@@ -1,6 +1,6 @@
 # Performance on separate machines
 
-> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload.md).
+> An old record, kept as it was written. "The present code" in it is the code of that day, before [one design for overload](../overload/overload.md).
 > [docs/performance.md](../../docs/performance.md) has the current figures.
 
 **At 120,000 payments a second with 150 validators, p99 from due time to verified receipt was 143 ms over two minutes.** An earlier
@@ -25,7 +25,7 @@ the rest. The **baseline** is `71f8de6`, the first complete version.
 | Full reader ≤ 2 cores, ≤ 50 MB/s | 0.9 to 1.2 cores, 40 MB/s. With 150 gateways: 1.3 to 1.7 cores, 49 and 51 MB/s. With 29 liars excluding at random, in a benchmark: 1.2 cores | met; borderline with 150 |
 | Receipt ≤ 16 kB, verified in ≤ 3 ms | 10 kB, 0.7 to 0.9 ms. The reference run's largest was 14.9 kB, and after a hedge it can be 18 kB. From an archive 15 to 17.5 kB if packed, and 28 to 32 kB if not | met as a rule |
 | Hot payer, hot merchant, hot gateway, burst, trickle ≤ 300 ms | 99 to 264 ms | met |
-| 150 gateways ≤ 300 ms | 1,876 ms. [Its causes were mended](../small-gateways.md) and slow motion now gives 213 ms, but the run was not repeated | **missed** |
+| 150 gateways ≤ 300 ms | 1,876 ms. [Its causes were mended](../gateways/small-gateways.md) and slow motion now gives 213 ms, but the run was not repeated | **missed** |
 
 ## The machines
 
@@ -40,7 +40,7 @@ time to other tenants, and which one changed from minute to minute.
 | 3 | 8, 8 and 4 | An archive, and two full readers |
 
 The layout was tuned over the first runs, by moving work off the machines that had lost most time. Those runs are reported too. Clocks were set to one
-machine's, and [receive windows started wide](../cold-start.md). The programs were built with `--profile dist`.
+machine's, and [receive windows started wide](../network/cold-start.md). The programs were built with `--profile dist`.
 
 1% of payments went through the HTTP API, each receipt verified alone. The fleet verifies every receipt. The lab's checker judged the full history of
 about 30,000 payments and of every cheat, and compared a count and a digest of all payments at each reader. It found no violation in any run.
@@ -54,10 +54,10 @@ about 30,000 payments and of every cheat, and compared a count and a digest of a
 | `8b38f87` (plotted) | These | 118 | 143 | 163 | 335 | 142 |
 | `c25d337` | 69 quieter ones | 111 | 129 | 191 | 417 | 129 |
 | `800ebf6` | The same 69 | 108 | 121 | 191 | 368 | 122 |
-| `a7f4027`, before [a fix to table growth](../checkpoint-in-the-log.md) | The same 69 | 112 | 578 | 840 | 1,435 | 553 |
+| `a7f4027`, before [a fix to table growth](../validators/checkpoint-in-the-log.md) | The same 69 | 112 | 578 | 840 | 1,435 | 553 |
 
-Much has changed since `8b38f87`, and the run has not been repeated: when [small bundles gather](../rationing.md), when gateways [spare late validators](../sparing-slow-validators.md#what-it-costs),
-[hedging](../needless-hedges.md), [seals in flight](../seals-in-flight.md) and [the range table](../holes.md).
+Much has changed since `8b38f87`, and the run has not been repeated: when [small bundles gather](../overload/rationing.md), when gateways [spare late validators](../overload/sparing-slow-validators.md#what-it-costs),
+[hedging](../overload/needless-hedges.md), [seals in flight](../validators/seals-in-flight.md) and [the range table](../validators/holes.md).
 
 The rows on different machines do not compare: on these, the earlier code is the slower, as the next table shows. Before the layout was tuned, three
 runs of 8 to 10 s gave 1,950, 179 and 239 ms. The first was on machines that had just booted, with up to four validators each and a slower disk.
@@ -95,14 +95,14 @@ difference by itself: see the first 15 s. Every run of this kind is here.
 
 On the 69 machines `c25d337` met the target at 90,000 a second (199 ms, slowest 446), and gave 1,737 ms at 120,000 when the slow validators were the frozen ones.
 
-With 29 frozen, a payment needs 120 of the other 121. Gateways [share that one spare vote](../sparing-slow-validators.md) among the validators that
+With 29 frozen, a payment needs 120 of the other 121. Gateways [share that one spare vote](../overload/sparing-slow-validators.md) among the validators that
 are behind, which covers a shortfall of one validator's work in all, and no more. **The bottleneck is the machines that their hosts starve.** In the last run
 four of them lost 17 to 29% of their time. One's validators waited over a quarter of a second for their witnesses some 400 times each, though their own disks were
 quick. Eight validators or more fell behind together, so the network was overloaded for 25 s, and about 15% of the run's payments waited over a second, most of them until the thaw. The last two
-rows differ in code only in the archive, and were six minutes apart. [Needless hedges](../needless-hedges.md) were later found to turn such a shortage into a collapse, and were mended. No run with 150 validators at the peak
+rows differ in code only in the archive, and were six minutes apart. [Needless hedges](../overload/needless-hedges.md) were later found to turn such a shortage into a collapse, and were mended. No run with 150 validators at the peak
 shows what that is worth, or that the target would be met on machines of their own.
 
-In two runs the archive was still 37 and 1,269 payments short 15 s after the load, which fails the lab's check. [It had a backlog](../archive-backlog.md),
+In two runs the archive was still 37 and 1,269 payments short 15 s after the load, which fails the lab's check. [It had a backlog](../archives/archive-backlog.md),
 and kept up in the one run since the fix. With 29 frozen and 14 clocks 2 s slow, past-perfect time lags by over 2 s, as its definition requires.
 
 ## Other loads
@@ -120,7 +120,7 @@ Runs of 8 to 15 s from a cold start. The target is a p99 under 300 ms. Figures i
 | One merchant takes 60% | 118 | 147 | |
 | From silence to 120,000 at once | 123 | 171 | |
 | One gateway is given 2.8 times the others' share | 119 | 176 (264) | |
-| 150 gateways, about five to a machine | 262 | 1,876 (16,384) | **Missed.** A third of the payments were hedged. It was improving when the 10 s ended, with 260 ms in the last second. The causes were [found later](../small-gateways.md). In the run in brackets, nine gateways shared each machine and used all its CPU. |
+| 150 gateways, about five to a machine | 262 | 1,876 (16,384) | **Missed.** A third of the payments were hedged. It was improving when the 10 s ended, with 260 ms in the last second. The causes were [found later](../gateways/small-gateways.md). In the run in brackets, nine gateways shared each machine and used all its CPU. |
 
 ## Cost against validators
 
@@ -139,7 +139,7 @@ At 300, the reader on the 4-core machine fell a second behind.
 ## The present code, in slow motion
 
 All 150 validators and witnesses, 16 gateways, 16 load generators and two readers, at 120,000 payments a second, on one 32-core machine whose clocks ran 24 times slower. The programs, sockets and signatures are real.
-**The machines are not**: [their speed is fitted](../slow-motion.md) to the runs above, their links lose nothing, and there is no archive. So these figures meet no target. They show that the rules hold at full size.
+**The machines are not**: [their speed is fitted](../testing/slow-motion.md) to the runs above, their links lose nothing, and there is no archive. So these figures meet no target. They show that the rules hold at full size.
 
 `e7a6768`, one run of 6 s each. Faults strike the nearest 29 from second 2 to 5. Every honest payment was confirmed, with no violation. The reports are in [runs/slow-motion](runs/slow-motion).
 
@@ -151,7 +151,7 @@ All 150 validators and witnesses, 16 gateways, 16 load generators and two reader
 | `liars` | 104 | 114 | 194 | **412**, 122 |
 | `gateways-150` | 114 | 213 | 296 | **254, 268** |
 
-When some of the validators that remain are short of CPU, p99 was [155 ms to 1.9 s](../sparing-slow-validators.md#the-backlog-that-a-quorum-inherits); the worst was on the busiest host.
+When some of the validators that remain are short of CPU, p99 was [155 ms to 1.9 s](../overload/sparing-slow-validators.md#the-backlog-that-a-quorum-inherits); the worst was on the busiest host.
 That points to headroom as the cause of the miss under faults: with 29 out, the others may lack no more than one validator's work between them.
 
 Higher rates were tried for 3 s each with no fault, at `cb7a3dd`, on a Zen 3 charged at 0.29. At 200,000 a second p99 was 132 ms, and at 280,000 it was 124. So no quota or window gives way by then. A validator was using
@@ -168,4 +168,4 @@ bench/machines.py --host $(hostname) --layout layout.json --programs target/dist
 ```
 
 The first reader's machine gets a `report.json` for each run, and `bench/plots.py` draws those in `docs/runs`. The three trade-offs are in the
-journal: [receipts](../receipts.md), [allowances](../allowances.md) and [timing](../bundle-timing.md).
+journal: [receipts](../protocol/receipts.md), [allowances](../protocol/allowances.md) and [timing](../gateways/bundle-timing.md).

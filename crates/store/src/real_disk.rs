@@ -82,7 +82,7 @@ struct RealFile {
 
 impl RealFile {
     /// Allocates blocks ahead of the writes without changing the length, which spares each sync from
-    /// writing the allocator's own state (see `journal/log-on-disk.md`).
+    /// writing the allocator's own state (see `journal/validators/log-on-disk.md`).
     fn reserve(&self, written: Range<u64>) {
         if written.end > self.reserved.load(Ordering::Relaxed) {
             let end = written.end + RESERVED_BYTES;

@@ -1,0 +1,87 @@
+# The simulator
+
+## The problem
+
+The promises must hold through crashes between any two steps, lost disks, twins and liars. Real processes meet a few
+hundred such faults an hour, and a failure does not repeat. `crates/sim` runs the production state machines in one
+thread and in virtual time, at about 0.07 s of CPU a seed.
+
+```
+cargo run --profile sim -p tallyline-sim --example seeds -- --count 100000
+cargo run --profile sim -p tallyline-sim --example seeds -- --first 7 --count 1 --trace
+cargo xtask bugs
+```
+
+## Decisions
+
+**Real signatures.** They are about half of the CPU. A fake scheme would need a hook in the protocol crate, and would
+not show a receipt or a piece of evidence that fails to verify. One bug below was found just that way.
+
+**The judge plays the worst liar.** Comparing two readers finds a bound that is off by one only if the liars happen to
+play perfectly. So the judge keeps every honest vote, works out the earliest and latest timestamp that anyone could be
+shown, and holds every reported range and past-perfect point to those. Comparing readers was not tried.
+
+**Lopsided seeds.** Each seed switches kinds of fault off, and half aim them all at one validator and its witness.
+
+**The one assumption is judged by the order of events.** A copy of a log may be lost only once the two have been
+reconciled since the other was lost. Looking at the disks instead would excuse a seal that was released too soon.
+
+**Links are TCP.** They keep order; loss is a retransmission's delay or the end of the link.
+
+**Bugs are planted in a copy of the source**, from `crates/sim/bugs.txt`. The product has no switches for them.
+
+## What it found
+
+| Bug | How rare | Fix |
+|---|---|---|
+| A witness's backup could end in a seal that was never signed. Restored later, it fenced its running validator, and a starting one would have dropped a signed seal and forked. | 1 seed in about 12,000 | Terms: see [witness.md](../validators/witness.md). |
+| A courier holding a forged copy of a confirmed payment was given a receipt that did not verify. Extracts had the same flaw. | 1 in about 12,000 | The copy is checked unless the quorum was for those very bytes. |
+| A reader waited a minute for a pruned body. The hole it then made in one honest log, with β liars, stopped its past-perfect point for 90 s more. | 1 in about 500 | It skips 3 s after a denial, and raises its horizon after a 5 s stall. |
+| Readers joined adjacent gaps across a seal with stamps, and so showed a stamp inside a gap. Archives did too. | 1 in 36 | A seal with stamps ends the gap. |
+
+Three failures were the judge's own. It twice ended a run too soon (before the last receipt had arrived, and before the
+archive had read the last votes), and now waits for both. And it charged one twin's absence to the other when both had
+made the same entry; it now follows each process.
+
+## Runs
+
+At commit `2c88ba1`, after those fixes, with no violation:
+
+| Validators | Seeds | Receipts | Crashes | Disks lost | Twins | Seals |
+|---|---|---|---|---|---|---|
+| 1 to 11 | 100,000 | 1,243,524 | 1,417,382 | 141,288 | 42,550 | 34 million |
+| 150 | 1,000 | 12,410 | 897,079 | 12,657 | 3,949 | 8.7 million |
+
+A seed's meaning changes whenever the code does, so findings are kept as ordinary tests where they can be. The courier's
+and the reader's fixes have no test of their own but the simulator. `cargo test` runs 233 fixed seeds.
+
+## Planted bugs
+
+All 16 were caught, at commit `e2ae502`. The table gives the first seed that failed and the first thing that went wrong,
+which is not always the worst.
+
+| Bug | Seed | Caught as |
+|---|---|---|
+| Release before the local fsync | 190 | The validator is shown a seal that is not on its disk |
+| Skipping the witness | 10 | P5: a fork |
+| No range check | 1 | P8: overlapping stamps |
+| No gap after a restart | 0 | P6 |
+| Believing any clock | 77 | P5: a leap of an hour |
+| Pruning past the checkpoint | 55 | The validator cannot restart |
+| Replay without the checkpoint | 85 | P8: overlapping stamps |
+| A head moved past a missing body | 1 | A confirmed payment is never reported |
+| A head used despite a hole | 695 | P1: a range too narrow |
+| The witness answers before its fsync | 2 | The witness cannot read its own log |
+| The log is never synced | 2 | P5: a fork |
+| A quorum one short | 19 | P1 |
+| Sway minimum off by one | 1 | P1 |
+| Sway maximum off by one | 2 | P1 |
+| Past-perfect off by one | 96 | P3 |
+| Death one vote short | 45 | P8: dead, yet confirmable |
+
+## What it does not cover
+
+The shells: sockets, TLS, threads and bounded queues are replaced by simpler drivers, which could drift from the real
+ones. The archive's storage, the bank and the wallet's purse are not run; a reader stands in for the archive. Runs have a
+few dozen payments, so overload and quotas are never reached. One seed in 16 has a payer who meets a lowered limit on holes. A validator that loses both disks counts
+as a liar, and whether the backstop stops it in time is not judged.
