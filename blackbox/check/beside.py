@@ -1,4 +1,4 @@
-"""The checks of a record made beside a large load. It has no whole log, so they rest on receipts and on what readers said.
+"""The checks of a record made beside a large load. With no whole log, they rest on receipts and on what readers said.
 
 They hold the system to the promises as worded: there is no time to recover, and nothing is excused for a hidden vote.
 """
@@ -140,7 +140,7 @@ def nobody_elses_payment_appears_below_past_perfect(h: Sample):
         past_perfect, when_seen = 0, {}
         for event in events:
             if event["event"] == "past_perfect":
-                past_perfect = event["timestamp"]
+                past_perfect = max(past_perfect, event["timestamp"])
             elif "id" in event:
                 when_seen.setdefault(event["id"], past_perfect)
         for id, reports in h.timings.items():

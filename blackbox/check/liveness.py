@@ -13,23 +13,23 @@ VOTES_AGAIN = 10 * SECOND
 
 
 def outages(h: History) -> list[tuple[int, float]]:
-    """The times with more than f validators faulty, no sound gateway or too much load, and the time to recover."""
+    """The times with more than f validators faulty, no sound gateway or too much load."""
     edges = sorted({edge for fault in h.faults for edge in (fault.start, fault.end)})
     found = []
     for start, end in zip(edges, edges[1:]):
         nodes = [node for fault in h.faults if fault.start <= start < fault.end for node in fault.nodes]
         too_many = len(indexes(nodes, "validator", "witness")) > h.quorum.beta
         if too_many or len(indexes(nodes, "gateway")) == len(h.network.gateways):
-            found.append((start, end + RECOVERY))
-    return sorted(found + [(fault.start, fault.end + RECOVERY) for fault in h.faults if fault.kind == "overload"])
+            found.append((start, end))
+    return sorted(found + [(fault.start, fault.end) for fault in h.faults if fault.kind == "overload"])
 
 
 def deadline_for(due: int, excused: list[tuple[int, float]]) -> float:
-    """A payment that meets an outage has until the recovery's end, and then its second."""
+    """One that meets an outage is part of a backlog, which has `RECOVERY` to drain. One that comes after it is not."""
     deadline = due + LIMIT
     for start, end in excused:
-        if start <= deadline:
-            deadline = max(deadline, end + LIMIT)
+        if start <= deadline and due <= end:
+            deadline = max(deadline, end + RECOVERY + LIMIT)
     return deadline
 
 
@@ -110,7 +110,7 @@ def readers_finish_what_a_payer_abandons(h: History):
 @check("bank", SLOW)
 def received_money_can_be_spent_within_a_second(h: History):
     """Claimed only while the banks and an archive are sound."""
-    excused = outages(h) + [
+    excused = [(start, end + RECOVERY) for start, end in outages(h)] + [
         (fault.start, fault.end + RECOVERY)
         for fault in h.faults
         if indexes(fault.nodes, "bank") or len(indexes(fault.nodes, "archive")) == len(h.network.archives)

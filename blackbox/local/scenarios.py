@@ -14,7 +14,7 @@ from .rig import Rig, free_ports
 
 VALIDATORS = 11
 FEW = 6
-# After more than f were down, the promise of 1 s holds again 5 s after their return. This leaves time to see it.
+# After more than f were down, what was held up has 5 s to confirm. This leaves time to see it.
 RECOVER_S = 7
 HOST_HEAD_START_S = 10
 # Payments a second in `overload`, and for how long validators remember their votes: as long as they do at the peak.

@@ -1,7 +1,7 @@
 """Records beside a load that is too large to read in Python: the checker's own customers, and a sample of the rest.
 
-Its payments all have ids that begin with `PREFIX`, so a reader's output is cut down by `grep` to those, the one in 256 of
-everybody else's that happen to begin so too, and every event that is not about one payment.
+Its payments all have ids that begin with `PREFIX`, so a reader's output is cut down by `grep` to those, the one in 256
+of everybody else's that happen to begin so too, and every event that is not about one payment.
 """
 
 import asyncio

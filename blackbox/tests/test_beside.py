@@ -1,0 +1,135 @@
+"""The checks of a record made beside a large load can fail too. bench/machines.py makes one on loopback addresses."""
+
+import json
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from ..check.beside import BESIDE, SHARED, SLOW, Sample
+from ..journal import SECOND
+from ..local.rig import free_ports
+
+HOSTS = [f"127.0.0.{number}" for number in range(2, 7)]
+LAYOUT = {"validators": 6, "groups": ["127.0.0.2..3"], "gateways": "127.0.0.2..3", "readers": "127.0.0.2"}
+LAYOUT |= {"archives": "127.0.0.3", "recorders": "127.0.0.4..6"}
+FAULTS = [{"kind": "empty_disk", "validators": [0], "at_s": 2, "for_s": 3}]
+
+
+def record(folder: Path) -> Sample:
+    (folder / "layout.json").write_text(json.dumps(LAYOUT))
+    (folder / "faults.json").write_text(json.dumps(FAULTS))
+    command = [sys.executable, "bench/machines.py", f"--layout={folder}/layout.json", f"--out={folder}"]
+    command += [f"--programs={os.environ.get('TALLYLINE_BIN', 'target/release')}", f"--port={free_ports(64)}"]
+    command.append(f"steady,rate=200,seconds=12,record=1,faults={folder}/faults.json")
+    machines = [subprocess.Popen([*command, f"--host={host}", f"--work={folder / host}"]) for host in HOSTS]
+    for machine in machines:
+        machine.wait()
+    return Sample(*folder.glob("*-record"))
+
+
+def _events(h: Sample) -> list[dict]:
+    return next(iter(h.readers.values()))
+
+
+def _drop(h: Sample, unwanted) -> None:
+    _events(h)[:] = [event for event in _events(h) if not unwanted(event)]
+
+
+def _a_loser(h: Sample) -> dict:
+    hopeless = {sent["payment"] for sent in h.events["sent"] if sent["kind"] == "hopeless"}
+    ids = {p.id for p in hopeless if p.is_valid(h.network) and any(map(p.is_rival, h.confirmed.values()))}
+    return next(event for event in h.events["votes"] if event["id"] in ids and "votes" in event["body"])
+
+
+def lose_a_payment(h: Sample) -> None:
+    _drop(h, lambda event: event.get("id") == next(iter(h.confirmed)))
+
+
+def confirm_a_loser(h: Sample) -> None:
+    h.timings[_a_loser(h)["id"]] = next(iter(h.timings.values()))
+
+
+def close_the_past_early(h: Sample) -> None:
+    _events(h).insert(0, {"event": "past_perfect", "timestamp": h.events["started"][0]["until"]})
+
+
+def answer_late(h: Sample) -> None:
+    next(sent for sent in h.events["sent"] if sent["kind"] == "honest")["due"] -= SECOND
+
+
+def miss_the_fault(h: Sample) -> None:
+    h.events["away"].clear()
+
+
+def go_back_in_number_and_time(h: Sample) -> None:
+    """Both together, as on an old disk, so that only the order in which the votes came out shows it."""
+    (first, *_), (last, id, at) = h.votes[1][0], max(h.votes[1])
+    h.votes[1].append((last._replace(sequence=first.sequence, timestamp=first.timestamp), id, at))
+
+
+def go_back_in_time(h: Sample) -> None:
+    vote, id, at = max(h.votes[1])
+    h.votes[1].append((vote._replace(sequence=vote.sequence + 1, timestamp=1), id, at))
+
+
+def vote_for_a_rival(h: Sample) -> None:
+    _a_loser(h)["body"]["votes"] += [{"validator": validator, "timestamp": 1} for validator in h.honest]
+
+
+def cut_a_log_short(h: Sample) -> None:
+    del h.export.logs[1][10:]
+
+
+def drop_a_seal(h: Sample) -> None:
+    del h.export.logs[1][-2]
+
+
+def hide_the_gap(h: Sample) -> None:
+    _drop(h, lambda event: event["event"] == "gap")
+
+
+def vote_in_a_gap(h: Sample) -> None:
+    _events(h).append({"event": "gap", "validator": 1, "from": 0, "to": 2**63})
+
+
+SPOILERS = {
+    "every_reader_and_archive_ends_with_every_confirmed_payment": [lose_a_payment],
+    "what_is_called_confirmed_has_a_quorum": [confirm_a_loser],
+    "nobody_elses_payment_appears_below_past_perfect": [close_the_past_early],
+    "with_at_most_f_down_a_payment_takes_a_second_at_most": [answer_late],
+    "the_recording_is_whole": [miss_the_fault],
+    "no_validator_signs_a_lower_number_or_time": [go_back_in_number_and_time, go_back_in_time],
+    "no_honest_validator_votes_twice_or_for_rivals": [vote_for_a_rival],
+    "each_copied_log_is_one_signed_chain_with_every_vote_given_out": [cut_a_log_short, drop_a_seal],
+    "every_absence_is_shown_as_a_gap_and_has_no_vote_in_it": [hide_the_gap, vote_in_a_gap],
+}
+
+
+class EveryCheckCanFail(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        with tempfile.TemporaryDirectory() as folder:
+            cls.saved = pickle.dumps(record(Path(folder)))
+
+    def test_no_check_is_left_out(self):
+        self.assertEqual({*SPOILERS, *SHARED}, set(BESIDE))
+
+    def test_the_true_record_has_no_wrong_answer(self):
+        sample = pickle.loads(self.saved)
+        for name, check in BESIDE.items():
+            if check.failure != SLOW:
+                with self.subTest(name):
+                    self.assertEqual(list(check.run(sample))[:3], [])
+
+    def test_each_spoiled_record_has_a_new_finding(self):
+        for name, spoilers in SPOILERS.items():
+            before = set(BESIDE[name].run(pickle.loads(self.saved)))
+            for spoil in spoilers:
+                with self.subTest(spoil.__name__):
+                    spoiled = pickle.loads(self.saved)
+                    spoil(spoiled)
+                    self.assertTrue(set(BESIDE[name].run(spoiled)) - before)
