@@ -80,9 +80,11 @@ These are from 11 to 20 validators. The two delays of 436 ms and 2.9 s are from 
 | Call 400 ms late | Recovers | Recovers slowly | 2 to 11% less, and duplicates |
 | Cut gently, or only after a whole late round trip | Recovers slowly | 40,000 to 110,000 | 3 to 12% less |
 | Grow to what is delivered in 350 ms | Recovers | 25,000 | |
-| **That, and call the path slow unless a bundle takes under 300 ms** | Recovers | Recovers | Unchanged |
+| **That, and call the path slow unless a bundle takes under 300 ms** | Recovers | Recovers | See below |
 
-Calling it slow from 280 ms took a real queue for a slow path, and the delay rose to 2.9 s. Validators' own windows must not probe like this: slow validators
+Calling it slow from 280 ms took a real queue for a slow path, and the delay rose to 2.9 s. From 300 ms it still did so at full size, 16 s into an overload of
+420,000 a second, and new payments then took up to 939 ms while the backlog drained. A real queue holds the load steady, so the load must also have halved. With that they
+take 455 ms, and 222,000 a second or more are confirmed in every second but the first. Validators' own windows must not probe like this: slow validators
 then stop taking turns.
 
 **The target ratcheted.** On concluding that a path was slow, the window opened wide. That made a queue, which passed for a still slower path. Sixteen gateways
@@ -106,7 +108,7 @@ Each is an ignored test with its limit unchanged, and its scenario runs in anoth
 | The first 400 ms of a stall | Nothing shed | 63 of 400 |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
 | A crowded gateway, two tests | p99 160 to 220 ms | 450 to 695 ms |
-| Small bundles exceed the strangers' quota, two tests | 300 ms in the end, and 1 s throughout | Over 1 s, and 3.5 s |
+| Small bundles exceed the strangers' quota, two tests | 300 ms in the end, and 1 s throughout | 870 ms, and 3.5 s |
 | Four validators with 20% to spare stutter | p99 300 ms | 321 ms |
 | Validators stall at random | Slowest 235 ms | 300 ms |
 | The quorum comes to need slow validators | Slowest 300 ms | 601 ms |

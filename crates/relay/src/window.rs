@@ -62,6 +62,8 @@ pub(crate) struct Window {
     late: Duration,
     /// The first late bundle's return, unless one has since been clearly prompt.
     late_since: Option<Timestamp>,
+    /// The highest load of a bundle that has returned since then.
+    fullest: usize,
     /// When the newest bundle that has been timed left. An older one was held up by something of its own.
     timed_up_to: Timestamp,
 }
@@ -84,6 +86,7 @@ impl Window {
             limited_until: Timestamp::ZERO,
             late: LATE,
             late_since: None,
+            fullest: 0,
             timed_up_to: Timestamp::ZERO,
         }
     }
@@ -153,6 +156,10 @@ impl Window {
         }
         self.timed_up_to = sent.at;
         let took = now.since(sent.at);
+        self.fullest = self.late_since.map_or(0, |_| self.fullest).max(sent.load);
+        // A real queue holds the load steady, so the quorum's window must have dwindled before its path counts as slow.
+        let is_cut_in_vain =
+            sent.fitted && (!self.probes || sent.load <= (self.fullest / 2).max(2 * sent.cost));
         if took <= self.late {
             let clearly_prompt = self.late * if self.probes { 85 } else { 90 } / 100;
             self.late_since = self.late_since.filter(|_| took > clearly_prompt);
@@ -162,7 +169,7 @@ impl Window {
             if now < self.limited_until && took > self.late / 2 {
                 self.limited_until = now + MEMORY;
             }
-        } else if sent.at < *self.late_since.get_or_insert(now) + MEMORY || !sent.fitted {
+        } else if sent.at < *self.late_since.get_or_insert(now) + MEMORY || !is_cut_in_vain {
             (self.limit, self.limited_until) = (self.size_shown_by(&sent, now), now + MEMORY);
         } else {
             // The cuts are undone, roughly. Opening wide would make a queue, which would pass for a still slower path.

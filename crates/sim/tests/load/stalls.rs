@@ -131,7 +131,7 @@ fn a_quota_that_only_small_bundles_exceed_loses_no_payment() {
 }
 
 #[test]
-#[ignore = "missed: the slowest takes over 1 s, since each gateway fills its window with small bundles"]
+#[ignore = "missed: the slowest takes 870 ms, since each gateway fills its window with small bundles"]
 fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
     assert!(run(with_quota(4, 400, 35_000)).latency_ms(100, 20_000..) < 300);
 }
