@@ -19,12 +19,14 @@ use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, load_network};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 
 use crate::archives::Archives;
 use crate::metrics::Metrics;
 
-/// The runtime threads that a gateway should have. They mostly encrypt; signatures have threads of their own.
-pub const THREADS: usize = 4;
+/// The runtime threads that a gateway should have, which serve wallets. The relay and signatures have their own.
+pub const THREADS: usize = 3;
 
 /// Why a gateway cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +58,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let monitor = Monitor::new();
     let metrics = Metrics::new(&monitor);
     let amendments = Amendments::new(network.clone());
-    let relay = Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it));
+    let (relay, _running) = on_own_thread(|| {
+        Relay::start_measured(amendments.watch(), Some(identity), move |it| metrics.take(it))
+    })?;
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?);
     tokio::select! {
         served = server.serve(routes.merge(monitor.router()), shutdown) => Ok(served?),
@@ -64,4 +68,17 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         never = amendments.follow() => match never {},
         () = links::serve(listener, &relay, &monitor) => Ok(()),
     }
+}
+
+/// Starts the relay on a thread of its own, which runs until the sender is dropped. A bundle brings an answer from every
+/// validator, and passing each between threads would cost more than reading it. Nor can wallets then crowd them out.
+fn on_own_thread(start: impl FnOnce() -> Relay) -> std::io::Result<(Relay, oneshot::Sender<()>)> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let relay = {
+        let _entered = runtime.enter();
+        start()
+    };
+    let (running, stopped) = oneshot::channel();
+    std::thread::Builder::new().name("relay".into()).spawn(move || _ = runtime.block_on(stopped))?;
+    Ok((relay, running))
 }
