@@ -59,3 +59,13 @@ fn a_seed_replays_exactly() {
         assert_eq!(keeps_every_promise(seed, None), keeps_every_promise(seed, None));
     }
 }
+
+/// Planting them takes long, so it is seldom done, and the code moves on.
+#[test]
+fn every_planted_bug_still_has_its_place() {
+    for bug in include_str!("../bugs.txt").split("\n\n").filter(|paragraph| !paragraph.starts_with('#')) {
+        let [name, file, right, _] = bug.lines().collect::<Vec<_>>()[..] else { panic!("{bug}") };
+        let source = std::fs::read_to_string(format!("{}/../{file}", env!("CARGO_MANIFEST_DIR")));
+        assert_eq!(source.unwrap_or_default().matches(&right[2..]).count(), 1, "{name}");
+    }
+}
