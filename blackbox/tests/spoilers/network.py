@@ -6,7 +6,7 @@ from dataclasses import replace
 from ...check import CHECKS, History
 from ...check.history import Fault
 from ...journal import SECOND
-from ...protocol.log import Stamp
+from ...protocol.log import Loss, Stamp
 from ...protocol.proof import Endorsement, Vote
 from .registry import caught_by
 
@@ -155,6 +155,11 @@ def a_record_is_missing(h):
 @caught_by("each_log_is_one_signed_chain")
 def a_seal_is_not_signed(h):
     change_seal(h, 1, 5, signature=bytes(64))
+
+
+@caught_by("each_log_is_one_signed_chain")
+def a_body_is_lost_with_no_disk(h):
+    h.export.losses[1, 0, bytes(32)] = Loss(1, 0, 0, bytes(32), [], bytes(64))
 
 
 @caught_by("every_vote_given_out_is_in_the_log")

@@ -36,9 +36,11 @@ impl Judge {
         self.receipts.contains_key(id)
     }
 
-    /// Whether the payer has a receipt, or could get one from the archive where validators have pruned or lost its bundle.
+    /// Whether the payer has a receipt, or could get one from the archive where validators have pruned, or too many have lost
+    /// their votes for the rest to make a quorum.
     pub fn is_settled(&self, id: &PaymentId) -> bool {
-        let is_forgotten = self.scenario.setting.retention.is_some() || self.votes.is_forgotten(id);
+        let is_forgotten =
+            self.scenario.setting.retention.is_some() || self.breaks_quorum(self.votes.forgotten(id));
         self.has_receipt(id) || (is_forgotten && self.archive().has_confirmed(id))
     }
 
@@ -66,9 +68,8 @@ impl Judge {
         let is_served =
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
         // A validator that has lost the only copy of a bundle is as good as silent about its payments.
-        let (setting, unprovable) = (&self.scenario.setting, self.unprovable(&id));
-        let voters = setting.indexes().filter(|&index| setting.is_honest(index)).count() - unprovable;
-        if unprovable > 0 && voters < self.scenario.network.quorum().size() {
+        let unprovable = self.unprovable(&id);
+        if self.breaks_quorum(unprovable) {
             return None;
         }
         if kind.must_confirm() && !by_rogue && !is_served {
@@ -87,6 +88,13 @@ impl Judge {
             (kind.must_confirm() && self.votes.honest(&id) > unprovable) || self.has_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
+    }
+
+    /// Whether the honest validators make no quorum without so many of them.
+    fn breaks_quorum(&self, missing: usize) -> bool {
+        let setting = &self.scenario.setting;
+        let honest = setting.indexes().filter(|&index| setting.is_honest(index)).count();
+        missing > 0 && honest - missing < self.scenario.network.quorum().size()
     }
 
     fn stuck(&mut self, address: Address, reason: &str) {

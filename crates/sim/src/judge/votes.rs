@@ -60,11 +60,14 @@ impl Votes {
         self.forgotten.insert((validator, sequence));
     }
 
-    /// Whether a lost disk keeps some validator from proving its vote for a payment again.
-    pub fn is_forgotten(&self, id: &PaymentId) -> bool {
-        self.cast.get(id).into_iter().flatten().any(|(&validator, &(sequence, _, bundle))| {
-            self.lost.contains(&(validator, bundle)) || self.forgotten.contains(&(validator, sequence))
-        })
+    /// How many validators a lost disk keeps from proving their votes for a payment again.
+    pub fn forgotten(&self, id: &PaymentId) -> usize {
+        let votes = self.cast.get(id).into_iter().flatten();
+        votes
+            .filter(|&(&validator, &(sequence, _, bundle))| {
+                self.lost.contains(&(validator, bundle)) || self.forgotten.contains(&(validator, sequence))
+            })
+            .count()
     }
 
     /// The bundles of those votes for a payment whose validators have lost them.
