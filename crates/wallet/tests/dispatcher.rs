@@ -128,6 +128,14 @@ fn a_payment_that_the_only_gateway_drops_is_sent_again() {
 }
 
 #[test]
+fn so_is_one_that_it_drops_with_no_sign_of_life() {
+    let mut bench = Bench::new(1);
+    bench.pay(0);
+    let copies = bench.watch(2100, |_, _| {});
+    assert_eq!(Vec::from_iter(copies.iter().map(|&(at_ms, ..)| at_ms)), [0, 200, 800, 1600]);
+}
+
+#[test]
 fn a_gateway_cannot_end_a_payment_by_its_word_alone() {
     for lie in [Failure::Invalid(Invalid::ForgedPayment), Failure::Overlaps] {
         let mut bench = Bench::new(2);

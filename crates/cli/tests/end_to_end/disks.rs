@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tallyline_devnet::Role::{Archive, Validator, Witness};
 use tallyline_devnet::{NodeId, Plan};
-use tallyline_protocol::wire::{FromValidator, ToValidator};
+use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Bundle, Payment, Sequence};
 
 use crate::program::{TALLYLINE, eventually};
@@ -171,6 +171,60 @@ fn a_damaged_entry_is_repaired_from_the_witness_or_else_named() {
     [validator, Witness.node(0)].into_iter().for_each(|node| rot(&rig, node, &id.0));
     rig.restart(Validator, 0..1);
     assert!(rig.last_words(validator).contains(&format!("record {sequence} is damaged")));
+}
+
+/// A body lies beside its entry, under a checksum of its own. This one came from no gateway, so the witness has it too.
+#[test]
+fn a_damaged_body_is_never_served_and_is_not_lost() {
+    let mut rig = Rig::bare();
+    let (validator, payment) = (Validator.node(0), rig.payment(0, 10));
+    let answer = rig.offer(0, &[payment]).unwrap();
+    let request = ToValidator::GetBodies(vec![(answer.vote.unwrap().sequence, answer.bundle)]);
+    rig.stamp_at(0..6, payment);
+    (10..14).for_each(|offset| rig.stamp_at(0..6, rig.payment(offset, 1)));
+
+    let signature = wire::encode(&payment.signature);
+    for is_running in [false, true] {
+        if !is_running {
+            rig.kill(Validator, 0..1);
+        }
+        while find(&rig, validator, &signature).is_some() {
+            rot(&rig, validator, &signature);
+        }
+        if !is_running {
+            rig.restart(Validator, 0..1);
+            rig.wait_ready();
+        }
+        let served = eventually("the body is served", || ask(&rig, &request));
+        assert!(
+            matches!(&served, FromValidator::Body(_, Some(body)) if body.payments().unwrap() == [payment]),
+            "{served:?}"
+        );
+        rig.assert_taken(0, 1);
+    }
+}
+
+#[test]
+fn a_damaged_body_that_the_witness_lacks_is_declared_lost_and_comes_from_the_others() {
+    // As at the peak, when entries are too large to go to the witness whole.
+    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 0 } })].into();
+    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let (validator, payment) = (Validator.node(0), rig.payment(0, 10));
+    // So that the quorum needs validator 0.
+    rig.kill(Validator, 5..6);
+    let id = rig.submit(0, &payment).unwrap().id();
+    let (bundle, vote) = rig.offer(0, &[payment]).unwrap().earlier.remove(0);
+    (10..14).for_each(|offset| rig.stamp_at(0..5, rig.payment(offset, 1)));
+
+    rig.kill(Validator, 0..1);
+    rot(&rig, validator, &wire::encode(&payment.signature));
+    rig.restart(Validator, 0..1);
+    rig.restart(Validator, 5..6);
+    rig.wait_ready();
+    let said = ask(&rig, &ToValidator::GetBodies(vec![(vote.sequence, bundle)]));
+    assert!(matches!(&said, Some(FromValidator::Lost(notice)) if notice.lost.ids == [id]), "{said:?}");
+    assert_eq!(rig.offer(0, &[rig.payment(0, 1)]).unwrap().vote, None);
+    rig.assert_audit(5);
 }
 
 /// The oldest seal that validator 0 retains, and the one after its newest.

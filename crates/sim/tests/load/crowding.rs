@@ -1,6 +1,6 @@
 //! Payers whose own gateway can send only so much, among 15 others that have room.
 
-use tallyline_sim::load::{Conduct, Figures, Load, Trouble};
+use tallyline_sim::load::{Conduct, Figures, Load, Phase, Trouble};
 
 use crate::networks::{ms, run, small};
 
@@ -58,8 +58,13 @@ fn a_gateway_with_four_times_what_it_can_send_delays_few() {
 
 #[test]
 fn waiting_for_a_small_gateways_bundle_is_not_crowding() {
-    let figures = run(Load { listed_gateways: 150, ..crowded([1, 0], 0) });
-    assert_eq!((figures.work(..).sent_elsewhere, copies(&figures)), (0, 0));
+    let even = Load { listed_gateways: 150, ..crowded([1, 0], 0) };
+    let bursts = [Phase::new(ms(1), 80_000), Phase::new(ms(79), 0)].repeat(LOAD_MS as usize / 80);
+    for load in [even.clone(), Load { phases: bursts, ..even }] {
+        let figures = run(load);
+        assert!(figures.due(..) >= u64::from(LOAD_MS) - 150);
+        assert_eq!((figures.work(..).sent_elsewhere, copies(&figures)), (0, 0));
+    }
 }
 
 #[test]

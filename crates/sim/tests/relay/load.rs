@@ -118,11 +118,12 @@ fn a_client_with_the_odd_forgery_is_still_served() {
     assert_eq!(world.confirmed().filter(|reply| reply.after_ms <= 120).count(), 3800);
 }
 
+/// The bundles that hold one come to five times the widest window.
 #[test]
 fn contested_payments_cannot_fill_the_relay() {
     let mut world = World::new(11);
     world.set_conduct(10, Conduct::Silent);
-    for payer in 1_000_000..1_000_100 {
+    for payer in 1_000_000..1_001_600 {
         let [first, second] = [1, 2].map(|payee| world.sample().payment(payer, payee, 0, 5));
         world.stamp_elsewhere(&[first], [0, 1]);
         world.submit(2, &[second]);
@@ -130,5 +131,5 @@ fn contested_payments_cannot_fill_the_relay() {
     }
     world.settle();
     assert!(slowest_ms(&world, 1) <= 110);
-    assert_eq!(world.failures(), vec![Failure::NoQuorum; 100]);
+    assert_eq!(world.failures(), vec![Failure::NoQuorum; 1600]);
 }

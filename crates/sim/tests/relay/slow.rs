@@ -13,6 +13,11 @@ fn uneven() -> World {
     world
 }
 
+/// Whether validator 1 has been sent less than validator 4, which is as far away.
+fn is_spared(world: &World) -> bool {
+    world.received(1) < world.received(4)
+}
+
 #[test]
 fn nobody_is_spared_while_all_keep_up_however_far_away() {
     let mut world = World::new(11);
@@ -108,6 +113,7 @@ fn three_slow_validators_take_turns_to_be_left_out() {
     let mut world = uneven();
     world.stream(4, 4000);
     world.expect_confirmed(16_000, 300);
+    assert!(is_spared(&world));
 }
 
 #[test]
@@ -117,6 +123,7 @@ fn the_spared_are_called_on_when_one_who_was_counted_on_fails() {
         let mut world = World::new(11);
         world.set_cost_us(1..3, 333);
         world.stream(4, 1000);
+        assert!(is_spared(&world));
         world.set_conduct(10, conduct);
         world.stream(4, 100);
         world.expect_confirmed(4400, 500);

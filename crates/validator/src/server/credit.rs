@@ -33,3 +33,22 @@ impl Credit {
         self.left.add_permits(cost);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flooding_link_is_not_read_beyond_its_credit_until_it_is_answered() {
+        let (credit, bundle) = (Credit::new(2000), BundleRoot([1; 32]));
+        let is_read =
+            async |cost| tokio::time::timeout(Duration::ZERO, credit.spend(bundle, cost)).await.is_ok();
+        for sent in 0..50 {
+            assert_eq!(is_read(200).await, sent < 10);
+        }
+        credit.restore(bundle);
+        assert_eq!([is_read(usize::MAX).await, is_read(200).await, is_read(1).await], [false, true, false]);
+    }
+}

@@ -65,7 +65,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
         let (rng, disk, folder) =
             (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(), tempfile::tempdir().unwrap());
         let (script, mut bank) = (script(&sample, rng, 40), Bank::default());
-        assert!(script.confirmed.len() > 5 && script.void.len() > 5, "seed {seed} tests too little");
+        assert!(script.confirmed.len() > 5 && script.dead.len() > 5, "seed {seed} tests too little");
         for _ in 0..6 {
             let older = Some(Snapshot::take(folder.path())).filter(|_| rng.random());
             let mut writer = open(&sample, &disk, folder.path()).unwrap();
