@@ -25,6 +25,28 @@ journal says when it was made, and earlier payments are credited as before. The 
 A day's grace before paying back would cover old backups too, but it is a timer, it needs a credit to be reversed, and a payer who
 mistyped wants the money now.
 
-**Left.** If both copies are put back from a backup, an account opened since then is unknown, and its payments are paid back, though its
-holder may have spent them. Nothing on either disk can tell that from an outage. The operator is told to start such a bank with `pay_back = false`.
-The lab sets the same key, since its fleet signs its own allowances and opens no accounts.
+## A bank that has forgotten what it did
+
+That design still made money in two ways, which a hostile review reasoned out and two tests then showed. An account was paid 7 before it was opened, and 3 after.
+With both copies lost, the bank gave it 10. With both from a backup, it gave it nothing and paid the 3 back, though its holder could have spent them.
+
+Both are one fault: the bank decided again what it had decided before. Now a journal that is new, or of which both folders are copies, records the time at which it resumed.
+The bank starts no pay-back for a payment from before that time. It credits one only when every archive has caught up and shows nothing from its pay-back's account.
+One archive that shows the signed pay-back is enough to post it as paid back.
+
+| Option | Why not |
+|---|---|
+| Hold the payment for the operator | After a total loss, that is every payment in the bank's history. |
+| Cancel the pay-back's range before crediting, so that validators decide | It rests on nobody's silence, but costs a payment and a validator's account for each old credit. |
+| Doubt all that came before each start, and detect nothing | After any restart credits would wait for every archive, and what was misdirected meanwhile would never go back. |
+| Set doubtful payments aside, and go on with the feed | It needs a second queue, and the bank would report balances that lack them. |
+
+**Left.**
+
+- Each payment of the lost time costs a request to each archive, 16 at a time, and the feed waits meanwhile. That was not timed, and a long history will be slow.
+- Any listed archive can hold that up, until the operator takes it out of the bank's network file.
+- A snapshot of both disks looks like an outage. The operator must delete the two `.fingerprint` files.
+- A pay-back that a gateway holds, and that no validator has stamped when the bank resumes, can still be confirmed after its original is credited.
+- What was misdirected in the lost time and had not gone back waits for its account.
+
+The lab sets `pay_back = false`, since its fleet signs its own allowances and opens no accounts.

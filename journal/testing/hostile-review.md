@@ -15,8 +15,11 @@ through the command line. The TypeScript SDK was read, and had the same faults.
 | Anyone | Signs payments from a bank that does not exist, and pours them into 32 links at each gateway (`--flood unknown-bank`). | Of 30,000 honest payments at 5,000 a second, 11,026 and 9,936 were confirmed. Amendments had made such payments valid, and the gateway's flood alarm counted only invalid and overlapping ones. | It counts every failure but "busy" and "no quorum". All were confirmed, with a p99 of 31 ms in both runs. |
 | Anyone | Fills each frame with copies of one such payment (`--flood repeats`). | The relay answers all the copies as one, so the alarm stayed silent. At 20,000 a second the p99 was 268 ms, against 24 under the first flood. | Copies within a submission count too: 26 and 41 ms. |
 | A customer and a liar | Pays a request, and then hands in eight old receipts that rest on hidden votes. The till is put back from a backup. | The till read one page of old payments, called the request expired and paid the sale back. | [It reads every payment with the reference.](../wallets/checkout.md) |
-| An archive | Lists nothing to a restored wallet, while the other archive is down. | The wallet's first new payment stuck on a spent range. Its second went above that, and paid a bill again. | It signs no second payment until the first is confirmed. |
+| An archive | Lists nothing to a restored wallet, while the other archive is down. | The wallet's first new payment stuck on a spent range. Its second went above that, and paid a bill again. | It waits for every archive. |
 | A customer | Pays with a reference that the merchant will use next, has that refunded, and pays again just before the request opens. | The till took the refunded payment for the sale, and paid the new one back as a duplicate. The fix for the next row had made this possible. | The early payment is judged alone, and one that was refunded before the request pays nothing. |
+| A customer | The same, and pays the request in time. The till is put back from a backup that lacks the request, which is opened again. | The fix above let the refunded payment end the request as expired, which makes the sale late. A second reader found this. | A later payment still pays it. |
+| An archive | Lists nothing while the other is down, to a restored till, or to a restored wallet with a hole in its line. | The till called a sale expired, and the wallet paid a bill again. | [Both wait for every archive.](../wallets/checkout.md#silence-takes-every-archive) |
+| A customer | Pays an unopened account of its own, and is paid back. Its bank then loses both copies of its journal. | The bank credited the payment as well. From a backup, it paid back what it had credited. | [It asks the log what it paid back.](../banks/paying-back.md#a-bank-that-has-forgotten-what-it-did) |
 | Nobody | The till's clock is 60 s ahead. | It kept a timely payment as unrequested, and let the request expire. | The request is paid, a minute late. |
 | Nobody | A request is opened for an account that its bank has not opened. | The till said "paid" while the bank paid it back. | The request is refused. |
 | A merchant | Refunds a late payment by hand, and puts back a backup. | "Expired" became "paid". | It stays expired. |
@@ -61,10 +64,6 @@ The tests `losses.rs`, `checkout.rs` and `amending.rs` in `crates/cli/tests/end_
 
 ## Only reasoned about
 
-- **While every honest archive is down, a lying one is believed about what it leaves out.** A restored till can then pay back a sale. A restored wallet can pay
-  twice if the first payment after its backup never reached a validator, since its new payment then confirms in that hole. The same holds for an honest archive that has lost history.
-- **A bank that loses both copies of its journal credits what it had paid back.** A customer can prepare for that at no cost, by paying the same money
-  to an unopened account of its own again and again. [Operations](../../docs/operations.md) warns of the credit. The bank must check such an account's `received` before it lets anyone spend from it.
 - A restored till cannot tell a guessed reference from its own wrong clock. If an open request was never paid, an earlier payment with that reference and amount then pays it.
   So does one that the merchant took by its receipt alone, while the till was not running. References that nobody can guess avoid both.
 - A liar's notice can name a contested payment, which readers then go on showing as pending.

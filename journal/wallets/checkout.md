@@ -56,11 +56,21 @@ A hostile review on a running network then found five ways to lose money, which 
 |---|---|---|
 | A customer and one lying validator hand in eight old receipts after paying, and a restored till pays the sale back. | The search stopped at a page of old payments, but archives list in order of arrival. | It reads every payment with the reference. |
 | A till whose clock is 60 s ahead keeps a timely payment, and lets its request expire. | A payment from over 30 s before its request was taken to be for something else. | That rule is gone. Such a till is right, but slow: it waits for an archive to reach the time at which it started. |
-| With one archive down and the other listing nothing, a restored wallet pays twice. | Its first new payment was stuck on the old one's range, and its second went above both. | Until a new payment is confirmed, it signs only while settled payments cover the whole line. Waiting for every archive would have let any one of them stop all restores. |
+| With one archive down and the other listing nothing, a restored wallet pays twice. | Its first new payment was stuck on the old one's range, and its second went above both. | It waits for every archive, as told below. |
 | A request is paid to an account that is not open, and the bank pays it back. | Nobody asked the bank. | The till asks, and goes on if the bank is away. |
 | A late payment is refunded by hand, and after a restore its request is paid. | It looked like a refunded sale. | `tallyline refund` gives it number 0. Counting every full refund as "expired" would have changed the outcome of ordinary refunded sales. A library's caller must pass that number itself, or leave it to the till. |
 
-**What remains.** A restored till believes the archives that answer, so a lying one can hide a sale while every honest one is down. If the till had said "expired" to a payment that was confirmed in time, and is restored before paying it back, it then says "paid".
+### Silence takes every archive
+
+The first answer to the third attack let a restored wallet go on with only some archives. It signed while settled payments covered its whole line, until a new one was
+confirmed, on the argument that anything hidden would overlap the new payment. That is false if the first hidden payment lies above a hole, and a test paid the rent twice so.
+It did nothing for a till, which called a sale expired on one liar's word.
+
+The mechanism is gone. Whatever cannot be undone, and rests on an archive listing nothing, waits for all of them: a restore, a pay-back, and the end of a doubt.
+That had been rejected because any one archive can then stop all three. It can, but that costs only time, and the owner ends the wait by taking it out of the list. A majority
+would not do, since only one archive is taken to be honest. A wallet with no sign of being old still pays new bills when no archive answers.
+
+**What remains.** If the till had said "expired" to a payment that was confirmed in time, and is restored before paying it back, it then says "paid".
 Nothing outside the lost disk tells the two apart, and this way round the money stays with someone who can refund it. Likewise, of two rival
 payments that have both been kept so far, it may name the other. A request that the backup
 lacks is gone, and its payments show as unrequested.

@@ -1,5 +1,6 @@
 //! The ledger joined to its disk. Every call blocks, and writes take turns.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use parking_lot::Mutex;
 use tallyline_protocol::{Account, Allowance, BankIndex, Network, Payment, PublicKey, SecretKey, Timestamp};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::AccountState;
-use tallyline_service::{ConfigError, NodeKeys, load_network};
+use tallyline_service::{Clock, ConfigError, NodeKeys, SystemClock, load_network};
 use tallyline_store::MirrorError;
 
 use crate::database::{Database, Position};
@@ -33,7 +34,7 @@ pub struct Bank {
     pub index: BankIndex,
     key: SecretKey,
     database: Database,
-    /// A bank that has lost both copies of its journal must not pay back all that its customers ever received.
+    /// The time since which the journal has lost nothing, if the bank pays back at all.
     pay_back_from: Option<Timestamp>,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
     /// journal and the books may disagree until the next start.
@@ -52,9 +53,15 @@ impl Bank {
         let journal = Journal::open(folders, (network.id(), index))?;
         check_apart(config)?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
-        let pay_back_from = config.pay_back.then(|| journal.created_at()).transpose()?;
-        let bank = Self { network, index, key, database, pay_back_from, journal: Mutex::new(Some(journal)) };
+        let (may_be_behind, journal) = (journal.may_be_behind(), Mutex::new(Some(journal)));
+        let mut bank = Self { network, index, key, database, pay_back_from: None, journal };
         bank.in_turn(|journal| bank.replay(journal))?;
+        if may_be_behind || bank.database.whole_since()?.is_none() {
+            tracing::info!("the journal is new or a copy, so it may not know all that was done until now");
+            _ = bank.order(&Order::Resume(SystemClock.now()))?;
+        }
+        bank.in_turn(|journal| Ok(journal.note_files()?))?;
+        bank.pay_back_from = bank.database.whole_since()?.filter(|_| config.pay_back);
         config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;
         Ok(bank)
     }
@@ -74,11 +81,27 @@ impl Bank {
         })
     }
 
+    /// The time since which the journal has lost nothing, if the bank pays back at all.
+    pub fn pay_back_from(&self) -> Option<Timestamp> {
+        self.pay_back_from
+    }
+
+    /// See [`Ledger::in_doubt`]. Each comes with the pay-back that the bank would have made.
+    pub fn in_doubt(&self, feed: &Feed) -> Result<Vec<(Credit, Payment)>, Error> {
+        let sign = |it: Misdirected| (it.credit, it.pay_back(&self.network, self.index, &self.key));
+        Ok(self.ledger().in_doubt(feed)?.into_iter().map(sign).collect())
+    }
+
     /// Takes what a page of an archive's feed proves, durably, and returns how many payments it newly credited.
     /// `resume` is the feed's name and its next cursor, if that is to be saved.
-    pub fn take_feed(&self, feed: &Feed, resume: Option<(&str, &str)>) -> Result<usize, Error> {
+    pub fn take_feed(
+        &self,
+        feed: &Feed,
+        paid_back: &BTreeSet<Credit>,
+        resume: Option<(&str, &str)>,
+    ) -> Result<usize, Error> {
         self.in_turn(|journal| {
-            let mut ledger = self.ledger();
+            let mut ledger = self.ledger().knowing_paid_back(paid_back.clone());
             let news = ledger.handle_feed(feed)?;
             let changes = ledger.into_changes();
             let saved = resume.map(|(name, _)| self.cursor(name)).transpose()?.flatten();
@@ -137,7 +160,10 @@ impl Bank {
         let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
         let mend = |journal: &mut Journal| match journal.mend(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
-            mended => Ok(mended.map(|()| Condition::Mended)?),
+            mended => {
+                mended?;
+                Ok(journal.note_files().map(|()| Condition::Mended)?)
+            }
         };
         let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(mend)? };
         Ok(Some((condition, pair.end())))

@@ -7,15 +7,14 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tallyline_protocol::{BankIndex, NetworkId, Timestamp, wire};
-use tallyline_service::{Clock, SystemClock};
-use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
+use tallyline_protocol::{BankIndex, NetworkId, wire};
+use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record, copy_check};
 
 use crate::Error;
 use crate::ledger::{News, Order};
 
-/// Record 0 says whose the journal is, and this one when it was made. The entries follow.
-const CREATION: u64 = 1;
+/// Record 0 says whose the journal is.
+const FIRST_ENTRY: u64 = 1;
 const OPTIONS: Options = Options { segment_bytes: 16 << 20 };
 /// Keeps a record to a few megabytes, whatever an archive puts in one page.
 const NEWS_PER_ENTRY: usize = 2048;
@@ -24,6 +23,9 @@ const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that thi
 pub struct Journal {
     folders: [PathBuf; 2],
     log: MirroredLog,
+    may_be_behind: bool,
+    /// A record of the files that were the newest when they were last noted.
+    noted: u64,
 }
 
 /// An order is a record's head, and news is its payload.
@@ -35,28 +37,32 @@ pub enum Entry {
 impl Journal {
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
-        let mut log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
-        if log.next() == CREATION {
-            log.append(&[Record { head: Default::default(), payload: wire::encode(&SystemClock.now()) }])?;
-        }
-        let journal = Self { folders, log };
+        let may_be_behind = !(copy_check::holds(&folders[0])? || copy_check::holds(&folders[1])?);
+        let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        let journal = Self { noted: log.next() - 1, folders, log, may_be_behind };
         journal.report_mending([0; 2]);
         Ok(journal)
     }
 
-    /// When the journal was made. Of accounts that were open before then, it knows nothing.
-    pub fn created_at(&self) -> Result<Timestamp, Error> {
-        wire::decode(&self.log.read(CREATION)?.payload).map_err(|_| UNREADABLE)
+    /// Whether it may lack entries that the bank once acted on: it is new, or both folders are copies.
+    pub fn may_be_behind(&self) -> bool {
+        self.may_be_behind
+    }
+
+    /// Notes that these very files are the journal. Whatever follows from [`Self::may_be_behind`] must be in it first.
+    pub fn note_files(&mut self) -> std::io::Result<()> {
+        self.noted = self.log.next() - 1;
+        self.folders.iter().try_for_each(|folder| copy_check::set(folder))
     }
 
     /// How many entries there are.
     pub fn count(&self) -> u64 {
-        self.log.next() - (CREATION + 1)
+        self.log.next() - FIRST_ENTRY
     }
 
     /// The entry that had `earlier` entries before it.
     pub fn read(&self, earlier: u64) -> Result<Entry, Error> {
-        let Record { head, payload } = self.log.read(CREATION + 1 + earlier)?;
+        let Record { head, payload } = self.log.read(FIRST_ENTRY + earlier)?;
         let entry = match head.is_empty() {
             true => wire::decode(&payload).map(Entry::News),
             false => wire::decode(&head).map(Entry::Order),
@@ -64,13 +70,13 @@ impl Journal {
         entry.map_err(|_| UNREADABLE)
     }
 
-    pub fn append_order(&mut self, order: &Order) -> Result<(), MirrorError> {
-        self.log.append(&[Record { head: wire::encode(order), payload: Default::default() }])
+    pub fn append_order(&mut self, order: &Order) -> Result<(), Error> {
+        self.append(&[Record { head: wire::encode(order), payload: Default::default() }])
     }
 
-    pub fn append_news(&mut self, news: &[News]) -> Result<(), MirrorError> {
+    pub fn append_news(&mut self, news: &[News]) -> Result<(), Error> {
         let record = |news| Record { head: Default::default(), payload: wire::encode(&news) };
-        self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())
+        self.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())
     }
 
     /// See [`MirroredLog::pair_at`].
@@ -81,6 +87,15 @@ impl Journal {
     pub fn mend(&mut self, pair: &Pair) -> Result<(), MirrorError> {
         let before = self.log.mended();
         self.log.mend(pair).inspect(|()| self.report_mending(before))
+    }
+
+    fn append(&mut self, records: &[Record]) -> Result<(), Error> {
+        self.log.append(records)?;
+        let has_new_files = self.pair_at(self.noted).is_some_and(|pair| pair.end() < self.log.next());
+        if has_new_files {
+            self.note_files()?;
+        }
+        Ok(())
     }
 
     fn report_mending(&self, before: [u64; 2]) {

@@ -27,6 +27,7 @@
 //! ```
 
 mod catalog;
+pub mod copy_check;
 mod disk;
 #[cfg(feature = "drill")]
 pub mod drill;

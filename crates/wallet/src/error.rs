@@ -40,7 +40,7 @@ pub enum Error {
     NoBank,
     #[error("{0}, so nothing was signed")]
     BankRefused(tallyline_protocol::BankRefusal),
-    #[error("no archive answered: {0}")]
+    #[error("an archive did not answer: {0}; if it is gone for good, take it out of your network file")]
     Archive(#[source] CallError),
     #[error("the network file lists no archive")]
     NoArchive,

@@ -125,14 +125,14 @@ impl Inquirer {
         }
     }
 
-    /// A payment's receipt, unless the archives that answer have none.
+    /// A payment's receipt, unless every archive says that it has none.
     pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
         let http = self.http().await.map_err(Error::Archive)?;
         let ask = |archive: &ServiceInfo| {
             call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE)
         };
         let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
-        let mut lacking = Err(Error::NoArchive);
+        let mut lacking = if self.archives().is_empty() { Err(Error::NoArchive) } else { Ok(None) };
         while let Some(answer) = answers.next().await {
             match answer.map(|answer| ProofFile::decode(&self.network, &answer.proof.0).ok()) {
                 Ok(proof) => {
@@ -142,8 +142,8 @@ impl Inquirer {
                         return Ok(Some(paid));
                     }
                 }
-                Err(CallError::Refused(problem)) if problem.status == 404 => lacking = Ok(None),
-                Err(error) => lacking = lacking.or(Err(Error::Archive(error))),
+                Err(CallError::Refused(problem)) if problem.status == 404 => {}
+                Err(error) => lacking = Err(Error::Archive(error)),
             }
         }
         lacking
@@ -162,22 +162,21 @@ impl Inquirer {
     }
 
     /// An archive answers only once it has caught up to `up_to`. It waits for every archive, since one that is quick may be behind, or lie. The error is
-    /// there if none answered.
+    /// there unless all answered.
     pub(crate) async fn history(&self, search: Search, up_to: Timestamp) -> (History, Result<(), Error>) {
         let read = async |archive: &ServiceInfo| {
             let mut found = HashMap::new();
             (self.history_at(&archive.http, search, up_to, &mut found).await, found)
         };
-        let (mut history, mut failure) = (History::default(), Error::NoArchive);
+        let (mut history, mut failure) = (History::default(), None);
         for (ending, found) in join_all(self.archives().iter().map(read).collect::<Vec<_>>()).await {
             history.payments.extend(found.into_values());
             match ending {
                 Ok(()) => history.answered += 1,
-                Err(error) => (history.failed, failure) = (history.failed + 1, Error::Archive(error)),
+                Err(error) => (history.failed, failure) = (history.failed + 1, Some(Error::Archive(error))),
             }
         }
-        let answered = if history.answered > 0 { Ok(()) } else { Err(failure) };
-        (history, answered)
+        (history, failure.or(self.archives().is_empty().then_some(Error::NoArchive)).map_or(Ok(()), Err))
     }
 
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.

@@ -8,7 +8,6 @@
 
 mod courier;
 mod error;
-mod fingerprint;
 mod holes;
 mod identity;
 mod inquiry;

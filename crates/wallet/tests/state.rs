@@ -281,10 +281,23 @@ fn what_one_archive_did_not_answer_is_asked_again() {
     let mut bench = Bench::new();
     bench.pay(10);
     assert_eq!(bench.wallet.known_up_to(), Offset(10));
-    let partly = History { failed: 1, ..history(vec![bench.twin(20, 5)]) };
-    bench.wallet.handle_history(Offset(10), partly);
+    bench.wallet.handle_history(Offset(10), History { failed: 1, ..history(Vec::new()) });
     bench.pay(10);
     assert_eq!(bench.wallet.known_up_to(), Offset(10));
     bench.wallet.handle_history(Offset(10), history(Vec::new()));
+    assert_eq!(bench.wallet.known_up_to(), Offset(20));
+}
+
+#[test]
+fn a_wallet_that_is_shown_to_be_behind_signs_nothing_until_every_archive_has_answered() {
+    let mut bench = Bench::new();
+    bench.pay(10);
+    let partly = History { failed: 1, ..history(vec![bench.twin(20, 5)]) };
+    for from in [10, 0] {
+        bench.wallet.handle_history(Offset(from), partly.clone());
+        assert_eq!(bench.pay_bill(10, "rent"), Err(Declined::NeedsRestore));
+    }
+    bench.wallet.handle_history(Offset(0), history(Vec::new()));
+    bench.pay(10);
     assert_eq!(bench.wallet.known_up_to(), Offset(35));
 }

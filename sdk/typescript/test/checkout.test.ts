@@ -217,6 +217,59 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
   });
 
+  test("ends no request from a backup on the silence of one archive", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    const { uri } = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 3000 });
+    shop.backUp();
+    const { id } = await payer.payRequest(uri);
+    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    await first.close();
+    shop.restore(false);
+    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
+    const misled = await shop.open({ archives: [empty, "http://127.0.0.1:1"] });
+    await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(4000) }));
+    await misled.close();
+    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
+  });
+
+  test("pays no bill twice into a hole, after a restore that only one archive answered", async (t) => {
+    const key = await devnet.customer();
+    const [wallet, rent] = [await devnet.wallet(key), { payee: stranger(), amount: 100n, reference: "rent" }];
+    await wallet.prepare({ ...rent, reference: "never sent" });
+    const { id } = await wallet.pay(rent);
+    await archived(id);
+    const open = async (archives?: string[]) =>
+      devnet.wallet(key, {
+        journal: await devnet.journal(`${key.publicKey}-old`),
+        ...(archives && { archives }),
+      });
+    const misled = await open([await liar(t, says(200, { payments: [], next: null })), "http://127.0.0.1:1"]);
+    await misled.restore().catch(() => {});
+    await rejects(misled.pay(rent), { code: "no_archive" });
+    await rejects(misled.pay({ ...rent, reference: undefined }), { code: "no_archive" });
+    await misled.close();
+    equal((await (await open()).pay(rent)).id, id);
+  });
+
+  test("stays paid when a backup lacks it, though an earlier payment with its reference was refunded", async (t) => {
+    const [shop, payer, other] = await Promise.all([merchant(t), customer(), customer()]);
+    const first = await shop.open();
+    shop.backUp();
+    const early = await other.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
+    await first.till.accept(early.proof);
+    await archived((await first.wallet.refund(early)).id);
+    const order = { amount: 100n, reference: "tea", expiresInMs: 20_000 };
+    const { id } = await payer.payRequest((await first.till.request(order)).uri);
+    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    await first.close();
+    shop.restore(false);
+    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
+    await second.till.request(order);
+    await second.close();
+    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
+  });
+
   test("opens no request for an account that its bank has not opened", async (t) => {
     const till = await Till.open({
       network: devnet.network,

@@ -6,7 +6,7 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
+use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, Timestamp, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
@@ -24,6 +24,7 @@ const POSITIONS: u8 = 4;
 /// Those whose pay-backs are not yet known to be final, by payer.
 const MISDIRECTED: u8 = 5;
 const ENTRIES_KEY: &[u8] = b"orders";
+const WHOLE_SINCE_KEY: &[u8] = b"whole since";
 const OWNER_KEY: &[u8] = b"owner";
 
 /// How far into their sources a write brings the books.
@@ -59,6 +60,11 @@ impl Database {
         Ok(self.read(POSITIONS, ENTRIES_KEY)?.unwrap_or(0))
     }
 
+    /// The time since which the journal has lost nothing.
+    pub fn whole_since(&self) -> Result<Option<Timestamp>, Error> {
+        self.read(POSITIONS, WHOLE_SINCE_KEY)
+    }
+
     /// Where an archive's feed resumes.
     pub fn cursor(&self, feed: &str) -> Result<Option<String>, Error> {
         self.read(POSITIONS, feed.as_bytes())
@@ -84,6 +90,9 @@ impl Database {
         }
         for (&(count, end), stretch) in &changes.stretches.written {
             batch.insert(STRETCHES, stretch_key(count, end), wire::encode(stretch));
+        }
+        if let Some(time) = changes.whole_since {
+            batch.insert(POSITIONS, WHOLE_SINCE_KEY, wire::encode(&time));
         }
         batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
         if let Some((feed, cursor)) = position.feed {

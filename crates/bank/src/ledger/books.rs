@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
-use tallyline_protocol::{Amount, Offset, PublicKey};
+use tallyline_protocol::{Amount, Offset, PublicKey, Timestamp};
 
 use super::line::{Count, Stretch, Stretches};
 use super::pay_back::Misdirected;
@@ -35,6 +35,8 @@ pub struct Changes {
     pub credits: BTreeMap<Credit, (PublicKey, Posting)>,
     /// Those of them that are to be paid back.
     pub misdirected: BTreeSet<Misdirected>,
+    /// The time of the latest [`super::Order::Resume`].
+    pub whole_since: Option<Timestamp>,
     /// Who has stamped void payments where.
     pub stretches: Stretches,
 }
@@ -46,6 +48,7 @@ impl Changes {
         self.deposits.extend(later.deposits);
         self.credits.extend(later.credits);
         self.misdirected.extend(later.misdirected);
+        self.whole_since = later.whole_since.or(self.whole_since);
         self.stretches.extend(later.stretches);
     }
 }

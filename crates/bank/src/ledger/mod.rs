@@ -9,15 +9,17 @@
 //! they were rolled back, can put void points above it, and releasing those would mint money. Each is released when the
 //! limit reaches it, so the points that an account can spend always come to its deposits and credits.
 //!
-//! A payment is either credited or paid back. That is settled when the bank first hears of it, under the same name.
+//! A payment is either credited or paid back. That is settled when the bank first hears of it, under the same name. A bank
+//! whose journal is new or from a backup may have settled it already. So it starts no pay-back for a payment from before then, and
+//! credits one only when the log shows that it did not go back.
 
 mod books;
 mod line;
 mod pay_back;
 mod totals;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use books::{Books, Changes};
 pub use line::{Count, Stretch, Stretches};
@@ -36,6 +38,8 @@ pub enum Order {
     Open(PublicKey),
     /// Adds to an open account, once for each name.
     Deposit(PublicKey, String, Amount),
+    /// Goes on from a journal that may lack some of what was done before this time. The bank gives this order itself.
+    Resume(Timestamp),
 }
 
 /// Something that a verified proof has shown, without the proof. Taking it twice changes nothing.
@@ -82,12 +86,20 @@ pub struct Ledger<'a, B> {
     books: &'a B,
     changes: Changes,
     pay_back_from: Option<Timestamp>,
+    paid_back: BTreeSet<Credit>,
 }
 
 impl<'a, B: Books> Ledger<'a, B> {
     /// Starts from `books`, which nobody else may change meanwhile.
     pub fn new(network: &'a Network, bank: BankIndex, books: &'a B) -> Self {
-        Self { network, bank, books, changes: Changes::default(), pay_back_from: None }
+        Self {
+            network,
+            bank,
+            books,
+            changes: Changes::default(),
+            pay_back_from: None,
+            paid_back: BTreeSet::new(),
+        }
     }
 
     /// Pays back what was confirmed from this time on for an account that is not open. Any other payment to such an
@@ -96,11 +108,35 @@ impl<'a, B: Books> Ledger<'a, B> {
         Self { pay_back_from, ..self }
     }
 
+    /// The payments of a feed that the bank may have paid back and forgotten. Before it takes the feed, it must learn which
+    /// it did, for [`Self::knowing_paid_back`].
+    pub fn in_doubt(&self, feed: &Feed) -> Result<Vec<Misdirected>, B::Error> {
+        let mut found = Vec::new();
+        for (confirmation, Payment { terms, .. }) in &feed.confirmed {
+            let is_old = self.pay_back_from.is_some_and(|from| confirmation.timestamp() < from);
+            let credit = (terms.issued_at, confirmation.id());
+            if is_old
+                && terms.payee.bank == self.bank
+                && terms.can_be_paid_back()
+                && !self.is_posted(&credit)?
+            {
+                found.push(Misdirected { payer: terms.payer, credit, amount: terms.amount });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Credits none of these, whose pay-backs are in the log.
+    pub fn knowing_paid_back(self, paid_back: BTreeSet<Credit>) -> Self {
+        Self { paid_back, ..self }
+    }
+
     /// Carries out an order, unless that was done before.
     pub fn handle_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
         match order {
             Order::Open(account) if !self.totals(account)?.open => self.totals_mut(account)?.open = true,
             Order::Open(_) => {}
+            Order::Resume(time) => self.changes.whole_since = Some(*time),
             Order::Deposit(account, ..) if !self.totals(account)?.open => return Ok(Err(Refused::NotOpen)),
             Order::Deposit(account, name, amount) => {
                 let Ok(unwritten) = self.changes.deposit(account, name);
@@ -132,7 +168,8 @@ impl<'a, B: Books> Ledger<'a, B> {
                 continue;
             }
             let is_recent = self.pay_back_from.is_some_and(|from| from <= confirmation.timestamp());
-            fresh.push(if is_recent && terms.can_be_paid_back() && !self.totals(&to)?.open {
+            let is_misdirected = is_recent && terms.can_be_paid_back() && !self.totals(&to)?.open;
+            fresh.push(if is_misdirected || self.paid_back.contains(&credit) {
                 self.owe(to, Misdirected { payer: terms.payer, credit, amount })
             } else {
                 self.credit(Incoming { credit, from: terms.payer.bank, to, amount })?

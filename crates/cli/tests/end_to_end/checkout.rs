@@ -7,10 +7,12 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{
-    Account, Bundle, Endorsement, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
+    Account, Bundle, Endorsement, Network, Offset, Part, ProofFile, Receipt, Reference, Terms, Timestamp,
 };
 use tallyline_service::api::client;
 use tallyline_service::{Clock, SystemClock};
+use tallyline_wallet::{Identity, Inquirer};
+use tokio::runtime::Runtime;
 
 use crate::client::payer;
 use crate::program::{Background, Ran, eventually};
@@ -64,6 +66,20 @@ impl Rig {
             let ask = async || client::open(client::new().unwrap().get(&url)).await.ok().map(drop);
             eventually("the archive has it", || self.runtime.block_on(ask()));
         }
+    }
+
+    /// The first archive lies for as long as the result is kept, and the second is down.
+    fn leave_only_an_archive_that_lists_nothing(&mut self) -> Runtime {
+        self.kill(Role::Archive, 0..2);
+        let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
+        let nothing = axum::routing::get(async move || axum::Json(page));
+        let router = axum::Router::new()
+            .route("/v1/accounts/{account}/payments", nothing.clone())
+            .route("/v1/payments", nothing);
+        let (liar, address) = (Runtime::new().unwrap(), self.node(Role::Archive.node(0)).http_listen);
+        let listener = liar.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+        liar.spawn(async { axum::serve(listener, router).await });
+        liar
     }
 
     fn back_up_bob(&self) {
@@ -293,14 +309,7 @@ fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_l
     let rent = pay(&rig, "--amount 100 --reference rent").json();
     rig.assert_spendable("alice", START + 100);
     rig.restore_bob();
-    rig.kill(Role::Archive, 0..2);
-    let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
-    let router = axum::Router::new()
-        .route("/v1/accounts/{account}/payments", axum::routing::get(async move || axum::Json(page)));
-    let liar = tokio::runtime::Runtime::new().unwrap();
-    let listener =
-        liar.block_on(tokio::net::TcpListener::bind(rig.node(Role::Archive.node(0)).http_listen)).unwrap();
-    liar.spawn(async { axum::serve(listener, router).await });
+    let _liar = rig.leave_only_an_archive_that_lists_nothing();
 
     pay(&rig, "--amount 150 --reference gas --timeout-s 2").expect(1);
     let again = pay(&rig, "--amount 100 --reference rent --timeout-s 5");
@@ -312,6 +321,64 @@ fn a_restored_wallet_pays_no_bill_twice_when_one_archive_is_down_and_the_other_l
     let is_paid = |ran: &Ran| ran.stdout.contains("confirmed");
     let last = eventually("it knows", || Some(pay(&rig, "--amount 100 --reference rent")).filter(is_paid));
     assert_eq!(last.json()["id"], rent["id"]);
+}
+
+/// The first payment after the backup never reached a validator, so a new one could be confirmed in its place.
+#[test]
+fn a_restored_wallet_with_a_hole_in_its_line_waits_for_every_archive_that_is_listed() {
+    let mut rig = Rig::whole();
+    rig.wallet("bob", "balance");
+    rig.back_up_bob();
+    let (bob, network) = (Identity::load(&rig.devnet.wallet("bob")).unwrap(), rig.devnet.network().clone());
+    let allowance = rig.runtime.block_on(Inquirer::new(network.clone()).allowance(&bob.account())).unwrap();
+    let (payee, reference) = (rig.devnet.customers().unwrap()[0].account, Reference::new(b"rent").unwrap());
+    let rent = Terms { payer: bob.account(), payee, reference, allowance, ..rig.terms(100, 100) };
+    let rent = rig.submit(0, &rent.sign(&network, &bob.key)).unwrap().id().to_string();
+    rig.wait_archived(&rent);
+    rig.restore_bob();
+    let liar = rig.leave_only_an_archive_that_lists_nothing();
+    let pay = |rig: &Rig| rig.run("pay --dir . --from bob --to alice --json --amount 100 --reference rent");
+    assert!(pay(&rig).expect(1).stderr.contains("archive"));
+
+    // The other archive's word is enough once its owner lists no other.
+    drop(liar);
+    rig.restart(Role::Archive, 1..2);
+    let mut file = network.file().clone();
+    file.archives.remove(0);
+    fs::write(rig.devnet.dir().join("network.toml"), Network::new(file).unwrap().to_toml()).unwrap();
+    assert_eq!(eventually("it knows", || Some(pay(&rig)).filter(|it| it.code == Some(0))).json()["id"], rent);
+}
+
+#[test]
+fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
+    let mut rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 10").json();
+    rig.back_up_bob();
+    let sale = rig.pay_bob(0, 100, "tea");
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
+    wait_for_expiry(&request);
+    rig.restore_bob();
+    let liar = rig.leave_only_an_archive_that_lists_nothing();
+    let unsure = rig.request("--reference tea");
+    assert!(!unsure.stdout.contains("expired"), "{}", unsure.stdout);
+    drop(liar);
+    rig.restart(Role::Archive, 0..2);
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
+}
+
+/// The customer guessed the reference, and the merchant refunded that payment before the sale.
+#[test]
+fn a_sale_that_a_backup_lacks_is_not_undone_by_an_earlier_payment_that_was_refunded() {
+    let rig = Rig::whole();
+    rig.back_up_bob();
+    let refunded = rig.pay_bob(0, 100, "tea");
+    assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
+    rig.run(&format!("refund --dir . --name bob --payment {refunded}")).expect(0);
+    rig.request("--reference tea").expect(0);
+    let sale = rig.pay_bob(100, 100, "tea");
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
+    rig.restore_bob();
+    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
 }
 
 #[test]

@@ -27,8 +27,6 @@ pub enum Entry {
     Unchecked(Option<Offset>),
     /// The account has signed a payment with this floor.
     Floor(Offset),
-    /// Whether the wallet was restored while an archive was away, and has had no new payment confirmed since.
-    PartlyRestored(bool),
 }
 
 /// What the archives said of an account's payments.

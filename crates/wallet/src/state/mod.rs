@@ -5,8 +5,8 @@
 //! never gives one range to two bills, and sends the same bytes again.
 //!
 //! A wallet that was lost or rolled back may sign a rival to its own payment, or pay a bill again. So on any sign of
-//! a payment that it does not know, it signs nothing until it has been restored. It forgets no payment, so the answer
-//! to "was this bill paid?" does not depend on the bill's age.
+//! a payment that it does not know, it signs nothing until it has been restored. That takes every archive, since any of them
+//! can hide a payment. It forgets no payment, so the answer to "was this bill paid?" does not depend on the bill's age.
 
 mod entry;
 mod floor;
@@ -40,9 +40,6 @@ pub struct WalletState {
     unchecked: Option<Offset>,
     /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
     is_checked: bool,
-    is_partly_restored: bool,
-    /// The first bill or pay-back signed since the wallet was opened or restored. Its receipt shows that the line ended there.
-    probe: Option<PaymentId>,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
@@ -73,8 +70,6 @@ impl WalletState {
             complete: false,
             unchecked: None,
             is_checked: false,
-            is_partly_restored: false,
-            probe: None,
             allowance: None,
             next: Offset(0),
             closed: RangeSet::default(),
@@ -102,6 +97,18 @@ impl WalletState {
         if self.complete { self.unchecked.unwrap_or(self.next) } else { Offset(0) }
     }
 
+    /// Its owner says that it may be an old copy.
+    pub fn handle_restored(&mut self) {
+        if self.complete {
+            self.record(Entry::Complete(false), None);
+        }
+    }
+
+    /// Whether every archive has answered since the wallet was opened.
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
     /// The archives' answer to a question about the payments that end above `from`.
     pub fn handle_history(&mut self, from: Offset, History { mut payments, answered, failed }: History) {
         let is_enough = answered > 0 && from <= self.known_up_to();
@@ -121,14 +128,7 @@ impl WalletState {
             if self.unchecked != unchecked {
                 self.record(Entry::Unchecked(unchecked), None);
             }
-            if !self.complete {
-                self.probe = None;
-            }
-            let is_partial = failed > 0 && (self.is_partly_restored || !self.complete);
-            if self.is_partly_restored != is_partial {
-                self.record(Entry::PartlyRestored(is_partial), None);
-            }
-            if !self.complete {
+            if !self.complete && failed == 0 {
                 self.record(Entry::Complete(true), None);
             }
         }
@@ -248,9 +248,6 @@ impl WalletState {
         };
         let deaths: Vec<_> = self.rivals(id).map(kill).collect();
         self.record(Entry::Confirmed(id, now), Some(Fate::Paid(paid)));
-        if self.is_partly_restored && self.probe == Some(id) {
-            self.record(Entry::PartlyRestored(false), None);
-        }
         deaths.into_iter().for_each(|proof| self.mark_dead(now, proof));
     }
 

@@ -16,11 +16,7 @@ impl WalletState {
     /// Takes the next entry that was saved earlier.
     pub fn replay(&mut self, entry: &Entry) -> Result<(), InvalidEntry> {
         let fits = match entry {
-            Entry::Complete(_)
-            | Entry::Allowed(_)
-            | Entry::Unchecked(_)
-            | Entry::Floor(_)
-            | Entry::PartlyRestored(_) => true,
+            Entry::Complete(_) | Entry::Allowed(_) | Entry::Unchecked(_) | Entry::Floor(_) => true,
             Entry::Added(payment) => {
                 let terms = &payment.terms;
                 terms.payer == self.account()
@@ -41,7 +37,6 @@ impl WalletState {
         match entry {
             Entry::Complete(complete) => self.complete = *complete,
             Entry::Unchecked(from) => self.unchecked = *from,
-            Entry::PartlyRestored(is_so) => self.is_partly_restored = *is_so,
             Entry::Floor(floor) => self.raise_floor(*floor),
             Entry::Allowed(allowance) => self.allow(*allowance),
             Entry::Added(payment) => self.add(**payment),

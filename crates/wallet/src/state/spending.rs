@@ -159,8 +159,8 @@ impl WalletState {
             let same = payment.terms.amount == amount;
             return if same { Ok(id) } else { Err(Declined::ReferenceTaken(id)) };
         }
-        let is_at_risk = self.is_partly_restored || PayBack::from_reference(&reference).is_some();
-        if !self.complete || (is_at_risk && self.may_be_misled()) {
+        // Nobody waits at a counter for a pay-back, so it takes no chance of being a second one.
+        if !self.complete || (PayBack::from_reference(&reference).is_some() && !self.is_checked) {
             return Err(Declined::NeedsRestore);
         }
         if payee == self.account() {
@@ -176,22 +176,7 @@ impl WalletState {
             self.record(Entry::Unchecked(Some(self.next)), None);
         }
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
-        let id = self.sign(now, payee, range, reference)?;
-        if self.probe.is_none_or(|probe| self.outgoing[&probe].state == PaymentState::Dead) {
-            self.probe = Some(id);
-        }
-        Ok(id)
-    }
-
-    /// Whether a new payment could be confirmed beside one that the archives which answered are hiding. If settled payments
-    /// cover the whole line, it cannot: anything hidden starts where the new one does, and kills it.
-    fn may_be_misled(&self) -> bool {
-        if self.is_checked || self.probe.is_some_and(|id| self.outgoing[&id].state == PaymentState::Confirmed)
-        {
-            return false;
-        }
-        let known: Vec<_> = self.outgoing.values().map(|it| it.payment.terms.range()).collect();
-        !self.open.is_empty() || RangeSet::from(known).missing(Range::below(self.next)).next().is_some()
+        self.sign(now, payee, range, reference)
     }
 
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either

@@ -58,8 +58,8 @@ pub(super) struct Opened {
     pub state: RequestState,
     /// It may have had an outcome that was lost when a backup was put back.
     pub is_in_doubt: bool,
-    /// The payment from before the request was opened, if one is what raised that doubt.
-    pub early: Option<PaymentId>,
+    /// The payment from before the request was opened, if one is what raised that doubt, and its timestamp.
+    pub early: Option<(PaymentId, Timestamp)>,
 }
 
 impl Opened {
@@ -81,7 +81,9 @@ impl Opened {
             // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
             match (self.is_in_doubt, self.is_early(paid)) {
                 (false, false) => self.state = RequestState::Paid(id),
-                (false, true) => (self.is_in_doubt, self.early) = (true, Some(id)),
+                (false, true) => {
+                    (self.is_in_doubt, self.early) = (true, Some((id, paid.confirmation.timestamp())))
+                }
                 (true, _) => {}
             }
         }
@@ -98,16 +100,19 @@ impl Opened {
     /// is kept, it had called the request expired.
     ///
     /// A customer can guess a reference and use it beforehand for something else. So an early payment that raised the doubt
-    /// is judged alone, unless the till has paid it back, and otherwise early ones come last.
+    /// pays the request itself, unless it has gone back. If it was refunded, only a later one can. Otherwise early ones come last.
     pub fn handle_history(&mut self, kept: &[Paid], returned: &BTreeMap<PaymentId, Returned>) {
         if !std::mem::take(&mut self.is_in_doubt) {
             return;
         }
-        let in_time = kept.iter().filter(|paid| paid.confirmation.sway().min < self.request.expires_at);
+        let early = self.early.take().map(|(id, at)| (id, at, returned.get(&id)));
+        let from = if let Some((_, at, Some(Returned::Refunded))) = early { at } else { Timestamp::ZERO };
+        let in_time = kept.iter().filter(|Paid { confirmation, .. }| {
+            from <= confirmation.timestamp() && confirmation.sway().min < self.request.expires_at
+        });
         let first = in_time.min_by_key(|paid| (self.is_early(paid), paid.confirmation.timestamp()));
-        self.state = match (self.early.take().map(|id| (id, returned.get(&id))), first) {
-            (Some((id, None)), _) => RequestState::Paid(id),
-            (Some((_, Some(Returned::Refunded))), _) => RequestState::Expired,
+        self.state = match (early, first) {
+            (Some((id, _, None)), _) => RequestState::Paid(id),
             (_, Some(first)) => RequestState::Paid(first.confirmation.id()),
             (_, None) if returned.is_empty() => RequestState::Open,
             (_, None) => RequestState::Expired,

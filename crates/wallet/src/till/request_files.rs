@@ -8,17 +8,18 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use tallyline_protocol::{Account, Amount, PaymentId, PaymentRequest, Reference, Timestamp, wire};
+use tallyline_store::copy_check::fingerprint;
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
 
 use super::outcome::{Opened, RequestState};
 use crate::Error;
-use crate::fingerprint::fingerprint;
 
 const EXTENSION: &str = "request";
 
 /// The request, its expiry and opening, its state, any early payment, and the file's fingerprint unless the request is in doubt.
-type Saved = (Reference, Amount, Timestamp, Timestamp, RequestState, Option<PaymentId>, Option<u128>);
+type Saved =
+    (Reference, Amount, Timestamp, Timestamp, RequestState, Option<(PaymentId, Timestamp)>, Option<u128>);
 
 #[derive(Debug)]
 pub(super) struct RequestFiles {

@@ -74,7 +74,7 @@ impl Requests {
         if first.amount == amount { Ok(first) } else { Err(Error::RequestTaken(first.amount)) }
     }
 
-    /// Where a request stands now. If it is open in a backup, that takes an archive which has caught up.
+    /// Where a request stands now. If it is open in a backup, that takes an answer from every archive.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
         if !self.on_disk(move |files| files.has(reference)).await? {
             return Err(Error::UnknownRequest);
@@ -187,7 +187,7 @@ impl Requests {
     }
 }
 
-/// Tries again for as long as no archive answers.
+/// Tries again for as long as an archive does not answer.
 pub(super) async fn insist<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T, Error> {

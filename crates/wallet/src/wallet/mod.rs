@@ -1,6 +1,5 @@
 //! A key, its durable state and a courier, behind one handle.
 
-mod copy_check;
 mod driver;
 mod storage;
 
@@ -173,7 +172,7 @@ impl Wallet {
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it. It needs
-    /// an archive to answer, since only that shows the pay-backs which an old copy of the wallet lacks.
+    /// every archive to answer, since only that shows the pay-backs which an old copy of the wallet lacks.
     pub async fn begin_refund(&self, original: &Paid, refund: Refund) -> Result<PaymentId, Error> {
         let terms = original.receipt.payment().terms;
         if terms.payee != self.account() || !terms.can_be_paid_back() {
@@ -187,7 +186,8 @@ impl Wallet {
             }
         };
         self.shared.state.lock().handle_allowance(allowance);
-        if !self.check().await {
+        self.check().await;
+        if !self.shared.state.lock().is_checked() {
             let from = self.shared.state.lock().known_up_to();
             self.catch_up(from).await?;
         }
@@ -203,9 +203,9 @@ impl Wallet {
     pub async fn fetch_receipt(&self, id: PaymentId) -> Result<Paid, Error> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.shared.inquirer.receipt(id).await? {
-                None if Instant::now() < deadline => sleep(POLL).await,
-                found => return found.ok_or(Error::NoReceipt(id)),
+            match self.shared.inquirer.receipt(id).await {
+                Ok(None) | Err(Error::Archive(_)) if Instant::now() < deadline => sleep(POLL).await,
+                found => return found?.ok_or(Error::NoReceipt(id)),
             }
         }
     }
@@ -290,9 +290,14 @@ impl Wallet {
     }
 
     /// Takes on every payment of this key that the archives know, and sees each to its end.
+    /// The wallet signs no new payment until all of them have answered.
     pub async fn restore(&self) -> Result<(), Error> {
-        self.catch_up(Offset(0)).await?;
-        self.save().await
+        if self.shared.inquirer.archives().is_empty() {
+            return Err(Error::NoArchive);
+        }
+        self.shared.state.lock().handle_restored();
+        let outcome = self.catch_up(Offset(0)).await;
+        self.save().await.and(outcome)
     }
 
     /// Waits until the archives have every receipt that the wallet has. It hands them over by itself while it is open.
@@ -380,8 +385,8 @@ impl Wallet {
         self.save().await.map(|()| id)
     }
 
-    /// Takes on any bills that this key has paid and the wallet does not know. Returns whether an archive has answered.
-    async fn check(&self) -> bool {
+    /// Takes on any bills that this key has paid and the wallet does not know.
+    async fn check(&self) {
         let wanted = Instant::now();
         let mut check = self.checking.lock().await;
         match *check {
@@ -390,19 +395,24 @@ impl Wallet {
             _ if !self.check_archives => {}
             _ => {
                 let from = self.shared.state.lock().known_up_to();
-                let answer = self.catch_up(from).await;
-                *check = answer.map_or(Check::Unanswered(Instant::now()), |()| Check::Answered);
+                let (answered, _) = self.ask_archives(from).await;
+                *check = if answered > 0 { Check::Answered } else { Check::Unanswered(Instant::now()) };
             }
         }
-        matches!(*check, Check::Answered)
     }
 
-    /// Fails unless at least one archive lists every payment that ends above `from`.
+    /// Fails unless every archive lists the payments that end above `from`.
     async fn catch_up(&self, from: Offset) -> Result<(), Error> {
-        let (history, answered) =
+        self.ask_archives(from).await.1
+    }
+
+    /// As [`Self::catch_up`], and also says how many archives answered.
+    async fn ask_archives(&self, from: Offset) -> (usize, Result<(), Error>) {
+        let (history, outcome) =
             self.shared.inquirer.history(Search::Above(self.account(), from), Timestamp::ZERO).await;
+        let answered = history.answered;
         self.shared.state.lock().handle_history(from, history);
-        answered
+        (answered, outcome)
     }
 
     /// Refreshes until `attempt` has what it lacked, or patience runs out.

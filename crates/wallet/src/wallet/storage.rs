@@ -5,9 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, wire};
-use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk};
+use tallyline_store::{Error as StoreError, Log, LogReader, Options, RealDisk, copy_check};
 
-use super::copy_check;
 use crate::{Entry, Error, Fate, InvalidEntry, WalletState};
 
 const FOLDER: &str = "log";

@@ -81,7 +81,7 @@ async function ask(archive: string, path: string, upTo: bigint, signal: AbortSig
   }
 }
 
-/** A payment's receipt, unless the archives that answer have none. It throws `no_archive` if none answers. */
+/** A payment's receipt, unless every archive says that it has none. It throws `no_archive` if that is not known. */
 export async function fetchReceipt(
   network: Network,
   archives: readonly string[],
@@ -95,7 +95,8 @@ export async function fetchReceipt(
     return fate;
   };
   return Promise.any(archives.map(fetchFrom)).catch(({ errors }: AggregateError) => {
-    if (errors.some(({ code }) => code === "unknown_payment" || code === "not_confirmed")) return undefined;
+    const isLacking = ({ code }: TallylineError) => code === "unknown_payment" || code === "not_confirmed";
+    if (errors.length > 0 && errors.every(isLacking)) return undefined;
     throw noArchive();
   });
 }
@@ -127,4 +128,9 @@ export async function forward(
   ensure(taken?.state === "confirmed", "malformed", "the archive takes a receipt, and confirms nothing");
 }
 
-export const noArchive = () => new TallylineError("no_archive", "no archive answered", true);
+export const noArchive = () =>
+  new TallylineError(
+    "no_archive",
+    "an archive did not answer; if it is gone for good, leave it out of `archives`",
+    true,
+  );

@@ -1,7 +1,7 @@
 // A till's payment requests. Each gets one lasting outcome: paid by one payment, or expired.
 //
 // An outcome is whatever is written first, and is durable before anyone hears of it. A journal that was put back from a
-// backup may have lost one, so its open requests are in doubt until the archives have shown what happened since.
+// backup may have lost one, so its open requests are in doubt until every archive has shown what happened since.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
@@ -44,7 +44,7 @@ interface Opened extends PaymentRequest {
   outcome?: Outcome;
   inDoubt?: boolean;
   /** The payment from before the request was opened, if one is what raised that doubt. */
-  early?: Hex;
+  early?: Paid;
 }
 
 export interface Surroundings {
@@ -125,13 +125,14 @@ export class Requests {
   }
 
   /** What a payment is, which named this request when it came. The answer never changes. */
-  async dispose(reference: string, { id, payment, sway }: Paid, signal?: AbortSignal): Promise<Disposition> {
+  async dispose(reference: string, paid: Paid, signal?: AbortSignal): Promise<Disposition> {
+    const { id, payment, sway } = paid;
     const request = this.get(reference);
     const latest = sway.max ?? request.openedAt;
     if (payment.terms.amount !== request.amount) return "wrong_amount";
     // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
     if (!request.outcome && !request.inDoubt && latest < request.openedAt && !isOver(request)) {
-      Object.assign(request, { inDoubt: true, early: id });
+      Object.assign(request, { inDoubt: true, early: paid });
     }
     const outcome = await this.settle(request.reference, id, signal);
     if (outcome?.state !== "paid") return "late";
@@ -143,7 +144,7 @@ export class Requests {
    * If it has paid one back and kept none, it had called the request expired.
    *
    * A customer can guess a reference and use it beforehand for something else. So an early payment that raised the doubt
-   * is judged alone, unless the till has paid it back, and otherwise early ones come last.
+   * pays the request itself, unless it has gone back. If it was refunded, only a later one can. Otherwise early ones come last.
    */
   async #recover(request: Opened, signal?: AbortSignal): Promise<Outcome | undefined> {
     const { network, account, archives } = this.till;
@@ -168,18 +169,18 @@ export class Requests {
         else if (payBack && terms.issuedAt < request.openedAt) refunded.add(payBack.original);
       }
     });
-    if ((await Promise.allSettled(attempts)).every(({ status }) => status === "rejected")) throw noArchive();
+    if ((await Promise.allSettled(attempts)).some(({ status }) => status === "rejected")) throw noArchive();
     const { early, openedAt } = request;
-    if (early && !unwanted.has(early))
-      return refunded.has(early) ? { state: "expired" } : { state: "paid", id: early };
     const returned = new Set([...unwanted, ...refunded]);
+    if (early && !returned.has(early.id)) return { state: "paid", id: early.id };
+    const from = early && !unwanted.has(early.id) ? early.timestamp : 0n;
     const isEarly = ({ sway }: Paid) => (sway.max ?? openedAt) < openedAt;
     const precedes = (a: Paid, b: Paid) =>
       isEarly(a) === isEarly(b) ? a.timestamp < b.timestamp : isEarly(b);
     let first: Paid | undefined;
     for (const id of [...candidates].filter((id) => !returned.has(id))) {
       const paid = await fetchReceipt(network, archives, id, signal);
-      const isInTime = paid && paid.sway.min < request.expiresAt;
+      const isInTime = paid && from <= paid.timestamp && paid.sway.min < request.expiresAt;
       if (isInTime && (!first || precedes(paid, first))) first = paid;
     }
     if (first) return { state: "paid", id: first.id };

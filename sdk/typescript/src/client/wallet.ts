@@ -8,7 +8,6 @@ import { ensure, TallylineError, TimedOut } from "../error.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { payBackOf } from "../protocol/payback.js";
 import {
   type Account,
   accountOf,
@@ -19,7 +18,7 @@ import {
   rangeOf,
 } from "../protocol/payment.js";
 import { type Fate, type Paid, verifyFate } from "../protocol/proof.js";
-import { overlap, type Range, uncovered } from "../protocol/range.js";
+import { overlap, type Range } from "../protocol/range.js";
 import { parseRequest } from "../protocol/request.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { fetchAmendments } from "./amendments.js";
@@ -51,10 +50,8 @@ type Entry =
   | Progress
   /** From this point of the line on, the journal has not been compared with every archive. `null` once it has. */
   | { unchecked: string | null }
-  /** Whether the key is known to have made payments that the journal lacks. */
-  | { behind: boolean }
-  /** Whether the wallet was restored while an archive was away, and has had no new payment confirmed since. */
-  | { partlyRestored: boolean };
+  /** Whether the journal is known to be old, and some archive has yet to say what it lacks. */
+  | { behind: boolean };
 
 export class Wallet {
   readonly account: Account;
@@ -71,9 +68,6 @@ export class Wallet {
   /** The payments that were signed elsewhere, or before the journal was put back. */
   readonly #restored = new Set<Hex>();
   #isBehind = false;
-  #isPartlyRestored = false;
-  /** The first payment signed since the wallet was opened or restored. Its receipt shows that the line ended there. */
-  #probe: Hex | undefined;
   #unchecked: bigint | undefined;
   /** How many of the archives have listed the key's payments since the wallet was opened. */
   #heard: "none" | "some" | "all" = "none";
@@ -144,7 +138,7 @@ export class Wallet {
 
   /**
    * Pays back all or part of a payment to this account, given by its id or its receipt. It throws `not_credited` if
-   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it. It needs an archive to answer, since only
+   * the bank does not credit that within 3 s, and `too_much` if its pay-backs would exceed it. It needs every archive to answer, since only
    * that shows the pay-backs which an old journal lacks.
    */
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
@@ -155,9 +149,7 @@ export class Wallet {
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#state.allow(await soon(() => fetchCredit(network, original, signal), signal));
     await this.#catchUp(waiting);
-    if (this.#heard === "none") throw noArchive();
-    if (this.#heard === "some" && this.#mayBeMisled())
-      await this.#learn(this.#unchecked ?? 0n, PATIENCE_MS, signal);
+    if (this.#heard !== "all") await this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS, signal);
     // One that was restored is pending here, though it may have ended long ago.
     const restored = this.#state
       .payBacks(original.id)
@@ -177,7 +169,7 @@ export class Wallet {
 
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
-    if (bill.reference?.length) await this.#catchUp(waiting);
+    if (bill.reference?.length || this.#isBehind) await this.#catchUp(waiting);
     const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
     if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
     const sign = () => this.#sign(() => this.#state.pay(Date.now(), bill));
@@ -230,10 +222,12 @@ export class Wallet {
 
   /**
    * Learns from every archive what this key has signed, for a wallet whose journal was lost. All of it is pending
-   * until `resume`. An archive cannot invent a payment. One that all of them hide shows itself as a rival later.
+   * until `resume`. An archive cannot invent a payment, but can hide one. So the wallet signs no new payment until all
+   * of them have answered, and throws `no_archive` meanwhile.
    */
   restore({ signal }: Waiting = {}): Promise<void> {
-    return this.#learn(0n, PATIENCE_MS, signal, true);
+    if (!this.#isBehind && this.#courier.archives.length > 0) this.#note({ behind: true });
+    return this.#learn(0n, PATIENCE_MS, signal);
   }
 
   /** Stops sending. What is pending stays in the journal. */
@@ -264,8 +258,6 @@ export class Wallet {
     await Promise.all(rivals.map((rival) => this.#hold(rival, true)));
     const entry = { id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) };
     await this.#record(entry);
-    if (this.#isPartlyRestored && id === this.#probe && fate.verdict === "confirmed")
-      this.#note({ partlyRestored: false });
     this.#offer(entry);
     for (const queue of this.#forwarding) void queue.run();
     return fate;
@@ -277,13 +269,6 @@ export class Wallet {
       const missed = state === "confirmed" && holes.some((hole) => overlap(hole, rangeOf(payment.terms)));
       if (missed && !signal.aborted) await this.#courier.repeat(payment, signal);
     }
-  }
-
-  /** What was learned from the archives is pending here, though most of it ended long ago. */
-  async #settleRestored({ signal }: Waiting): Promise<void> {
-    const restored = this.payments.filter(({ id, state }) => state === "pending" && this.#restored.has(id));
-    const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    await Promise.allSettled(restored.map(({ id }) => this.fate(id, scope))).finally(scope.end);
   }
 
   /** An old copy of the journal would pay a bill again. Once that is suspected, no bill is signed until it is restored. */
@@ -298,14 +283,13 @@ export class Wallet {
       await until(this.#checking, signal);
     }
     if (this.#isBehind) await this.restore({ signal });
-    if (this.#isPartlyRestored) await this.#settleRestored({ signal });
   }
 
   /**
    * Takes on the key's payments that end above `from`. It waits for every archive, since one that is quick may be
-   * behind, or lie, and throws if none answers.
+   * behind, or lie, and throws unless all answer.
    */
-  async #learn(from: bigint, patienceMs: number, signal?: AbortSignal, isAsked = false): Promise<void> {
+  async #learn(from: bigint, patienceMs: number, signal?: AbortSignal): Promise<void> {
     const { archives } = this.#courier;
     ensure(archives.length > 0, "no_archive", "there is no archive to restore from");
     const [asked, found] = [
@@ -327,50 +311,30 @@ export class Wallet {
     if (news.length > 0 && !this.#isBehind) this.#note({ behind: true });
     const saved = Promise.all(news.reverse().map(([, payment]) => this.#hold(payment, true)));
     if (isEnough) {
-      const isRestore = this.#isBehind || isAsked;
       this.#heard = answered === archives.length ? "all" : "some";
       const unchecked = this.#heard === "all" ? undefined : from;
       if (unchecked !== this.#unchecked) this.#note({ unchecked: unchecked?.toString() ?? null });
-      if (isRestore) this.#probe = undefined;
-      const partlyRestored = this.#heard === "some" && (this.#isPartlyRestored || isRestore);
-      if (partlyRestored !== this.#isPartlyRestored) this.#note({ partlyRestored });
-      if (this.#isBehind) this.#note({ behind: false });
+      if (this.#isBehind && this.#heard === "all") this.#note({ behind: false });
     }
     await saved;
-    if (answered === 0) await attempts[0];
+    signal?.throwIfAborted();
+    if (answered < archives.length) throw noArchive();
   }
 
   #sign(decide: () => Payment): Promise<Hex> {
     const [next, payment] = [this.#state.next, decide()];
-    if (payment.terms.offset >= next) {
-      if ((this.#isPartlyRestored || payBackOf(payment.terms)) && this.#mayBeMisled()) {
-        const advice = "call `resume`, or `restore` while every archive is up";
-        throw new TallylineError(
-          "needs_restore",
-          `this key may have made payments that the wallet lacks; ${advice}`,
-          true,
-        );
-      }
-      if (!this.#probe || this.#state.get(this.#probe).state === "dead")
-        this.#probe = paymentId(this.#network, payment.terms);
+    // It may have learned that it is behind while the caller waited for something else.
+    if (this.#isBehind && payment.terms.offset >= next) {
+      throw new TallylineError(
+        "needs_restore",
+        "this key has made payments that the wallet lacks; try again",
+        true,
+      );
     }
     if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
       this.#note({ unchecked: String(next) });
     }
     return this.#hold(payment, false);
-  }
-
-  /**
-   * Whether a new payment could be confirmed beside one that the archives which answered are hiding. If settled payments
-   * cover the whole line, it cannot: anything hidden starts where the new one does, and kills it.
-   */
-  #mayBeMisled(): boolean {
-    if (this.#heard === "all" || (this.#probe && this.#state.get(this.#probe).state === "confirmed"))
-      return false;
-    const settled = this.payments
-      .filter(({ state }) => state !== "pending")
-      .map(({ payment }) => rangeOf(payment.terms));
-    return uncovered({ start: 0n, end: this.#state.next }, settled).length > 0;
   }
 
   /** The state takes the payment before anything is awaited, so no other call can claim its range. */
@@ -405,8 +369,6 @@ export class Wallet {
       this.#unchecked = entry.unchecked === null ? undefined : BigInt(entry.unchecked);
     } else if ("behind" in entry) {
       this.#isBehind = entry.behind;
-    } else if ("partlyRestored" in entry) {
-      this.#isPartlyRestored = entry.partlyRestored;
     }
   }
 
@@ -429,7 +391,8 @@ async function soon<T>(ask: () => Promise<T>, signal?: AbortSignal): Promise<T> 
       return await ask();
     } catch (error) {
       const isEarly =
-        error instanceof TallylineError && ["unknown_payment", "not_credited"].includes(error.code);
+        error instanceof TallylineError &&
+        ["unknown_payment", "no_archive", "not_credited"].includes(error.code);
       if (!isEarly || performance.now() > deadline) throw error;
     }
     await until(new Promise((resolve) => setTimeout(resolve, backoffMs(failures))), signal);
