@@ -73,7 +73,8 @@ def everyone_ends_with_every_confirmed_payment(h: History):
     expected = {id: payment for id, payment in h.confirmed.items() if h.must_converge(id)}
     # Only a liar can give a vote that is in no log, or on the other side of a fork.
     for id in () if h.liars else expected.keys() - h.ledger.confirmed.keys():
-        yield f"{id} has a receipt, and no quorum in the logs"
+        if h.honest_logs_suffice(id):
+            yield f"{id} has a receipt, and no quorum in the logs"
     for name, events in h.readers.items():
         held, start = {event["id"] for event in events if event["event"] == "confirmed"}, h.start(name)
         yield from (f"{name} lacks {id}" for id in expected.keys() - held if h.answers_for(start, id))

@@ -144,7 +144,10 @@ class History:
         return self.liars | self.validators_in("both disks rolled back")
 
     def must_converge(self, id: str) -> bool:
-        """Whether every reader can confirm this confirmed payment without being handed its receipt."""
+        """Whether every reader can confirm this payment: from honest logs, or since the archives got its receipt."""
+        return self.honest_logs_suffice(id) or any(event["id"] == id for event in self.events["handed in"])
+
+    def honest_logs_suffice(self, id: str) -> bool:
         return self.quorum.n - len(self.unreliable | self.ledger.against[id]) >= self.quorum.alpha
 
     def start(self, reader: str) -> int:

@@ -14,7 +14,7 @@ def a_payment_sent_again_gets_its_receipt(h: History):
     for again in h.events["sent again"]:
         id = again["id"]
         answers = [answer for answer in receipts if answer["asked"] >= again["at"] and answer["proof"].payment.id == id]
-        may_ask_archive = h.events["short memory"] or not h.must_converge(id)
+        may_ask_archive = h.events["short memory"] or not h.honest_logs_suffice(id)
         if not any(a["event"] == "answer" or (may_ask_archive and a.get("by_latecomer")) for a in answers):
             yield f"{id} got no receipt when it was sent again"
 

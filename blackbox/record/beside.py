@@ -46,13 +46,6 @@ class LargeSession(Session):
         self.bank_keys = {self.network.bank_keys.index(secret.public): secret for secret in secrets}
         self.id_prefix = PREFIX
         self.confirmed_at: dict[str, int] = {}
-        self.receipts: dict[str, str] = {}
-
-    async def submit(self, payment: Payment, gateway: int, attempt: str = "first"):
-        answer = await super().submit(payment, gateway, attempt)
-        if answer.status == 200:
-            self.receipts[payment.id] = answer.body["receipt"]
-        return answer
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
@@ -152,9 +145,6 @@ class Customers:
 
         async def ask(payment: Payment, archive: int, url: str) -> None:
             async with turns:
-                # As a payee must, in case a liar has hidden a vote in it.
-                if kinds[payment] == "rival" and payment.id in session.receipts:
-                    await call("POST", f"{url}/v1/receipts", {"proof": session.receipts[payment.id]})
                 if payment.payer in cheats or kinds[payment] == "hopeless":
                     await session.look_up(payment, archive, last=True)
                 else:  # The same answer, without ten kilobytes of proof.

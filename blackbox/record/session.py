@@ -34,6 +34,7 @@ class Session:
         self.confirmed: list[Payment] = []
         self.sent: list[Payment] = []
         self.kinds: dict[Payment, str] = {}
+        self.receipts: dict[Payment, str] = {}
         # The banks whose allowances the checker signs itself, and how every id of its payments begins.
         self.bank_keys: dict[int, SecretKey] = {}
         self.id_prefix = b""
@@ -63,6 +64,8 @@ class Session:
         asked = now()
         url = f"{self.network.gateways[gateway]}/v1/payments?attempt={attempt}"
         answer = await call("POST", url, {"payment": encoded(payment)})
+        if answer.status == 200:
+            self.receipts[payment] = answer.body.get("receipt")
         if answer.status:
             self.journal.write("answer", payment=encoded(payment), gateway=gateway, asked=asked, **vars(answer))
         else:
@@ -75,6 +78,13 @@ class Session:
         answer = await call("POST", url, {"payment": encoded(payment)})
         self.journal.write("lookup", payment=encoded(payment), archive=archive, asked=asked, **vars(answer), **notes)
         return answer
+
+    async def hand_in(self, payment: Payment) -> None:
+        """Sees its receipt into every archive, as a payee must, since a liar's vote in it may be in no log."""
+        for url in self.network.archives:
+            while (await call("POST", f"{url}/v1/receipts", {"proof": self.receipts[payment]})).status in (0, 503):
+                await asyncio.sleep(RETRY_AFTER_S)
+        self.journal.write("handed in", id=payment.id)
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         """As a wallet does: the same bytes to one gateway after another, hedged, until there is a receipt."""

@@ -100,6 +100,7 @@ class Stories:
         await asyncio.gather(self._once(first, "rival", 0), self._once(second, "rival", 1))
         await self._honestly(self._next_payment(cheat))  # a conflict locks no account
         await asyncio.gather(self.session.submit(first, 1), self.session.submit(second, 0))
+        await asyncio.gather(*(self.session.hand_in(p) for p in (first, second) if p in self.session.receipts))
 
     async def double_spend(self, _due: int) -> None:
         """Two payments for the same range, for overlapping halves, or for ranges that share a single point."""
