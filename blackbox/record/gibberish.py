@@ -55,7 +55,7 @@ class Gibberish:
         # For each role: a sound message, and the start of one that goes on with a list.
         roles = {
             "validators": (greeting, b"\3"),
-            "gateways": (b"\0" + listed([overdraft]), b"\0"),
+            "gateways": (b"\0\0" + listed([overdraft]), b"\0\0"),
             "archives": (b"\0\0", b"\3"),
         }
         for (role, (sound, lister)), index in itertools.product(roles.items(), range(2)):
