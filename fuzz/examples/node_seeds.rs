@@ -5,7 +5,6 @@ use tallyline_chain::Entry;
 use tallyline_devnet::Role;
 use tallyline_fuzz::nodes::{DEVNET, RUNTIME, get, node};
 use tallyline_fuzz::write;
-use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::*;
 use tallyline_protocol::*;
 use tallyline_service::api::archive::History;

@@ -1,4 +1,4 @@
-use tallyline_chain::{Entry, Head, MAX_FRAME_BYTES, ToWitness};
+use tallyline_chain::{Entry, Head, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness};
 use tallyline_link::{Listener, connect};
 use tallyline_protocol::{SealHash, SealHeader, SecretKey, Sequence, Timestamp, ValidatorIndex, wire};
 
@@ -31,7 +31,8 @@ async fn waiting_entries_are_joined_but_never_across_another_request_or_beyond_t
 
     // These fit in one TLS record, so they arrive together.
     let prune = || ToWitness::Prune(Sequence(1));
-    let later = (3..13).map(|sequence| append(sequence..sequence + 1));
+    let bound = 3 + MAX_UNSIGNED;
+    let later = (3..bound + 2).map(|sequence| append(sequence..sequence + 1));
     for request in [append(1..2), append(2..3), prune()].into_iter().chain(later) {
         sender.feed(&wire::encode(&request)).await.unwrap();
     }
@@ -39,7 +40,7 @@ async fn waiting_entries_are_joined_but_never_across_another_request_or_beyond_t
 
     let mut receiver = receiver;
     let mut requests = Requests::after(receiver.next().await.unwrap(), receiver);
-    for expected in [append(1..3), prune(), append(3..11), append(11..13)] {
+    for expected in [append(1..3), prune(), append(3..bound), append(bound..bound + 2)] {
         assert_eq!(wire::encode(&requests.next().await.unwrap()), wire::encode(&expected));
     }
     assert!(requests.next().await.is_err());
