@@ -130,6 +130,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Overload, from outside](testing/overload-from-outside.md): giving a network a capacity small enough to check in full. *Partly superseded.*
 - [Wallets, disks and floods, from outside](testing/checking-wallets-from-outside.md): impostors, disks that really fill, and the checker's wrong guesses.
 - [A hostile review](testing/hostile-review.md): each attack on the money paths, and how it ended.
+- [Changed fault tests](testing/changed-tests.md): each one against its original, and which are weaker.
 - [Slow motion](testing/slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 
 ## Measurements of earlier versions

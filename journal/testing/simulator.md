@@ -58,7 +58,7 @@ and the reader's fixes have no test of their own but the simulator. `cargo test`
 ## Planted bugs
 
 All 16 were caught, at commit `e2ae502`. The table gives the first seed that failed and the first thing that went wrong,
-which is not always the worst.
+which is not always the worst. Later there were 20, and [one is now missed](changed-tests.md).
 
 | Bug | Seed | Caught as |
 |---|---|---|

@@ -1,0 +1,67 @@
+# Fault tests that were changed, reviewed
+
+**Problem.** A fault test may not be changed to make it pass. Since `53a01c0` many were changed with the design, each by the author of the change.
+So somebody who wrote none of them compared every test, check and scenario with its original, up to `ff12bce`. Renames and changes of format are left out.
+
+## Limits that are now missed
+
+The [sixteen ignored tests](../overload/overload-in-the-simulator.md#limits-that-the-old-design-met-and-this-one-misses) have their original limits and rates.
+All sixteen were run, and all fail. The tests that run in their place ask for less: 1 s, or only that every payment is confirmed. These are the worst, and three more.
+
+| Test | Limit | Now |
+|---|---|---|
+| A needed validator, or its witness, pauses for 2 s | 2.3 s, nothing shed | 5.5 and 5.0 s. No running test bounds the slowest. |
+| A gateway dies in a lasting overload | Every receipt from a gateway | 9,400 of 3,080,000 from an archive |
+| Answers are lost on a live link | 1.3 s | 5.1 s |
+| Four gateways find a small quota | 1 s | 3.5 s |
+| A crowded gateway, and one cut off from its quorum | p99 160 to 300 ms | 450 to 707 ms |
+| Stuttering machines | p99 300 ms | 321 ms. The move changed its seed from 2 to 1, and its generator. Seed 2 gives 340 ms. |
+| *Not among the sixteen:* the only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
+| *Nor:* a payment that may be final is re-sent early, three tests | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). |
+| *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, so `cargo xtask bugs` fails. Readers no longer skip. Three of the reader's own tests catch it. |
+
+## Weaker, and left so
+
+| Test | Why it changed | How it is weaker |
+|---|---|---|
+| The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 fail. In seed 2081 a reader lists a payment as lost, and never confirms it, although the archive holds its receipt. |
+| P3 in the simulator, the lab and the black box | Loss notices | A payment named in a notice counts as listed. The promise was changed to match. |
+| The courier's 14 tests of hedges, budgets and windows | One retry rule replaced those | Four tests of that rule, and loads in the simulator. Nothing bounds second copies when every gateway is slow, where the limit was 4 of 4,000. |
+| Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but nobody is spared in them, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |
+| The reader's model test, and its tests of deaths and double votes | Disputes are found in periodic reviews | They allow 2.5 s, where they allowed 0.5 s. |
+| `trailing_logs_cost_a_busy_reader…` | Narrowing has no budget of its own | It had 600 bundles and required a re-send under a backlog. It has two, and requires none. |
+| The reader's two tests of liars who name holes, at 5,000 and 16,000 payments | The budgets are gone | One case of 300 payments. The work that a liar causes is no longer counted. |
+| `a_log_waits_at_a_missing_body…` | A body can no longer be handed in | 4 s to resume, where it was 10 ms. The 90 s wait is the same. |
+| The archive's `every_fate_is_announced_once…` | Banks get void votes, not proofs of death | Repeats of those in the feed are not counted. The archive's total of deaths is. |
+| A merge on a full disk | The store's own index replaced fjall | The full disk is simulated. Tills and wallets still fill a real one. |
+
+## Weaker without need, and restored
+
+All of these pass.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The simulator's judge | It believed a validator that said it had lost a body, and one such voter excused a missing receipt. | Only a lost disk or a twin excuses a notice, and only a broken quorum a receipt. 2,000 seeds pass. |
+| The black box's `each_log_is_one_signed_chain` | Any signed notice excused a missing body. | Only a liar's, or one after a lost disk. |
+| A damaged entry, end to end | It damaged an id in place of a payment, and no longer checked that a damaged body is not served. | Two tests damage bodies. One that the witness lacks is not repaired, but declared lost. |
+| Planted bugs | Two quoted code that was gone even at `53a01c0`, so `cargo xtask bugs` stopped at the third. | Both are mended, and a test checks every quotation. 19 of 20 are caught, the slowest at seed 2,230. |
+| `contested_payments_cannot_fill_the_relay` | Its load was five times the relay's room, and had become a third of it. | Five times. |
+| A flooding sender at a validator | Credit replaced the bound on its queue, and had no test. | A test of the credit. |
+| Two tests of sparing | The assertion that somebody is spared | Restored. |
+| A small gateway's wait is not crowding | Its bursts every 80 ms | Both bursts and an even load. |
+
+## As strict, or stricter
+
+| Test | Why it changed |
+|---|---|
+| The other relay, stall and crowding tests | They moved into the simulator, with the same limits and rates. Validators that said `Busy` now call bundles bad. A frozen quorum's timeout became an outage of 60 s. |
+| Validators' shedding; a full disk, end to end | Validators no longer shed. A full disk gives no answer in place of `Busy`. |
+| `crashes.rs`, and the black box's `disks` | The faults are as they were. At their low load the witness gets every body, so only the simulator and two end-to-end tests meet a slim one. |
+| Rigs with `pay_back = false` | It keeps their workloads as they were. But banks pay back by default, and only one end-to-end test crashes such a bank, with no load. |
+| Damage to tables, books, tills and the archive's index | Every file is swept, where some were sampled. Three tests of fjall itself went with it. |
+| The planted bug `release-before-fsync` | It became harmless, since the witness gets only synced entries. `witness-before-the-disk` breaks that, and seed 22 catches it. |
+| The reader's recall and jumps, and the checkers' horizon | Readers skip nothing. `missed.rs` requires every payment, and the horizon excuses less. |
+| The archive's holes and re-sends | Exact times and recipients. A liar gets 4 fills a second in place of 256, and an honest validator may wait a turn. |
+| A change of shards; earlier formats | Both are now refused, and a test shows the first. |
+| The SDK's lying gateways | No long hedge delay. It asserts that each liar was found out. |
+| The black box's recovery time and contested receipts; a wallet that is behind | Each excuses less. |
