@@ -27,6 +27,8 @@ pub(super) struct LostVotes {
     payments: BTreeMap<PaymentId, Lost>,
     /// Each validator's, by the latest `issued_at` that they can have.
     by_validator: BTreeMap<ValidatorIndex, Vec<(Timestamp, PaymentId)>>,
+    /// Those with a lost vote that found no room, or that the horizon has passed.
+    unremembered: ValidatorSet,
     horizon: Option<Timestamp>,
     /// The latest `issued_at` that any notice can have been about.
     latest: Option<Timestamp>,
@@ -46,6 +48,7 @@ impl LostVotes {
         self.latest = self.latest.max(Some(issued_by));
         let held = self.by_validator.entry(lost.validator).or_default();
         if held.len() + lost.ids.len() > MOST_FOR_A_VALIDATOR {
+            self.unremembered.insert(lost.validator);
             return Err(issued_by);
         }
         for &id in &lost.ids {
@@ -81,6 +84,11 @@ impl LostVotes {
         self.payments.get(id).copied()
     }
 
+    /// Every validator whose notices may have named this payment.
+    pub fn possible_voters(&self, id: &PaymentId) -> ValidatorSet {
+        self.get(id).map_or(self.unremembered, |lost| lost.voters | self.unremembered)
+    }
+
     /// A payment issued at or before this time may have a lost vote that is no longer remembered.
     pub fn forgotten_until(&self) -> Option<Timestamp> {
         self.horizon.min(self.latest)
@@ -93,6 +101,7 @@ impl LostVotes {
         }
         for (&validator, held) in &mut self.by_validator {
             for (_, id) in held.extract_if(.., |&mut (issued_by, _)| Some(issued_by) <= horizon) {
+                self.unremembered.insert(validator);
                 let Some(lost) = self.payments.get_mut(&id) else { continue };
                 lost.voters = lost.voters.iter().filter(|&voter| voter != validator).collect();
                 if lost.voters.is_empty() {

@@ -137,7 +137,7 @@ impl View {
                     self.take_stamp(key, record.header().validator, &Cast::logged(&record, index), now);
                 }
             }
-            Followed::Lost(notice) => self.take_loss(&notice.lost),
+            Followed::Lost(notice) => self.take_loss(&notice.lost, now),
             Followed::Record(record) => self.take_record(&record, now),
             Followed::Evidence(evidence) => self.report.accuse(*evidence),
             Followed::Answer(validator, answer) => {
@@ -317,13 +317,18 @@ impl View {
         self.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
     }
 
-    fn take_loss(&mut self, lost: &LostBody) {
+    /// A payment that only notices name is in no bundle, so no review will find it stuck. Archives are asked for it from
+    /// here, though never on the word of liars alone, whose ids cost them nothing.
+    fn take_loss(&mut self, lost: &LostBody, now: Timestamp) {
         if let Err(issued_by) = self.lost_votes.insert(lost, self.report.past_perfect()) {
             self.heads.set_aside(lost.validator, issued_by);
         }
         for &id in &lost.ids {
             if self.reported(&id).is_none() {
                 self.report.push(Event::Lost(id, lost.validator));
+                if self.has_archives() && self.is_quorum_with_liars(self.lost_votes.possible_voters(&id)) {
+                    self.inquiries.add(id, now);
+                }
             }
         }
     }
@@ -525,9 +530,16 @@ impl View {
 
     /// Whether someone else may hold a receipt, with votes that liars hide or that the reader has missed.
     fn may_be_final(&self, key: Key) -> bool {
+        let voters = || self.store.voters(key) | self.lost_votes.possible_voters(&self.store.id(key));
+        self.has_archives() && (self.may_have_unseen_votes(key) || self.is_quorum_with_liars(voters()))
+    }
+
+    fn is_quorum_with_liars(&self, voters: ValidatorSet) -> bool {
+        voters.len() + self.quorum.byzantine() >= self.quorum.size()
+    }
+
+    fn has_archives(&self) -> bool {
         !self.network.file().archives.is_empty()
-            && (self.may_have_unseen_votes(key)
-                || self.store.voters(key).len() + self.quorum.byzantine() >= self.quorum.size())
     }
 }
 

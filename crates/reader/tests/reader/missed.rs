@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tallyline_protocol::{Bundle, PaymentId, Stamp, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, LostBody, PaymentId, Receipt, Stamp, Timestamp, ValidatorIndex};
 use tallyline_reader::{Begin, Line, Options};
 
 use crate::rig::{Rig, Serves, ms};
@@ -140,6 +140,54 @@ fn votes_that_no_log_shows_come_from_an_archive_in_receipts_however_late() {
         assert_eq!(confirmed(&rig).len(), 1200);
         assert_nothing_is_listed_late(&rig);
     }
+}
+
+/// `stampers` vote for a bundle of `size` payments, and then nobody has it. Returns the first payment's receipt.
+fn pay_and_lose(rig: &mut Rig, number: u64, size: u64, stampers: std::ops::Range<u16>) -> Receipt {
+    let (stamp, timestamp) = (rig.large_stamp(size * number..size * (number + 1)), at(1) + ms(100 * number));
+    rig.seal(stampers.clone(), timestamp, std::slice::from_ref(&stamp));
+    rig.seal((0..VALIDATORS).filter(|other| !stampers.contains(other)), timestamp, &[]);
+    let network = &rig.sample.network;
+    let bundle = Bundle::decode(network, rig.bodies.remove(&stamp.bundle).unwrap()).unwrap();
+    let ids: Vec<_> = bundle.payments().iter().map(|payment| payment.id(network)).collect();
+    let mut votes = Vec::new();
+    for stamper in stampers.map(usize::from) {
+        let record = rig.validators[stamper].log.last().unwrap();
+        let (validator, sequence) = (record.seal.header.validator, record.seal.header.sequence);
+        votes.push(record.vote(0));
+        let lost = LostBody { validator, sequence, timestamp, bundle: stamp.bundle, ids: ids.clone() };
+        rig.validators[stamper].losses.push(lost.sign(network, &rig.sample.validators[stamper]));
+    }
+    let mut receipt = rig.sample.receipt(&bundle, 0);
+    receipt.0.parts[0].votes = votes;
+    receipt
+}
+
+fn lost(rig: &Rig) -> usize {
+    rig.lines.iter().filter(|line| matches!(line, Line::Lost { .. })).count()
+}
+
+/// The second case has more lost votes than a reader remembers.
+#[test]
+fn a_payment_known_only_from_loss_notices_is_confirmed_by_an_archives_receipt() {
+    for (archives, bundles, size) in [(HOSTILE[2], 1, 4), (HOSTILE[0], 9, 1024)] {
+        let mut rig = start(archives, &Options::default());
+        let receipt = (0..bundles).map(|number| pay_and_lose(&mut rig, number, size, 0..9)).last().unwrap();
+        let id = receipt.payment().id(&rig.sample.network);
+        rig.run(ms(30_000));
+        assert_eq!((lost(&rig) as u64, confirmed(&rig).len()), (9 * bundles * size, 0));
+        rig.receipts.push(receipt);
+        rig.run(ms(300_000));
+        assert_eq!(confirmed(&rig), [id]);
+    }
+}
+
+#[test]
+fn liars_loss_notices_make_a_reader_ask_archives_for_nothing() {
+    let mut rig = start(&[Serves::Honestly], &Options::default());
+    (0..9).for_each(|number| _ = pay_and_lose(&mut rig, number, 1024, 0..2));
+    rig.run(ms(100_000));
+    assert_eq!((lost(&rig), rig.receipts_asked), (2 * 9 * 1024, 0));
 }
 
 #[test]

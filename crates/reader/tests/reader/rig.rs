@@ -7,8 +7,8 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{FromArchive, FromValidator, Start, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, Receipt, Record, SealHeader, Sequence, Signature, Stamp, Timestamp,
-    ValidatorIndex,
+    Body, Bundle, BundleRoot, Gap, LossNotice, Receipt, Record, SealHeader, Sequence, Signature, Stamp,
+    Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Core, Followed, Follower, Line, Options};
 
@@ -22,6 +22,7 @@ pub struct Rig {
     is_whole: bool,
     pub archives: Vec<Serves>,
     pub receipts: Vec<Receipt>,
+    pub receipts_asked: usize,
     pub lines: Vec<Line>,
     pub validators: Vec<Validator>,
     pub bodies: HashMap<BundleRoot, Body>,
@@ -41,6 +42,8 @@ pub struct Validator {
     /// How many it sends in a tick.
     pub speed: usize,
     pub serves: Serves,
+    /// What it sends in place of bodies.
+    pub losses: Vec<LossNotice>,
     pub bodies_asked: usize,
     /// It answers none of these.
     pub submitted: usize,
@@ -75,6 +78,7 @@ impl Rig {
             archives,
             bodies,
             receipts,
+            receipts_asked: 0,
             followed,
             lines,
             now: at(0),
@@ -111,8 +115,8 @@ impl Rig {
                 let id = |receipt: &Receipt| receipt.payment().id(&self.sample.network);
                 let found: Vec<_> =
                     self.receipts.iter().filter(|it| ids.contains(&id(it))).take(2).cloned().collect();
-                let bodies =
-                    found.iter().map(|it| self.bodies[&it.0.parts[0].place.bundle(&id(it)).unwrap()].clone());
+                let roots = found.iter().map(|it| it.0.parts[0].place.bundle(&id(it)).unwrap());
+                let bodies = roots.filter_map(|root| self.bodies.get(&root).cloned());
                 vec![FromArchive::Receipts(found.clone(), bodies.collect())]
             }
             _ => vec![FromArchive::Receipts(Vec::new(), Vec::new())],
@@ -189,6 +193,9 @@ impl Rig {
                 }
             }
             while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
+                if let ToArchive::Receipts(ids) = &question {
+                    self.receipts_asked += ids.len();
+                }
                 for answer in self.archive_answers(self.archives[archive], question) {
                     self.core.follower.handle_archive_message(archive, answer, self.now);
                 }
@@ -247,7 +254,12 @@ impl Validator {
                     Serves::Nothing => None,
                     Serves::Rubbish => Some(FromValidator::Body(root, Some(Body(vec![1, 2, 3].into())))),
                 };
-                return wanted.into_iter().filter_map(body).collect();
+                let is_wanted = |it: &&LossNotice| wanted.contains(&(it.lost.sequence, it.lost.bundle));
+                let notices = self.losses.iter().filter(is_wanted).cloned().map(Box::new);
+                return notices
+                    .map(FromValidator::Lost)
+                    .chain(wanted.iter().copied().filter_map(body))
+                    .collect();
             }
             _ => {}
         }

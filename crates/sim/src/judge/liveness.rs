@@ -67,9 +67,10 @@ impl Judge {
     fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
         let is_served =
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
-        // A validator that has lost the only copy of a bundle is as good as silent about its payments.
+        // A validator that has lost the only copy of a bundle is as good as silent about its payments. That excuses
+        // nobody if the archive has a receipt all the same.
         let unprovable = self.unprovable(&id);
-        if self.breaks_quorum(unprovable) {
+        if self.breaks_quorum(unprovable) && !self.archive().has_confirmed(&id) {
             return None;
         }
         if kind.must_confirm() && !by_rogue && !is_served {
