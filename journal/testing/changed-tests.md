@@ -18,13 +18,13 @@ All sixteen were run, and all fail. The tests that run in their place ask for le
 | Stuttering machines | p99 300 ms | 321 ms. The move changed its seed from 2 to 1, and its generator. Seed 2 gives 340 ms. |
 | *Not among the sixteen:* the only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
 | *Nor:* a payment that may be final is re-sent early, three tests | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). |
-| *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, so `cargo xtask bugs` fails. Readers no longer skip. Three of the reader's own tests catch it. |
+| *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, as readers no longer skip. Three of the reader's own tests catch it. Since this review, [a variant of the seeds](simulator.md#a-bug-that-no-seed-reached) does too, at seed 569. |
 
 ## Weaker, and left so
 
 | Test | Why it changed | How it is weaker |
 |---|---|---|
-| The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 fail. In seed 2081 a reader lists a payment as lost, and never confirms it, although the archive holds its receipt. |
+| The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 fail. In seed 2081 a reader listed a payment as lost, and never confirmed it, although the archive held its receipt. That has [since been fixed](../validators/slim-witness.md#a-payment-that-only-notices-name), and nothing is excused once the archive has a receipt. |
 | P3 in the simulator, the lab and the black box | Loss notices | A payment named in a notice counts as listed. The promise was changed to match. |
 | The courier's 14 tests of hedges, budgets and windows | One retry rule replaced those | Four tests of that rule, and loads in the simulator. Nothing bounds second copies when every gateway is slow, where the limit was 4 of 4,000. |
 | Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but nobody is spared in them, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |

@@ -58,7 +58,7 @@ and the reader's fixes have no test of their own but the simulator. `cargo test`
 ## Planted bugs
 
 All 16 were caught, at commit `e2ae502`. The table gives the first seed that failed and the first thing that went wrong,
-which is not always the worst. Later there were 20, and [one is now missed](changed-tests.md).
+which is not always the worst. Later there were 20, and [one was missed for a while](#a-bug-that-no-seed-reached).
 
 | Bug | Seed | Caught as |
 |---|---|---|
@@ -78,6 +78,14 @@ which is not always the worst. Later there were 20, and [one is now missed](chan
 | Sway maximum off by one | 2 | P1 |
 | Past-perfect off by one | 96 | P3 |
 | Death one vote short | 45 | P8: dead, yet confirmable |
+
+### A bug that no seed reached
+
+After the reader's rewrite, `head-used-despite-a-hole` survived 20,000 seeds. A reader now waits for an archive where it used to jump, and every
+seed has an archive, so no simulated log had a hole. The guard is still needed, with `skip_holes` or in a network with no archive.
+
+With `--holes`, one reader has `skip_holes` and reaches no archive. It is excused from finishing, and from nothing else. That is a variant of each seed, as
+`--amendments` is, so that the plain seeds keep their meaning and their stricter judge. Seeds 569, 1,217 and 1,241 catch the bug, as P3. Without the bug, seeds 0 to 2,999 pass.
 
 ## What it does not cover
 

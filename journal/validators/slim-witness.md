@@ -61,6 +61,22 @@ What is weaker than before:
 - Under load, if every validator that stamped a gateway's bundle loses its disk, and no archive has it, its payments are gone from the log. Only receipts still prove them,
   and a statement made earlier can be recomputed only from its own export.
 
+## A payment that only notices name
+
+A [review of the simulator's excuses](../testing/changed-tests.md) found that in seed 2081 a reader listed a payment as `lost` and never confirmed it, although the archive had its receipt.
+Readers asked archives only about the stuck payments of bundles that they held, and this one was in none. From `48542cb` a notice starts the same inquiry, with no new timer.
+
+| Ask for a named id | |
+|---|---|
+| Always | Rejected. A liar's ids cost it nothing, and an inquiry is kept until archives have denied it seven times. |
+| Only if the reader has room to remember the vote | Rejected. That is 8,192 ids for each validator, or 70 ms at the peak. |
+| **Once those who name it would make a quorum with β more** | The rule that stuck payments already had. A validator with notices that the reader could not remember counts as naming every id. |
+
+The price of that last clause: once α − 2β honest validators have had notices dropped or expired, the liars can start inquiries, as fast as their budget for lone bundles allows, until the reader restarts.
+
+The judge had required nothing for a payment whose lost bundles broke its quorum. It now excuses that only while the archive has no receipt. Under that judge seed 2081 fails before the fix, and seeds 0 to 2,999 pass after it.
+The fix is idle until a notice arrives, so the full-size figures were not taken again. It has not been run on real processes.
+
 ## Starting again
 
 An empty disk copies only the newest checkpoint cycle before it votes, and the older entries afterwards. Until then it answers a duplicate from before that cycle with a bare refusal, and the archives have the vote.

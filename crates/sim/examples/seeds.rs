@@ -29,13 +29,17 @@ struct Arguments {
     /// Also add, suspend and resume banks.
     #[arg(long)]
     amendments: bool,
+    /// Let one reader jump over what validators have pruned.
+    #[arg(long)]
+    holes: bool,
     /// Print every fault, message and report.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, count, validators, threads, max_failures, amendments, trace } = Arguments::parse();
+    let Arguments { first, count, validators, threads, max_failures, amendments, holes, trace } =
+        Arguments::parse();
     let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
     let take =
@@ -43,6 +47,7 @@ fn main() -> ExitCode {
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
             let scenario = Scenario::new(seed, validators);
+            let scenario = if holes { scenario.with_holes() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {
                     passed.fetch_add(1, Ordering::Relaxed);

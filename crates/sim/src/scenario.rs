@@ -32,6 +32,8 @@ pub struct Scenario {
     pub(crate) payments: Vec<Planned>,
     pub(crate) faults: Vec<(Duration, Fault)>,
     pub(crate) amending: Amending,
+    /// Whether the reader that is not the archive jumps over what validators have pruned.
+    pub(crate) skips_holes: bool,
     pub(crate) dice: Dice,
     /// If set, fleets make the payments, and machines are finite.
     pub(crate) load: Option<Load>,
@@ -76,6 +78,7 @@ impl Scenario {
             sample,
             dice,
             amending: Amending::default(),
+            skips_holes: false,
             load: None,
         }
     }
@@ -88,6 +91,16 @@ impl Scenario {
         Self { amending, ..self }
     }
 
+    /// The same, with a reader that reaches no archive and jumps over holes in logs. It may miss payments, and its
+    /// past-perfect point may stop, but all that it says must be true.
+    pub fn with_holes(self) -> Self {
+        Self { skips_holes: true, ..self }
+    }
+
+    pub(crate) fn skips_holes(&self, reader: Address) -> bool {
+        self.skips_holes && reader != Address::ARCHIVE
+    }
+
     pub(crate) fn under(load: Load) -> Self {
         let sample = Sample::new(load.seed, load.validators.len()).with_gateways(load.listed_gateways as u64);
         Self {
@@ -98,6 +111,7 @@ impl Scenario {
             faults: load.faults(),
             dice: Dice::new(load.seed),
             amending: Amending::default(),
+            skips_holes: false,
             load: Some(load),
         }
     }

@@ -53,6 +53,15 @@ fn promises_hold_while_banks_join_and_are_suspended() {
     assert!(met.contains("drafts that found no quorum"));
 }
 
+/// Few seeds make a hole that matters. The last three did when they were chosen.
+#[test]
+fn a_reader_that_jumps_over_holes_says_nothing_false() {
+    for seed in (0..30).chain([569, 1217, 1241]) {
+        run(Scenario::new(seed, None).with_holes(), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, with holes, breaks {violation}"));
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..230 {

@@ -9,7 +9,7 @@ use super::reports::Reporter;
 use super::{Judge, Promise};
 use crate::dice::ms;
 use crate::fault::Fault;
-use crate::host::Address;
+use crate::host::{Address, Process};
 use crate::nodes::Exit;
 use crate::scenario::RECOVERY;
 use crate::traffic::{Kind, Planned};
@@ -53,7 +53,7 @@ impl Judge {
         if let Some(index) = setting.indexes().find(is_behind) {
             return Some(format!("validator {index} has not come back"));
         }
-        if let Some((reader, _)) = self.readers.iter().find(|(_, reader)| reader.past_perfect < recovered) {
+        if let Some((reader, _)) = self.full_readers().find(|(_, reader)| reader.past_perfect < recovered) {
             return Some(format!("the past-perfect point of {reader:?} has stopped"));
         }
         if let Some((index, sequence, _)) =
@@ -80,7 +80,7 @@ impl Judge {
             self.votes.first(&id) > reader.start() && !reader.has_confirmed(&id)
         };
         if let Some((reader, _)) =
-            self.readers.iter().find(lacks).filter(|_| self.archive().has_confirmed(&id))
+            self.full_readers().find(lacks).filter(|_| self.archive().has_confirmed(&id))
         {
             return Some(format!("{reader:?} has not confirmed {id:?}, and the archive has"));
         }
@@ -89,6 +89,11 @@ impl Judge {
             (kind.must_confirm() && self.votes.honest(&id) > unprovable) || self.has_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
+    }
+
+    /// The readers that promise to miss nothing.
+    fn full_readers(&self) -> impl Iterator<Item = &(Process, Reporter)> {
+        self.readers.iter().filter(|(reader, _)| !self.scenario.skips_holes(reader.address))
     }
 
     /// Whether the honest validators make no quorum without so many of them.

@@ -26,7 +26,8 @@ pub(super) struct Reader {
 impl Reader {
     pub fn start(context: &mut Context) -> Self {
         let is_archive = context.me.address == Address::ARCHIVE;
-        let mut options = Options::default();
+        let skip_holes = context.scenario.skips_holes(context.me.address);
+        let mut options = Options { skip_holes, ..Options::default() };
         if is_archive {
             options.begin = Begin::After(Vec::new());
         } else {
@@ -45,7 +46,7 @@ impl Reader {
         let me = context.me;
         context.judge().reader_started(me);
         let mut core = Core::new(context.scenario.network.clone(), &options, context.steady());
-        if !is_archive && !context.scenario.network.file().archives.is_empty() {
+        if !is_archive && !skip_holes && !context.scenario.network.file().archives.is_empty() {
             core.follower.set_archive_link(0, true);
         }
         Self {
