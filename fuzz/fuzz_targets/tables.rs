@@ -44,6 +44,10 @@ libfuzzer_sys::fuzz_target!(|input: (Writes, Vec<Damage>, Writes)| {
     let _may_be_gone = std::fs::remove_dir_all(&*FOLDER);
     live(&before, &mut model).unwrap();
     Snapshot::take(&FOLDER).restore(&damage);
+    // With every file gone it is an empty disk, and nothing tells that from a new one.
+    if FOLDER.read_dir().unwrap().next().is_none() {
+        model.clear();
+    }
     let outcome = live(&after, &mut model).and_then(|()| live(&Vec::new(), &mut model));
     assert!(matches!(outcome, Ok(()) | Err(TablesError::Damaged(_))), "{outcome:?}");
     assert!(outcome.is_ok() || !damage.is_empty(), "{outcome:?}");

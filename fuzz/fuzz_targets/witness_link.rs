@@ -10,9 +10,21 @@ use tallyline_witness::{Session, Witness};
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(requests) = decode::<Vec<ToWitness>>(bytes) {
         let mut witness = Witness::new(chain(), 0);
+        // A resync leaves what lies before this for the scrubber to fetch.
+        let mut skipped_to = Sequence(0);
         for request in requests {
-            let held = witness.chain().history().newest().unwrap().map(|head| head.header);
-            let held = held.filter(|_| !matches!(request, ToWitness::Discard { .. }));
+            let held = match witness.chain().history().newest() {
+                Err(error) if error.damaged().is_some_and(|sequence| sequence < skipped_to) => None,
+                newest => newest.unwrap().map(|head| head.header),
+            };
+            let held = held.filter(|held| match &request {
+                ToWitness::Discard { .. } => false,
+                ToWitness::Resync(source) => held.sequence >= source.needed,
+                _ => true,
+            });
+            if let ToWitness::Resync(source) = &request {
+                skipped_to = skipped_to.max(source.needed);
+            }
             witness.handle(Session(0), request, Timestamp::ZERO).unwrap();
             let history = witness.chain().history();
             if let Some(held) = held.filter(|held| held.sequence >= history.first()) {
