@@ -56,8 +56,10 @@ fn write_requests() {
         ToArchive::Receipts(bundle.ids().to_vec()),
     ];
     let greeted = |request| conversation(0, &[ToValidator::Greeting(greeting.clone().into()), request]);
-    let others =
-        [conversation(1, &[ToGateway::Submit(Default::default(), bundle.payments().to_vec())]), conversation(2, &to_archive)];
+    let others = [
+        conversation(1, &[ToGateway::Submit(Default::default(), bundle.payments().to_vec())]),
+        conversation(2, &to_archive),
+    ];
     write("requests", to_validator.map(greeted).into_iter().chain(others));
 }
 

@@ -1,7 +1,7 @@
 //! A key, a signature and a digest get one verdict: alone, in a batch, and from a second library.
 #![no_main]
 
-use tallyline_protocol::{BatchLibrary, SignatureCheck, Digest, Domain, PublicKey, Signature, wire};
+use tallyline_protocol::{BatchLibrary, Digest, Domain, PublicKey, Signature, SignatureCheck, wire};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok((key, signature, digest)) = wire::decode::<(PublicKey, Signature, Digest)>(bytes) else { return };

@@ -6,7 +6,8 @@ use crate::shell::{command, require, run, target};
 
 pub fn format() -> Result<()> {
     require("cargo fmt --version", "rustup component add rustfmt")?;
-    run(&mut command("cargo fmt --all --check"))
+    run(&mut command("cargo fmt --all --check"))?;
+    run(&mut command("cargo fmt --manifest-path fuzz/Cargo.toml --check"))
 }
 
 pub fn lint() -> Result<()> {
