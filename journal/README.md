@@ -139,4 +139,5 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.
 - [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.
 - [On one machine](measurements/one-machine.md): with and without IFMA, saturation, readers, archives and audits.
+- [One machine, before and after the design for overload](measurements/one-machine-0.1.md): an outage and the usual cases, without IFMA.
 - [The first checks from outside](measurements/checks-from-outside.md): each run of the black box, and what it found.
