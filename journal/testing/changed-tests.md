@@ -65,3 +65,20 @@ All of these pass.
 | A change of shards; earlier formats | Both are now refused, and a test shows the first. |
 | The SDK's lying gateways | No long hedge delay. It asserts that each liar was found out. |
 | The black box's recovery time and contested receipts; a wallet that is behind | Each excuses less. |
+
+## A second review
+
+Somebody else, who also wrote none of them, read the later changes up to `4313109`, and the last few above again. Nothing was run. The weaker come first.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The black box hands a double spend's receipt to the archives | No, but it excused readers where a liar could hide a vote. | **Stricter there, and weaker elsewhere.** It hands the receipt in even where honest logs suffice, which could hide a reader that cannot confirm the winner from logs alone. It should do so only where they may not. |
+| The fuzz target `witness_link` | Yes. A resync drops a copy that ends before all that is needed, and skipped entries read as damaged. | **A little weaker than it need be.** Any request to resync earns both excuses, even one that the witness refuses. Only an accepted one should. |
+| The fuzz target `tables` | Yes. Nothing tells a folder that lost every file from a new one. | As strict while any file is left. With none, the tables must behave as new ones. |
+| The witness's test of joining requests | Yes. It had 8 written in, and `MAX_UNSIGNED` became 16 in `2600877`. | As strict: it still crosses the bound by two. It follows the constant, so it would not notice another change to it. |
+| The simulator's `--holes` | Nothing was replaced. | Only the reader that skips is excused, only from liveness, and only in this variant. Its test does not assert that a hole was made; the planted bug shows that. |
+| The simulator's excuse for lost bundles | Yes. It hid seed 2081. | Stricter. |
+| `what_one_archive_did_not_answer_is_asked_again` | Yes. A wallet that was shown to be behind paid while an archive was silent, and so could pay a bill twice. | Stricter. Asking again is still checked, and a second test requires the refusal. In `money.rs` only an error's text changed. |
+| The black box's recovery time | Yes. It gave 5 s more to payments made after an outage. | Stricter for those, and the same for the backlog and for banks. |
+| The black box's sound frame to a gateway | Yes. Its format was out of date, so it was not sound. | As strict. |
+| `an_unsigned_entry_gives_way…`, for equal seals with different checkpoints | Nothing was replaced. | Read before it was merged. A comparison of seals alone would fail it. No other check changed with it. |
