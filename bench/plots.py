@@ -11,7 +11,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 RUNS, PLOTS = Path("docs/runs"), Path("docs/plots")
-BLUE, ORANGE, GREEN, GREY = "#2563a8", "#d9731a", "#2e8b57", "#777777"
+BLUE, ORANGE, GREY = "#2563a8", "#d9731a", "#777777"
 
 
 def report(name):
@@ -36,7 +36,8 @@ def latency_scale(plot):
     plot.axhline(300, color=GREY, linestyle="--", linewidth=1)
     plot.set_yscale("log")
     low, high = plot.get_ylim()
-    ticks = [tick for tick in (100, 150, 300, 1000, 3000, 10_000) if low <= tick <= high]
+    ticks = [tick for tick in (100, 150, 300, 1000, 3000, 10_000, 30_000) if low <= tick <= high]
+    plot.set_ylim(bottom=low * 0.8)
     plot.set_yticks(ticks, [f"{tick:,}" for tick in ticks])
     plot.minorticks_off()
 
@@ -52,11 +53,17 @@ def percentiles(plot, xs, rows, **style):
     latency_scale(plot)
 
 
-def latency_against_load():
-    rates = sorted(int(path.stem.removeprefix("rate-")) for path in RUNS.glob("rate-*.json"))
-    plot = axes("Latency against load, 150 validators", "thousand payments a second", "ms, due to verified")
-    percentiles(plot, [rate / 1000 for rate in rates], [report(f"rate-{rate}") for rate in rates], marker="o")
-    save(plot, "latency-against-load")
+def confirmed_against_offered():
+    """Each run is cut off just after its load ends, so what it confirmed shows its rate."""
+    plot = axes("Confirmed against offered load, 150 validators", "thousand offered a second", "thousand confirmed a second")
+    for version, colour in (("present", BLUE), ("previous", ORANGE)):
+        runs = [report(path.stem) for path in sorted(RUNS.glob(f"offered-*-{version}.json"))]
+        runs.insert(0, report(f"steady-{version}-1"))
+        offered = [run["scenario"]["rate"] / 1000 for run in runs]
+        confirmed = [run["honest_confirmed"] / run["scenario"]["seconds"] / 1000 for run in runs]
+        plot.plot(offered, confirmed, marker="o", color=colour, label=f"{version} version")
+    plot.set(ylim=(0, 300))
+    save(plot, "confirmed-against-offered")
 
 
 def second_by_second(name, title, marks):
@@ -65,30 +72,14 @@ def second_by_second(name, title, marks):
     percentiles(plot, [second["at_s"] for second in seconds], seconds)
     for at_s, label in marks:
         plot.axvline(at_s, color=GREY, linewidth=0.8)
-        plot.annotate(f" {label}", (at_s, 0.97), xycoords=("data", "axes fraction"), va="top", color=GREY)
-    save(plot, name.replace("/", "-"))
-
-
-def cost_against_validators():
-    sizes = sorted(int(path.stem.removeprefix("validators-")) for path in RUNS.glob("validators-*.json"))
-    costs = [report(f"validators-{size}")["cpu_us_per_payment"] for size in sizes]
-    plot = axes("CPU against validators, at 60,000 a second", "validators", "µs a payment")
-    # The report gives the mean of 16 gateways, each of which handles a sixteenth of the payments.
-    for role, count, colour in (("validator", 1, BLUE), ("reader", 1, GREEN), ("gateway", 16, ORANGE)):
-        label = f"one {role}" if count == 1 else f"all {count} {role}s"
-        plot.plot(sizes, [cost[role] * count for cost in costs], marker="o", color=colour, label=label)
-    plot.set(xticks=sizes, ylim=(0, None))
-    save(plot, "cost-against-validators")
+        plot.annotate(f" {label}", (at_s, 0.01), xycoords=("data", "axes fraction"), va="bottom", color=GREY)
+    save(plot, name)
 
 
 if __name__ == "__main__":
     plt.rcParams.update({"svg.hashsalt": "tallyline", "svg.fonttype": "none"})
     PLOTS.mkdir(exist_ok=True)
-    latency_against_load()
-    second_by_second("reference", "The reference run: 150 validators, 120,000 a second", [])
+    confirmed_against_offered()
     marks = [(15, "29 frozen"), (30, "a gateway killed"), (45, "thawed")]
-    second_by_second("frozen-4", "Faults at 120,000 a second: the best of five runs", marks)
-    second_by_second("frozen-5", "The worst of the five", marks)
-    marks = [(15, "5 frozen"), (30, "a gateway killed"), (45, "thawed")]
-    second_by_second("29-validators/frozen-1", "29 validators, each on its own machine: the worst of three runs", marks)
-    cost_against_validators()
+    second_by_second("frozen-1", "29 of 150 validators frozen, at 120,000 a second", marks)
+    second_by_second("outage", "An outage at 120,000 a second", [(5, "half the validators killed"), (15, "started again")])

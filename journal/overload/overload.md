@@ -34,3 +34,33 @@ credit is ever sent, for the reason in the second row, and HTTP has no signs of 
 - **The alarm against replays is for attackers.** After an outage, honest retries look the same, and it throttled them. A retry now costs a thirty-second of a replay.
 - **The lab's fleet could keep a timer for each payment in a heap.** With a million waiting, draining it under one lock stalled the senders, which made more
   retries. Timers are now kept by the millisecond, and only so many are looked at at once.
+- **It does not matter which gateway a retry goes to.** In the first runs at full size, refused payments scattered over all 16. Every bundle then held payments of every sender, and each
+  sender had to check the votes of nearly every bundle. The network confirmed 160,000 a second after an outage, though it could do 259,000. A sender's copies now keep together.
+
+## At full size
+
+[The three sets of runs](../gateways/the-path.md) were on different machines, of which the second were the quickest.
+
+| 120,000 a second | First set | Second | Third | Aim |
+|---|---|---|---|---|
+| Outage: new payments under 1 s after | | | 2 s | 5 s |
+| Outage and rebound: the same | Not before the load ended | 8 s | 10 s | 5 s |
+| Twice capacity or more: confirmed a second | 259,000 | 293,000 | 249,000 | 90% of capacity |
+| The slowest that was admitted then, ms | 1,066 | 1,168 | 1,034 | 1,000 |
+| 29 out at a leap: slowest, ms | 342 | | 331, 296, 415 | 1,000 |
+| 150 uneven gateways: p99, ms | 4,784 | 457 | 9,503 | 300 |
+| Stand-alone wallets: p99, ms | 7,373 | 241, 238 | 1,835 | 300 |
+| Stand-alone wallets, outage and rebound | | | **Did not recover** | 5 s |
+
+## What is still wrong
+
+**The window is freed when a quorum has answered, and a copy's real work begins only then.** Validators answer a copy with their votes on the first bundle. The gateway
+fetches that bundle and checks 120 more signatures, for what may be one payment. While validators are the bottleneck this does no harm. When the gateway's own processors are, it is a loop:
+payments pass the wallets' 600 ms deadline, their copies take the processors, and more pass it. In the last row above, gateways fetched 170,000 bundles and checked 25 million votes for
+3.1 million receipts. A bundle had its answers in 0.35 s and ended after 3.5 s, and validators' machines were a quarter busy. The lab's wallets shared the gateways' machines, and took more of them than the gateways did.
+
+The simulator did not show it, since it charges nothing for packets. The likely mend needs no new rule: keep a bundle in the window until its votes have been checked, so that the door sheds
+copies when they are what is slow. It has not been built, and a contested payment, which keeps its bundle open for seconds, must not then hold room.
+
+On one machine two things are worse than before, and neither is explained. [A backlog waits over twice as long](../measurements/one-machine-0.1.md), though new payments recover sooner.
+And under a tight quota, [6% of payments took over a second at half that quota](../testing/independent-check.md).

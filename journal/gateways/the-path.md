@@ -1,0 +1,51 @@
+# A payment's path, at full size
+
+**Problem.** At `53a01c0`, p99 was 1.9 times the floor's with no fault, and 2.7 to 3.6 times with 29 validators frozen. The aims were 1.5 and 1.75, and
+300 ms at 240,000 a second. [Slimming the witness](../validators/slim-witness.md) was the largest step. This entry has the rest, and the three sets of runs.
+
+| Set | Code | Floor's p99, and with 29 out | A validator's µs a payment | Reports |
+|---|---|---|---|---|
+| First | `470a862` (full witness), and the slim witness as it first landed | 94, 139 | 12.8 | [first-visit](../measurements/runs/first-visit) |
+| Second | `b7a5afc`, with three constants read from the environment | 88, 145 | 9.9 | [second-visit](../measurements/runs/second-visit) |
+| Third | `d279367`, against `53a01c0` and the baseline `71f8de6` (whose load came from `53a01c0`'s lab) | 89 to 96, 137 | 13.3 | [docs/runs](../../docs/runs), [third-visit](../measurements/runs/third-visit) |
+
+Each set had other machines, and **the machines differ by more than the versions do**. The FastPay comparison in the documents is of `53a01c0` and FastPay's `db39bb0`.
+Since `d279367`, the payment's path has changed only where a loss notice arrives, and where a starting validator compares its log with its witness's.
+
+## Every millisecond
+
+Means with no fault, at 120,000 a second, in the first set (slim witness) and in the third. The floor's median was 87 and 88.
+
+| Stage | First | Third | |
+|---|---|---|---|
+| The oldest payment waits for its bundle | 8.6 | 8.2 | The average payment waits half of that. Fewer, fuller bundles are what keeps packets down. |
+| The gateway checks and packs | 2.4 | 3.2 | One forgery would spoil the bundle, so this cannot overlap the sending. |
+| The round trip to the 120th validator, as the floor has it | 87 | 88 | 80 of distance, and the rest tunnels and one fsync. |
+| The validator checks signatures | 4.7 | 8.2 | |
+| Its witness writes, beside its own disk | 6.5 | 12.3 | Its own disk took 1.5 and 3.5. |
+| What is left of the wait for a quorum | 6 | 10 | By subtraction: waiting for a batch, and the answer's way back through two processes. |
+| The gateway checks 120 votes | 2.4 | 3.7 | |
+| **Median at the payer** | **116** | **134** | With one gateway at 7,500 a second it was 98. |
+
+A profile of a gateway is flat: about half is the kernel, and the largest single part is the signature library. On these machines **packets are dearer than bytes**, since each
+passes through a tunnel process. A reader used 1.35 cores and its machine 3.3. So validators now write to a reader once for two seals.
+
+## Options that were run
+
+| Option | Result | Kept |
+|---|---|---|
+| A seal every 10 ms, not 5 | p99 133 against 155 with no fault, 285 against 367 frozen, 287 against 243 at 240,000 a second. One run each. | No: it loses where there is least room. |
+| The relay on one thread (`d279367`), against four shared ones (`7e08e9a`) | A first trial gave 127 against 155. Run alternately, it gave 155, 161, 158 against 156, 153, 153, for 7% less CPU. | Yes, for the CPU, and so that wallets' requests cannot crowd out validators' answers. **The gain in latency was noise.** |
+| A validator counts as behind after 140 ms, not 200 | Frozen for 17 s of 25: 213 and 217, against 367. | No. Three simulated fault tests then fail. |
+| 1,250 or 1,000 small bundles a second in all, not 2,000 | 150 gateways: 383 and 399, against 561 with the same threads. | No. A small gateway's payments then wait up to 120 ms, and three tests of that fail. |
+
+The third row showed something else. Those three tests fail at 175, 190 and 220 ms as well, and pass only at 200. So they pass with no margin, and sharing
+the spare votes among many slow validators is less steady than they suggest.
+
+## What is missed, and why
+
+- **1.5 times the floor with no fault.** Two minutes gave 215 ms, which is 2.2 times. The median gateway's p99 was 147, and two had over 260: their hosts took their time. The floor's own worst
+  senders had 160 to 240, but its figure is a median.
+- **240,000 a second** gave 243 ms in the second set, and 465 and 528 in the third, where a validator needed 10.6 µs and its machine was up to 90% busy.
+- **A payee, while 29 liars hide their votes,** needs 120 of the other 121, and then has seconds of their logs to read when they return: 545 ms in the second set, and 1,548 in the third.
+- **A paused reader** was level in 14 s in the second set, and 20 s in the third.
