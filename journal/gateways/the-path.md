@@ -39,7 +39,7 @@ passes through a tunnel process. A reader used 1.35 cores and its machine 3.3. S
 | A validator counts as behind after 140 ms, not 200 | Frozen for 17 s of 25: 213 and 217, against 367. | No. Three simulated fault tests then fail. |
 | 1,250 or 1,000 small bundles a second in all, not 2,000 | 150 gateways: 383 and 399, against 561 with the same threads. | No. A small gateway's payments then wait up to 120 ms, and three tests of that fail. |
 
-The third row showed something else. Those three tests fail at 175, 190 and 220 ms as well, and pass only at 200. So they pass with no margin, and sharing
+The third row showed something else. Three such tests fail at each of 175, 190 and 220 ms as well, and of the values tried all pass only at 200. So they pass with no margin, and sharing
 the spare votes among many slow validators is less steady than they suggest.
 
 ## What is missed, and why
