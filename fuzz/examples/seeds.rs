@@ -95,7 +95,7 @@ fn write_witness_link() {
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
     let requests =
         vec![hello, ToWitness::Resync(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];
-    let hashes = vec![(Sequence(0), chain().history().hash(Sequence(0)).unwrap())];
+    let hashes = vec![(Sequence(0), chain().hash(Sequence(0)).unwrap().unwrap())];
     let replies = vec![
         FromWitness::Holds { extent, hashes, status: STATUS, version: "1".into() },
         FromWitness::Entries(entries()),

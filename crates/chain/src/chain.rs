@@ -6,7 +6,7 @@ use tallyline_protocol::{Network, SealHash, Sequence, Timestamp, ValidatorIndex}
 use tallyline_store::{Disk, Log, Options};
 
 use crate::patches::Patches;
-use crate::{Entry, Error, Extent, Head, History, MAX_UNSIGNED, Pruner, Scrubber, owner};
+use crate::{Entry, EntryHash, Error, Extent, Head, History, MAX_UNSIGNED, Pruner, Scrubber, owner};
 
 /// One copy of a validator's log, open for writing.
 pub struct Chain {
@@ -85,8 +85,17 @@ impl Chain {
         &self.scrubber
     }
 
-    /// The hash of a synced seal, unless it is pruned or damaged. The newest seal's is always known.
-    pub fn hash(&self, sequence: Sequence) -> Result<Option<SealHash>, Error> {
+    /// The hash of a synced entry, unless its head is pruned or damaged. The newest seal's is always known.
+    pub fn hash(&self, sequence: Sequence) -> Result<Option<EntryHash>, Error> {
+        let Some(seal) = self.seal_hash(sequence)? else { return Ok(None) };
+        let unsealed = match self.history.entry(sequence) {
+            Err(error) if error.is_pruned() || error.damaged().is_some() => None,
+            entry => Some(entry?.unsealed_hash()),
+        };
+        Ok(Some(EntryHash { seal, unsealed }))
+    }
+
+    fn seal_hash(&self, sequence: Sequence) -> Result<Option<SealHash>, Error> {
         if sequence.next().0 == self.log.next() {
             return Ok(self.tip.map(|tip| tip.hash));
         }

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Body, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp, ValidatorIndex, wire,
+    Body, Digest, Domain, Network, Record, SealHash, SealHeader, SecretKey, Sequence, Stamp, Timestamp,
+    ValidatorIndex, wire,
 };
 use tallyline_store::Log;
 
@@ -32,6 +33,25 @@ pub struct Entry {
     pub bodies: Vec<Body>,
 }
 
+/// What two copies compare of an entry.
+///
+/// The seal is not enough. Two runs of a validator whose clock is behind its log can make the same seal, with different
+/// shares of the checkpoint, and the entries that follow rest on one of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryHash {
+    pub(crate) seal: SealHash,
+    /// `None` if the payload is damaged.
+    pub(crate) unsealed: Option<Digest>,
+}
+
+impl EntryHash {
+    /// Whether these are known to be of different entries.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        self.seal != other.seal
+            || self.unsealed.zip(other.unsealed).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+}
+
 impl Head {
     /// Signs the seal. The caller answers for both copies holding it.
     pub fn sign(&self, network: &Network, key: &SecretKey) -> Record {
@@ -58,6 +78,11 @@ impl Entry {
     /// The entry's place in the log.
     pub fn sequence(&self) -> Sequence {
         self.head.header.sequence
+    }
+
+    /// Of what a replay reads and the seal does not cover.
+    pub(crate) fn unsealed_hash(&self) -> Digest {
+        Domain::Seal.hash_bytes(&[b"unsealed", &self.head.replay_from.0.to_le_bytes(), &self.payload])
     }
 
     pub(crate) fn append_to(&self, log: &mut Log) -> tallyline_store::Result<u64> {

@@ -18,7 +18,7 @@ mod patches;
 mod scrubber;
 
 pub use chain::Chain;
-pub use entry::{Entry, Head};
+pub use entry::{Entry, EntryHash, Head};
 pub use error::Error;
 pub use extent::Extent;
 pub use history::{History, Pruner};

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{NetworkId, SealHash, Sequence, Timestamp};
+use tallyline_protocol::{NetworkId, Sequence, Timestamp};
 
-use crate::{Entry, Extent};
+use crate::{Entry, EntryHash, Extent};
 
 /// No frame on this link is longer.
 pub const MAX_FRAME_BYTES: usize = 48 << 20;
@@ -67,7 +67,7 @@ pub enum FromWitness {
         /// Its log's extent.
         extent: Extent,
         /// Its hashes of the last few entries that both logs reach, ascending, but for any that are damaged.
-        hashes: Vec<(Sequence, SealHash)>,
+        hashes: Vec<(Sequence, EntryHash)>,
         /// How it is.
         status: WitnessStatus,
         /// The version of its program.

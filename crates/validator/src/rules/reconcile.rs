@@ -8,8 +8,8 @@
 //! it could be signed. So each comparison ends with both copies entering a new term, the witness first. A witness
 //! in an earlier term than the validator has gone back, and it is the witness's tail that is dropped.
 
-use tallyline_chain::{Chain, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
-use tallyline_protocol::{SealHash, Sequence};
+use tallyline_chain::{Chain, EntryHash, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
+use tallyline_protocol::Sequence;
 
 /// When the comparison takes place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -192,13 +192,13 @@ fn check_complete(local: Extent, witness: Extent) -> Result<(), ReconcileError> 
 /// The first of the witness's `hashes` that is not the local log's.
 fn first_difference(
     chain: &Chain,
-    hashes: &[(Sequence, SealHash)],
+    hashes: &[(Sequence, EntryHash)],
 ) -> Result<Option<Sequence>, ReconcileError> {
     let local = chain.extent();
     for &(sequence, hash) in
         hashes.iter().filter(|(sequence, _)| (local.first..local.next).contains(sequence))
     {
-        if chain.hash(sequence)?.is_some_and(|ours| ours != hash) {
+        if chain.hash(sequence)?.is_some_and(|ours| ours.differs_from(&hash)) {
             return Ok(Some(sequence));
         }
     }

@@ -267,6 +267,19 @@ fn a_running_validator_is_not_fenced_by_an_unsigned_entry_in_a_witness_backup() 
 }
 
 #[test]
+fn an_unsigned_entry_gives_way_to_the_witness_s_even_if_their_seals_are_equal() {
+    let (mut site, mut running) = busy_site();
+    let theirs = site.entry(&mut running, &[]);
+    let ours = tallyline_chain::Entry { payload: Default::default(), ..theirs.clone() };
+    assert_ne!(ours, theirs);
+    site.save_locally(&mut running, &ours);
+    site.tell_witness(&running, ToWitness::Append(vec![theirs.clone()]));
+
+    let running = site.start().unwrap();
+    assert_eq!(running.chain.history().entry(theirs.sequence()).unwrap(), theirs);
+}
+
+#[test]
 fn a_witness_discards_only_a_short_tail_and_only_for_a_later_term() {
     let (mut site, running) = busy_site();
     let held = site.witness.chain().extent();
