@@ -91,3 +91,15 @@ Ten minutes each, on one core of a very busy machine, with no finding in these r
   that can be the key. The test is in `crates/service/tests/http.rs`.
 - libFuzzer starts with short inputs and lengthens them as runs go by. At 30 runs a second they were still 4 to 6 bytes long after
   a minute, too short to say where to do damage. `fuzz/run` now allows long inputs from the start.
+
+## Before the first release
+
+All 32 targets ran for 75 s each from their seeds, on a busy machine: the first 16 by name at `d279367`, and the rest at `ff12bce`. That is 65
+million runs, but only 1,900 to 7,000 for each of the six slowest, which open real files or links. They found no bug in the product. Two targets failed, because
+their own checks were wrong:
+
+- `tables` removed all four files of a store, and expected its rows or an error. An empty folder is a new store, and must now show no rows.
+- `witness_link` expected the newest entry to survive a resync. A resync now leaves what lies before the checkpoint for the scrubber to
+  fetch. Those entries, and no others, may now read as damaged.
+
+Both then ran for 75 s with no finding. They, `replay` and `log_recovery` ran for 60 s more at `5f0f180`, also with none.

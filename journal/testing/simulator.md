@@ -52,8 +52,23 @@ At commit `2c88ba1`, after those fixes, with no violation:
 | 1 to 11 | 100,000 | 1,243,524 | 1,417,382 | 141,288 | 42,550 | 34 million |
 | 150 | 1,000 | 12,410 | 897,079 | 12,657 | 3,949 | 8.7 million |
 
+Before the first release, with 1 to 11 validators:
+
+| Commit | Seeds | Failed | Receipts | Crashes | Disks lost | Twins | Seals |
+|---|---|---|---|---|---|---|---|
+| `48542cb` | 100,000 | 1 | 1,728,259 | 1,427,296 | 141,196 | 42,537 | 32 million |
+| `5f0f180` | 100,000 | 0 | 1,728,334 | 1,427,326 | 141,198 | 42,538 | 32 million |
+
+At `5f0f180`, 3,000 seeds with `--amendments` and 3,000 with `--holes` also passed. The 1,000 seeds with 150 validators were not repeated.
+
+The failure was seed 81,615. A validator's clock was behind its log, so it and its twin made the very same seal. Only the twin, which had
+just started, put a slice of the checkpoint in that entry. The copies were compared by their seals, so the validator kept its own entry,
+fetched the twin's later ones, and then could not find the slice that they rest on. It refused to start: no wrong answer, but one validator
+down until someone emptied its folder. The comparison now covers the payload too. Comparing only `replay_from` would be cheaper, but
+with several shards it can be equal while the slices differ.
+
 A seed's meaning changes whenever the code does, so findings are kept as ordinary tests where they can be. The courier's
-and the reader's fixes have no test of their own but the simulator. `cargo test` runs 233 fixed seeds.
+and the reader's fixes have no test of their own but the simulator. `cargo test` runs a few hundred fixed seeds.
 
 ## Planted bugs
 

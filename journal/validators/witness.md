@@ -37,7 +37,7 @@ witness from an earlier term drops its own tail instead. It costs one round trip
 outside found: a second copy took the witness's link, the first took it back within milliseconds, 37 times in 13 s, and
 neither ever stopped. Now a validator exits if the witness's log grows three times with entries that it did not send.
 
-**Only eight entries may differ.** No more are ever in flight, so a longer difference is not an unsigned tail but
+**Only a few entries may differ** (eight then, and now 16). No more are ever in flight, so a longer difference is not an unsigned tail but
 another history, and the validator stops instead of dropping it.
 
 **A starting validator listens for 600 ms before it signs.** The backstop for losing both disks is a client that
