@@ -15,7 +15,7 @@ All sixteen were run, and all fail. The tests that run in their place ask for le
 | Answers are lost on a live link | 1.3 s | 5.1 s |
 | Four gateways find a small quota | 1 s | 3.5 s |
 | A crowded gateway, and one cut off from its quorum | p99 160 to 300 ms | 450 to 707 ms |
-| Stuttering machines | p99 300 ms | 321 ms. The move changed its seed from 2 to 1, and its generator. Seed 2 gives 340 ms. |
+| Stuttering machines | p99 300 ms | 340 ms. The move changed its generator, and its seed from 2 to 1, which gave 321 ms. The seed has been put back. |
 | *Not among the sixteen:* the only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
 | *Nor:* a payment that may be final is re-sent early, three tests | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). |
 | *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, as readers no longer skip. Three of the reader's own tests catch it. Since this review, [a variant of the seeds](simulator.md#a-bug-that-no-seed-reached) does too, at seed 569. |

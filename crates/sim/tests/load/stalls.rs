@@ -157,7 +157,7 @@ fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
 }
 
 fn on_stuttering_machines() -> Figures {
-    let figures = run(stuttering(uneven(&[120; 4], 3000), 2, 60));
+    let figures = run(Load { seed: 2, ..stuttering(uneven(&[120; 4], 3000), 2, 60) });
     assert!(figures.latency_ms(100, ..) < 1000);
     assert!(copies(&figures) < figures.due(..) / 100);
     figures
@@ -169,7 +169,7 @@ fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
 }
 
 #[test]
-#[ignore = "missed: p99 is 321 ms"]
+#[ignore = "missed: p99 is 340 ms"]
 fn stuttering_machines_stay_within_the_latency_target() {
     assert!(on_stuttering_machines().latency_ms(99, ..) < 300);
 }
