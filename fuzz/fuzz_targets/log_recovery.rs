@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tallyline_store::{Log, MemoryDisk, Options};
+use tallyline_store::{FaultyDisk, Log, Options};
 
 /// A file, a kind of damage, a position in the file, and a value.
 type Damage = (u8, u8, u16, u16);
@@ -12,7 +12,7 @@ fn contents(number: u64) -> Vec<u8> {
     vec![number as u8; number as usize * 7]
 }
 
-fn open(disk: &MemoryDisk) -> Log {
+fn open(disk: &FaultyDisk) -> Log {
     Log::open(Arc::new(disk.clone()), Options { segment_bytes: 500 }).unwrap()
 }
 
@@ -21,7 +21,7 @@ fn append(log: &mut Log) {
     log.sync().unwrap();
 }
 
-fn damage(disk: &MemoryDisk, (file, kind, position, value): Damage) {
+fn damage(disk: &FaultyDisk, (file, kind, position, value): Damage) {
     let mut files = disk.snapshot();
     let everything = files.values().flatten().copied().collect::<Vec<_>>();
     let Some(name) = files.keys().cycle().nth(file.into()).cloned() else { return };
@@ -38,7 +38,7 @@ fn damage(disk: &MemoryDisk, (file, kind, position, value): Damage) {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Damage>)| {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     let mut log = open(&disk);
     (0..input.0 % 20).for_each(|_| append(&mut log));
     input.1.into_iter().take(8).for_each(|step| damage(&disk, step));

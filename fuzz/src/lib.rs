@@ -15,7 +15,7 @@ use tallyline_audit::{Fault, Records, Source, Wanted};
 use tallyline_chain::Chain;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::*;
-use tallyline_store::{MemoryDisk, Options};
+use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{Identity, Pace};
 
 /// The one validator that breaks the rules.
@@ -93,7 +93,7 @@ pub fn write(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
 
 /// A new copy of validator 0's log.
 pub fn chain() -> Chain {
-    let (disk, options) = (Arc::new(MemoryDisk::new()), Options { segment_bytes: 200 });
+    let (disk, options) = (Arc::new(FaultyDisk::new()), Options { segment_bytes: 200 });
     let mut chain = Chain::open(disk, options, Arc::new(network().clone()), ValidatorIndex(0)).unwrap();
     chain.create().unwrap();
     chain

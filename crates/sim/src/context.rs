@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex, wire};
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
 
 use crate::Scenario;
@@ -65,7 +65,7 @@ impl<'a> Context<'a> {
         Timestamp(self.steady().0.saturating_add_signed(self.host().skew_us))
     }
 
-    pub fn disk(&self) -> &MemoryDisk {
+    pub fn disk(&self) -> &FaultyDisk {
         &self.host().disk
     }
 

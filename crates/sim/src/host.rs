@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::ValidatorIndex;
-use tallyline_store::{MemoryDisk, Snapshot};
+use tallyline_store::{FaultyDisk, Snapshot};
 use tallyline_validator::rules::Stamper;
 
 use crate::nodes::{Conduct, Node};
@@ -62,7 +62,7 @@ pub(crate) struct Host {
     pub paused_until: Duration,
     pub wakes_at: Option<Duration>,
     pub skew_us: i64,
-    pub disk: MemoryDisk,
+    pub disk: FaultyDisk,
     pub slow_disk: bool,
     pub conduct: Conduct,
     /// Under load, logs hold no payments to replay, so a validator's memory outlives its process.

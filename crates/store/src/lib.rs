@@ -6,16 +6,16 @@
 //!
 //! The promise: once [`Log::sync`] returns, every record appended before it survives any crash, and
 //! after a crash the log is a prefix of what was appended. All I/O goes through [`Disk`], so that the
-//! same code runs on a [`RealDisk`] and on a [`MemoryDisk`] that loses and tears writes.
+//! same code runs on a [`RealDisk`] and on a [`FaultyDisk`] that loses and tears writes.
 //!
 //! [`MirroredLog`] keeps a log in two folders. An [`Index`] holds ordered tables that are written in bulk, for an archive or
 //! an audit. [`Tables`] puts a log in front of one, for a bank's books and a till's takings.
 //!
 //! ```
 //! use std::sync::Arc;
-//! use tallyline_store::{Log, MemoryDisk, Options};
+//! use tallyline_store::{Log, FaultyDisk, Options};
 //!
-//! let disk = MemoryDisk::new();
+//! let disk = FaultyDisk::new();
 //! let mut log = Log::open(Arc::new(disk.clone()), Options::default())?;
 //! let number = log.append(b"seal", &[b"one body, ", b"another"])?;
 //! log.sync()?;
@@ -32,11 +32,11 @@ mod disk;
 #[cfg(feature = "drill")]
 pub mod drill;
 mod error;
+mod faulty_disk;
 mod folder;
 mod index;
 mod log;
 mod mark;
-mod memory_disk;
 mod mirrored;
 mod name;
 mod pruner;
@@ -49,11 +49,11 @@ mod tables;
 
 pub use disk::{Disk, File};
 pub use error::{Error, Result};
+pub use faulty_disk::{FaultyDisk, Snapshot};
 pub use folder::{FolderLock, create_folder_durably, sync_folders};
 pub use index::{Direction, Index, Load, TablesError, View};
 pub use log::{Log, Options};
 pub use mark::Mark;
-pub use memory_disk::{MemoryDisk, Snapshot};
 pub use mirrored::{MirrorError, MirroredLog, Pair};
 pub use pruner::Pruner;
 pub use reader::LogReader;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Error, Log, MemoryDisk, Options, Record};
+use tallyline_store::{Error, FaultyDisk, Log, Options, Record};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -146,7 +146,7 @@ proptest! {
         segment_bytes in 0..2000u64,
         runs in prop::collection::vec(run(), 1..10),
     ) {
-        let disk = MemoryDisk::new();
+        let disk = FaultyDisk::new();
         let open = || Log::open(Arc::new(disk.clone()), Options { segment_bytes });
         let mut checker = Checker::default();
         for run in runs {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tallyline_store::{Direction, Disk, Index, MemoryDisk, TablesError, View};
+use tallyline_store::{Direction, Disk, FaultyDisk, Index, TablesError, View};
 
 const TABLES: u8 = 2;
 
@@ -72,11 +72,11 @@ impl Model {
     }
 }
 
-fn create(disk: &MemoryDisk) -> Index {
+fn create(disk: &FaultyDisk) -> Index {
     Index::create(Arc::new(disk.clone()), TABLES).unwrap()
 }
 
-fn open(disk: &MemoryDisk) -> Result<Index, TablesError> {
+fn open(disk: &FaultyDisk) -> Result<Index, TablesError> {
     Index::open(Arc::new(disk.clone()), TABLES)
 }
 
@@ -84,7 +84,7 @@ fn open(disk: &MemoryDisk) -> Result<Index, TablesError> {
 #[test]
 fn an_index_shows_what_was_loaded_and_a_view_never_changes() {
     for (keys, rows) in [((12, 0), 6), ((20_000, 0), 1500), ((3000, 600), 200)] {
-        let (disk, mut model) = (MemoryDisk::new(), Model::new(1, keys));
+        let (disk, mut model) = (FaultyDisk::new(), Model::new(1, keys));
         let (mut index, mut views) = (create(&disk), Vec::new());
         for number in 1..=30 {
             model.load(&index, rows).unwrap();
@@ -103,7 +103,7 @@ fn an_index_shows_what_was_loaded_and_a_view_never_changes() {
 
 #[test]
 fn runs_stay_few_even_if_no_process_lives_to_finish_a_merge() {
-    let (disk, mut model) = (MemoryDisk::new(), Model::new(2, (1 << 30, 0)));
+    let (disk, mut model) = (FaultyDisk::new(), Model::new(2, (1 << 30, 0)));
     drop(create(&disk));
     for _ in 0..300 {
         model.load(&open(&disk).unwrap(), 40).unwrap();
@@ -118,7 +118,7 @@ fn runs_stay_few_even_if_no_process_lives_to_finish_a_merge() {
 #[test]
 fn a_power_cut_or_a_kill_at_any_step_loses_no_commit_and_is_not_taken_for_damage() {
     for seed in 0..600 {
-        let (disk, mut model, mut committed) = (MemoryDisk::new(), Model::new(seed, (30, 0)), 0);
+        let (disk, mut model, mut committed) = (FaultyDisk::new(), Model::new(seed, (30, 0)), 0);
         drop(create(&disk));
         for life in 0..4 {
             disk.fail_after(model.random.random_range(0..120));
@@ -136,7 +136,7 @@ fn a_power_cut_or_a_kill_at_any_step_loses_no_commit_and_is_not_taken_for_damage
 
 #[test]
 fn a_change_to_any_byte_and_the_loss_of_any_file_is_reported() {
-    let (disk, mut model) = (MemoryDisk::new(), Model::new(3, (2000, 0)));
+    let (disk, mut model) = (FaultyDisk::new(), Model::new(3, (2000, 0)));
     let index = create(&disk);
     [1500, 100, 10].into_iter().for_each(|rows| model.load(&index, rows).unwrap());
     index.finish_merges().unwrap();
@@ -166,7 +166,7 @@ fn a_change_to_any_byte_and_the_loss_of_any_file_is_reported() {
 }
 
 /// Two large runs, and the disk's contents. One more load merges them.
-fn before_a_merge(disk: &MemoryDisk) -> impl Fn(&Index, u32) -> Result<(), TablesError> {
+fn before_a_merge(disk: &FaultyDisk) -> impl Fn(&Index, u32) -> Result<(), TablesError> {
     let load = |index: &Index, run: u32| {
         let rows =
             (0..4000).map(|row: u32| Ok::<_, TablesError>(((3 * row + run).to_be_bytes(), Some([1; 256]))));
@@ -181,7 +181,7 @@ fn before_a_merge(disk: &MemoryDisk) -> impl Fn(&Index, u32) -> Result<(), Table
 
 #[test]
 fn a_merge_that_finds_the_disk_full_is_not_damage() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     let load = before_a_merge(&disk);
     disk.set_capacity(Some(4 << 20));
     let index = open(&disk).unwrap();
@@ -200,7 +200,7 @@ fn a_merge_that_finds_the_disk_full_is_not_damage() {
 
 #[test]
 fn a_merge_that_finds_a_damaged_page_is() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     let load = before_a_merge(&disk);
     let run = disk.list().unwrap().into_iter().find(|name| name.ends_with(".run")).unwrap();
     disk.open(&run).unwrap().write_at(500_000, b"rot").unwrap();

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tallyline_store::{Error, Log, MAX_HEAD_BYTES, MemoryDisk, Options, RealDisk};
+use tallyline_store::{Error, FaultyDisk, Log, MAX_HEAD_BYTES, Options, RealDisk};
 
 /// Three records to a segment.
 const OPTIONS: Options = Options { segment_bytes: 400 };
 
-fn open(disk: &MemoryDisk) -> Log {
+fn open(disk: &FaultyDisk) -> Log {
     Log::open(Arc::new(disk.clone()), OPTIONS).unwrap()
 }
 
@@ -20,7 +20,7 @@ fn fill(log: &mut Log, records: u64) {
 
 #[test]
 fn a_reader_tells_pruned_from_not_yet() {
-    let mut log = open(&MemoryDisk::new());
+    let mut log = open(&FaultyDisk::new());
     fill(&mut log, 10);
     log.append(b"unsynced", &[]).unwrap();
     log.pruner().prune(7).unwrap();
@@ -33,7 +33,7 @@ fn a_reader_tells_pruned_from_not_yet() {
 
 #[test]
 fn a_rotten_payload_is_reported_and_costs_no_other_record() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     fill(&mut open(&disk), 6);
     let mut files = disk.snapshot();
     files.values_mut().for_each(|bytes| bytes[100] ^= 1);
@@ -48,7 +48,7 @@ fn a_rotten_payload_is_reported_and_costs_no_other_record() {
 
 #[test]
 fn stale_records_do_not_come_back() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     let mut log = open(&disk);
     fill(&mut log, 3);
     let (_, stale) = disk.snapshot().pop_first().unwrap();
@@ -71,7 +71,7 @@ fn stale_records_do_not_come_back() {
 
 #[test]
 fn a_full_disk_poisons_and_an_oversized_record_does_not() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     disk.set_capacity(Some(200));
     let mut log = open(&disk);
     assert!(matches!(log.append(&vec![0; MAX_HEAD_BYTES + 1], &[]), Err(Error::TooLarge { .. })));

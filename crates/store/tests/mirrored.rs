@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Disk, MemoryDisk, MirrorError, MirroredLog, Options, Record};
+use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record};
 
 /// About five records a file.
 const OPTIONS: Options = Options { segment_bytes: 250 };
@@ -13,7 +13,7 @@ fn record(number: u64) -> Record {
     Record { head: number.to_be_bytes().to_vec().into(), payload: vec![7; number as usize % 9].into() }
 }
 
-fn open(disks: &[MemoryDisk; 2]) -> Result<MirroredLog, MirrorError> {
+fn open(disks: &[FaultyDisk; 2]) -> Result<MirroredLog, MirrorError> {
     MirroredLog::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours")
 }
 
@@ -21,8 +21,8 @@ fn extend(log: &mut MirroredLog, to: u64) -> Result<(), MirrorError> {
     (log.next()..to).try_for_each(|number| log.append(&[record(number)]))
 }
 
-fn filled() -> ([MemoryDisk; 2], MirroredLog) {
-    let disks = [MemoryDisk::new(), MemoryDisk::new()];
+fn filled() -> ([FaultyDisk; 2], MirroredLog) {
+    let disks = [FaultyDisk::new(), FaultyDisk::new()];
     let mut log = open(&disks).unwrap();
     extend(&mut log, RECORDS).unwrap();
     (disks, log)
@@ -39,22 +39,22 @@ fn scrub(log: &mut MirroredLog) -> Result<(), MirrorError> {
     Ok(())
 }
 
-fn files(disk: &MemoryDisk) -> Vec<(String, u64)> {
+fn files(disk: &FaultyDisk) -> Vec<(String, u64)> {
     let mut names = disk.list().unwrap();
     names.retain(|name| name.ends_with(".log"));
     names.sort();
     names.into_iter().map(|name| (name.clone(), disk.open(&name).unwrap().len().unwrap())).collect()
 }
 
-fn flip(disk: &MemoryDisk, name: &str, at: u64) {
+fn flip(disk: &FaultyDisk, name: &str, at: u64) {
     let (file, mut byte) = (disk.open(name).unwrap(), [0]);
     file.read_at(at, &mut byte).and_then(|()| file.write_at(at, &[byte[0] ^ 1])).unwrap();
     file.sync().unwrap();
 }
 
-fn assert_each_does_alone(disks: &[MemoryDisk; 2], records: u64) {
+fn assert_each_does_alone(disks: &[FaultyDisk; 2], records: u64) {
     for disk in disks {
-        let log = open(&[MemoryDisk::new(), disk.clone()]).unwrap();
+        let log = open(&[FaultyDisk::new(), disk.clone()]).unwrap();
         assert_eq!(log.next(), records);
         (1..records).for_each(|number| assert_eq!(log.read(number).unwrap(), record(number)));
     }
@@ -101,13 +101,13 @@ fn what_neither_copy_has_is_named() {
         disks.iter().for_each(|disk| flip(disk, &name, 3));
         assert!(matches!(scrub(&mut log), Err(MirrorError::Lost(_))));
         disks[1].remove(&name).unwrap();
-        assert!(matches!(open(&[MemoryDisk::new(), disks[1].clone()]), Err(MirrorError::Lost(_))));
+        assert!(matches!(open(&[FaultyDisk::new(), disks[1].clone()]), Err(MirrorError::Lost(_))));
     }
 }
 
 #[test]
 fn a_fork_or_anothers_log_is_refused_and_not_copied() {
-    let (ours, theirs, empty) = (filled().0, [MemoryDisk::new(), MemoryDisk::new()], MemoryDisk::new());
+    let (ours, theirs, empty) = (filled().0, [FaultyDisk::new(), FaultyDisk::new()], FaultyDisk::new());
     open(&theirs).unwrap().append(&[(); 30].map(|()| record(0))).unwrap();
     let before = (files(&ours[0]), files(&theirs[0]));
     assert!(matches!(open(&[ours[0].clone(), theirs[0].clone()]), Err(MirrorError::Diverged(_))));
@@ -124,7 +124,7 @@ proptest! {
         old in 0..2usize,
         lives in prop::collection::vec((0..2usize, 0..60u64, any::<u64>(), any::<bool>()), 1..12)
     ) {
-        let disks = [MemoryDisk::new(), MemoryDisk::new()];
+        let disks = [FaultyDisk::new(), FaultyDisk::new()];
         let (mut backup, mut appended) = (disks[old].snapshot(), 1);
         for (side, changes, seed, rolls_back) in lives {
             disks[side].fail_after(changes);

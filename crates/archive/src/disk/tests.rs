@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::NetworkId;
-use tallyline_store::{Disk, Index, MemoryDisk, Snapshot};
+use tallyline_store::{Disk, FaultyDisk, Index, Snapshot};
 
 use super::table::{Layered, Table};
 use super::{Direction, Entry, Journal};
@@ -13,7 +13,7 @@ use crate::error::Error;
 
 const FILE_BYTES: u64 = 700;
 
-fn replay(disk: &MemoryDisk) -> (Arc<Journal>, Vec<u64>, Address) {
+fn replay(disk: &FaultyDisk) -> (Arc<Journal>, Vec<u64>, Address) {
     let (journal, mut runs, mut end) =
         (Arc::new(Journal::open(Arc::new(disk.clone())).unwrap()), Vec::new(), Address(0));
     while let Some((Entry::Opened { run, .. }, next)) = journal.read_if_whole(end).unwrap() {
@@ -24,7 +24,7 @@ fn replay(disk: &MemoryDisk) -> (Arc<Journal>, Vec<u64>, Address) {
 }
 
 /// Appends 55 more numbered entries, and syncs after the 30th.
-fn extend(disk: &MemoryDisk) -> u64 {
+fn extend(disk: &FaultyDisk) -> u64 {
     let (journal, runs, end) = replay(disk);
     let (mut appender, first) = (journal.append_from(end, FILE_BYTES).unwrap(), runs.len() as u64);
     for run in first..first + 55 {
@@ -40,7 +40,7 @@ fn extend(disk: &MemoryDisk) -> u64 {
 #[test]
 fn a_crash_leaves_a_prefix_with_all_that_was_synced() {
     for seed in 0..100 {
-        let disk = MemoryDisk::new();
+        let disk = FaultyDisk::new();
         for life in 0..3 {
             let synced = extend(&disk);
             disk.crash(3 * seed + life);
@@ -55,7 +55,7 @@ fn a_crash_leaves_a_prefix_with_all_that_was_synced() {
 
 #[test]
 fn damage_in_an_old_file_is_an_error_and_not_a_torn_tail() {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     extend(&disk);
     disk.open("0000000000000000.journal").unwrap().write_at(20, &[0xff]).unwrap();
     let (journal, _, end) = replay(&disk);
@@ -65,7 +65,7 @@ fn damage_in_an_old_file_is_an_error_and_not_a_torn_tail() {
 
 #[test]
 fn an_address_that_no_journal_reaches_is_an_error() {
-    assert!(matches!(replay(&MemoryDisk::new()).0.read(Address(u64::MAX)), Err(Error::DamagedIndex)));
+    assert!(matches!(replay(&FaultyDisk::new()).0.read(Address(u64::MAX)), Err(Error::DamagedIndex)));
 }
 
 fn save(table: &dyn Layered, disk: &Index) {
@@ -77,7 +77,7 @@ fn save(table: &dyn Layered, disk: &Index) {
 
 #[test]
 fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
-    let disk = Arc::new(Index::create(Arc::new(MemoryDisk::new()), 1).unwrap());
+    let disk = Arc::new(Index::create(Arc::new(FaultyDisk::new()), 1).unwrap());
     let table: Table<1, char> = Table::new(&disk, 0);
     table.insert([([1], 'd'), ([2], 'd'), ([256], 'd')]);
     table.freeze();
@@ -94,7 +94,7 @@ fn newer_rows_hide_older_ones_and_scans_merge_every_layer() {
 
 #[test]
 fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
-    let disk = Arc::new(Index::create(Arc::new(MemoryDisk::new()), 1).unwrap());
+    let disk = Arc::new(Index::create(Arc::new(FaultyDisk::new()), 1).unwrap());
     let table: Table<2, ()> = Table::new(&disk, 0);
     let (mut truth, busy) = (BTreeSet::new(), 1 << 63);
     for step in [&(|| table.freeze()) as &dyn Fn(), &|| save(&table, &disk), &|| ()] {
@@ -116,7 +116,7 @@ fn scattered_rows_are_found_in_order_however_many_share_a_pile() {
 
 /// Whether a start is refused as damage, having changed no file.
 fn is_refused(files: &Snapshot) -> bool {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     disk.restore(files);
     let (journal, _, end) = replay(&disk);
     matches!(journal.append_from(end, FILE_BYTES), Err(Error::DamagedJournal(_))) && disk.snapshot() == *files
@@ -124,7 +124,7 @@ fn is_refused(files: &Snapshot) -> bool {
 
 /// A journal that is all synced, and the name of its newest file.
 fn synced_files() -> (Snapshot, String) {
-    let disk = MemoryDisk::new();
+    let disk = FaultyDisk::new();
     extend(&disk);
     let (journal, _, end) = replay(&disk);
     journal.append_from(end, FILE_BYTES).unwrap();
@@ -159,7 +159,7 @@ fn a_journal_with_no_note_of_its_length_is_cut_only_where_nothing_whole_follows(
 #[test]
 fn a_power_cut_at_any_step_is_never_taken_for_damage() {
     for seed in 0..1000 {
-        let disk = MemoryDisk::new();
+        let disk = FaultyDisk::new();
         let (journal, _, end) = replay(&disk);
         disk.fail_after(seed % 100);
         let life = || {

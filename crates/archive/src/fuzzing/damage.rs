@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_store::{Direction, Index, MemoryDisk, RealDisk, TablesError};
+use tallyline_store::{Direction, FaultyDisk, Index, RealDisk, TablesError};
 
 use crate::address::Address;
 use crate::disk::{TABLES, header_of};
@@ -20,18 +20,18 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub fn gather(disk: &MemoryDisk, folder: &Path) -> Self {
+    pub fn gather(disk: &FaultyDisk, folder: &Path) -> Self {
         let read =
             |file: fs::DirEntry| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap());
         Self { journal: disk.snapshot(), index: fs::read_dir(folder).unwrap().flatten().map(read).collect() }
     }
 
     /// Writes the index to `folder`, and returns the journal's disk.
-    pub fn lay_out(&self, folder: &Path) -> MemoryDisk {
+    pub fn lay_out(&self, folder: &Path) -> FaultyDisk {
         _ = fs::remove_dir_all(folder);
         fs::create_dir_all(folder).unwrap();
         self.index.iter().for_each(|(path, bytes)| fs::write(folder.join(path), bytes).unwrap());
-        let disk = MemoryDisk::new();
+        let disk = FaultyDisk::new();
         disk.restore(&self.journal);
         disk
     }
@@ -46,7 +46,7 @@ impl Files {
     }
 
     /// Overwrites part of a journal entry, the checkpoint or an index row, with checksums to match.
-    pub fn lay_out_forged(&self, folder: &Path, damage: &[Damage]) -> MemoryDisk {
+    pub fn lay_out_forged(&self, folder: &Path, damage: &[Damage]) -> FaultyDisk {
         let (mut files, of_kind) = (self.clone(), |kind| damage.iter().filter(move |it| it.0 % 3 == kind));
         of_kind(0).for_each(|damage| forge_entry(files.journal.values_mut().next().unwrap(), damage));
         let disk = files.lay_out(folder);

@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{BankIndex, PaymentId, ProofFile, Sequence};
 use tallyline_service::api::archive::State;
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 
 pub use self::damage::Damage;
 use self::damage::Files;
@@ -42,7 +42,7 @@ pub struct Fixture {
 impl Fixture {
     /// Here and below, `folder` is scratch space, and is emptied.
     pub fn new(folder: &Path) -> Self {
-        let (sample, disk) = (Sample::new(1, VALIDATORS.into()), MemoryDisk::new());
+        let (sample, disk) = (Sample::new(1, VALIDATORS.into()), FaultyDisk::new());
         let (script, files) = (script(&sample, &mut StdRng::seed_from_u64(0), PAYERS), Files::default());
         assert!(!script.confirmed.is_empty() && !script.void.is_empty(), "the script tests too little");
         let mut fixture = Self { sample, script, files };
@@ -71,7 +71,7 @@ impl Fixture {
         self.recover(&self.files.lay_out_forged(folder, damage), folder, false)
     }
 
-    fn open(&self, disk: &MemoryDisk, folder: &Path) -> Result<Writer> {
+    fn open(&self, disk: &FaultyDisk, folder: &Path) -> Result<Writer> {
         Writer::open(
             Arc::new(self.sample.network.clone()),
             Arc::new(disk.clone()),
@@ -81,7 +81,7 @@ impl Fixture {
     }
 
     /// The archive starts, is told whatever it lacks, and is asked everything.
-    fn recover(&self, disk: &MemoryDisk, folder: &Path, is_truthful: bool) -> Result<()> {
+    fn recover(&self, disk: &FaultyDisk, folder: &Path, is_truthful: bool) -> Result<()> {
         let mut writer = self.open(disk, folder)?;
         feed(&mut writer, &self.script, usize::MAX - 1)?;
         review(&mut writer, Duration::from_secs(3600), 1000)?;

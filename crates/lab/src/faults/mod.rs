@@ -7,7 +7,6 @@
 //! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. |
 //! | `backdate`, `postdate`, `equivocate`, `withhold` | A [`liar`] that holds the validator's keys, in front of it. |
 
-mod disk;
 mod kind;
 mod liar;
 mod lies;

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, FromValidator};
 use tallyline_protocol::{BundleRoot, Record, Stamp, Timestamp};
-use tallyline_store::{Disk, RealDisk};
+use tallyline_store::{Disk, FaultyDisk, RealDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::disk::FaultyDisk;
 use super::lies::Face;
 use super::schedule::{Conditions, Schedule};
 use super::*;
@@ -99,16 +98,17 @@ fn a_withholder_tells_only_some_clients() {
 #[test]
 fn losing_power_keeps_what_was_synced_and_no_more() {
     let folder = tempfile::tempdir().unwrap();
-    let disk = FaultyDisk::new(RealDisk::open(&folder).unwrap(), Box::new(|| Duration::ZERO));
+    let disk = FaultyDisk::over(RealDisk::open(&folder).unwrap(), || ()).unwrap();
     let file = disk.create("log").unwrap();
     file.write_at(0, b"synced bytes").and_then(|()| file.sync()).and_then(|()| disk.sync()).unwrap();
     file.write_at(7, b"and then some").and_then(|()| file.write_at(4096, b"far")).unwrap();
     file.truncate(3).unwrap();
     disk.create("nameless").and_then(|file| file.sync()).unwrap();
 
-    assert_eq!(disk.lose_power().unwrap(), 4);
+    disk.lose_power(rand::random()).unwrap();
     assert_eq!(std::fs::read(folder.path().join("log")).unwrap(), b"synced bytes");
     assert_eq!(disk.list().unwrap(), ["log"]);
+    assert!(!folder.path().join("nameless").exists() && disk.create("late").is_err());
     assert!(file.sync().is_err() && file.write_at(0, b"late").is_err());
 }
 

@@ -16,11 +16,10 @@ use rustix::process::{Signal, getpid, kill_process};
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_protocol::Timestamp;
 use tallyline_service::{Clock, NodeConfig, Shutdown, SystemClock};
-use tallyline_store::RealDisk;
+use tallyline_store::{FaultyDisk, RealDisk};
 use tallyline_validator::{Config, Environment};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::disk::FaultyDisk;
 use super::liar::Liar;
 use super::lies::shifted;
 use super::schedule::Schedule;
@@ -70,12 +69,12 @@ pub async fn run(args: Args) -> Result<()> {
     let clock = Arc::new(SkewedClock { offset_us: args.offset_ms * 1000, schedule: schedule.clone() });
     let real = RealDisk::open(&config.data)?;
     let environment = if schedule.has(|kind| matches!(kind, Kind::PowerLoss | Kind::SlowDisk { .. })) {
-        let disk = FaultyDisk::new(real, Box::new(move || schedule.now().sync_delay));
+        let disk = FaultyDisk::over(real, move || std::thread::sleep(schedule.now().sync_delay))?;
         let environment = Environment { clock, disk: Arc::new(disk.clone()) };
         tokio::spawn(async move {
             power_loss.recv().await;
             // Nothing else on this thread runs again, so the validator sends nothing more.
-            tracing::warn!(unsynced_changes = ?disk.lose_power(), "the power has failed");
+            tracing::warn!(outcome = ?disk.lose_power(rand::random()), "the power has failed");
             // The SIGCONT that lets a paused validator get this far may come only after it has stopped itself.
             while kill_process(getpid(), Signal::STOP).is_ok() {}
         });

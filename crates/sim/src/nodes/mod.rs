@@ -19,7 +19,7 @@ pub use conduct::Conduct;
 use serde::de::DeserializeOwned;
 use tallyline_chain::Chain;
 use tallyline_protocol::wire;
-use tallyline_store::{MemoryDisk, Options};
+use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{ReconcileError, Stamper};
 
 use crate::Scenario;
@@ -73,7 +73,7 @@ pub(crate) fn start(context: &mut Context) -> Result<Box<dyn Node>, Exit> {
     })
 }
 
-pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &MemoryDisk) {
+pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &FaultyDisk) {
     if address.keeper_of().is_some() {
         open_chain(scenario, address, disk).and_then(|mut chain| chain.create()).expect("a new disk works");
     }
@@ -82,7 +82,7 @@ pub(crate) fn create_log(scenario: &Scenario, address: Address, disk: &MemoryDis
 fn open_chain(
     scenario: &Scenario,
     address: Address,
-    disk: &MemoryDisk,
+    disk: &FaultyDisk,
 ) -> Result<Chain, tallyline_chain::Error> {
     let options = Options { segment_bytes: scenario.setting.segment_bytes };
     let index = address.keeper_of().expect("only keepers open a log");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
-use tallyline_store::{MemoryDisk, Options};
+use tallyline_store::{FaultyDisk, Options};
 
 use crate::rig::{Running, Site, open};
 
@@ -24,7 +24,7 @@ fn unpruned_site() -> (Site, Vec<Record>) {
 }
 
 /// Flips a bit `before` bytes before a record's seal.
-fn rot(disk: &MemoryDisk, record: &Record, before: usize) {
+fn rot(disk: &FaultyDisk, record: &Record, before: usize) {
     let (mut files, seal) = (disk.snapshot(), wire::encode(&record.seal.header));
     let find = |bytes: &[u8]| bytes.windows(seal.len()).position(|it| it == seal);
     let (at, bytes) = files.values_mut().find_map(|bytes| Some((find(bytes)?, bytes))).unwrap();
@@ -73,7 +73,7 @@ fn damage_to_either_copy_is_found_and_repaired_before_anybody_needs_it() {
 #[test]
 fn an_empty_disk_votes_from_the_checkpoint_and_gets_the_older_entries_afterwards() {
     let (mut site, records) = unpruned_site();
-    site.disk = MemoryDisk::new();
+    site.disk = FaultyDisk::new();
     let mut running = site.start().unwrap();
     assert!(site.stamps(&mut running, 3, 10, 1));
     assert!(damaged(&running.chain).len() > 20, "it copied the whole log first");
@@ -116,11 +116,11 @@ fn a_folder_serves_only_its_own_network_and_validator() {
 fn damage_before_the_checkpoint_does_not_block_a_resync_of_either_copy() {
     for wipes_witness in [false, true] {
         let (mut site, records) = unpruned_site();
-        let witness_disk = if wipes_witness { MemoryDisk::new() } else { site.witness_disk.clone() };
+        let witness_disk = if wipes_witness { FaultyDisk::new() } else { site.witness_disk.clone() };
         rot(if wipes_witness { &site.disk } else { &witness_disk }, &records[2], 0);
         site.restart_witness_on(witness_disk);
         if !wipes_witness {
-            site.disk = MemoryDisk::new();
+            site.disk = FaultyDisk::new();
         }
         let mut running = site.start().unwrap();
         assert!(!site.stamps(&mut running, 3, 9, 2), "a double spend was stamped");

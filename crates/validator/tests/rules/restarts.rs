@@ -2,7 +2,7 @@
 
 use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{SealOrVote, Sequence};
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
     Amnesia, Memory, Phase, ReconcileError, Reconciler, Release, RivalWatch, check_shown, loss_notice,
 };
@@ -38,7 +38,7 @@ fn assert_remembers(site: &mut Site, last: tallyline_protocol::Record) {
 fn an_empty_disk_is_restored_from_the_witness() {
     let (mut site, mut running) = busy_site();
     let last = site.heartbeat(&mut running);
-    site.disk = MemoryDisk::new();
+    site.disk = FaultyDisk::new();
     assert_remembers(&mut site, last);
 }
 
@@ -57,18 +57,18 @@ fn an_old_disk_is_brought_up_to_date() {
 #[test]
 fn a_resynced_witness_can_restore_the_validator_in_turn() {
     let (mut site, mut running) = busy_site();
-    site.restart_witness_on(MemoryDisk::new());
+    site.restart_witness_on(FaultyDisk::new());
     site.reconnect(&mut running).unwrap();
     let last = site.heartbeat(&mut running);
-    site.disk = MemoryDisk::new();
+    site.disk = FaultyDisk::new();
     assert_remembers(&mut site, last);
 }
 
 #[test]
 fn two_empty_disks_are_not_a_new_log() {
     let (mut site, _) = busy_site();
-    site.restart_witness_on(MemoryDisk::new());
-    site.disk = MemoryDisk::new();
+    site.restart_witness_on(FaultyDisk::new());
+    site.disk = FaultyDisk::new();
     assert!(matches!(site.start(), Err(ReconcileError::NoLog)));
 }
 
@@ -77,7 +77,7 @@ fn a_half_resynced_witness_does_not_pass_for_the_whole_log() {
     let (mut site, mut running) = busy_site();
     let old = site.disk.snapshot();
     (0..20).for_each(|_| drop(site.heartbeat(&mut running)));
-    site.restart_witness_on(MemoryDisk::new());
+    site.restart_witness_on(FaultyDisk::new());
     assert!(site.reconcile(Phase::Running, &mut running.chain, 2).unwrap().is_none());
     site.disk.restore(&old);
     assert!(matches!(site.start(), Err(ReconcileError::Incomplete(_))));
@@ -105,7 +105,7 @@ fn a_second_copy_cannot_sign_a_fork_and_its_unsigned_tail_is_dropped() {
     let mut site = Site::new();
     let mut first = site.start().unwrap();
     site.heartbeat(&mut first);
-    let twin_disk = MemoryDisk::new();
+    let twin_disk = FaultyDisk::new();
     let first_disk = std::mem::replace(&mut site.disk, twin_disk);
     let mut twin = site.start().unwrap();
     assert!(site.stamps(&mut twin, 1, 0, 10));
@@ -126,7 +126,7 @@ fn a_second_copy_cannot_sign_a_fork_and_its_unsigned_tail_is_dropped() {
 fn a_second_copy_that_never_catches_up_gives_way() {
     let mut site = Site::new();
     let mut first = site.start().unwrap();
-    let behind = open(&site.identity, &MemoryDisk::new()).extent();
+    let behind = open(&site.identity, &FaultyDisk::new()).extent();
     let (mut twin, mut resyncer) = (RivalWatch::default(), RivalWatch::default());
     let mut verdicts = Vec::new();
     for _ in 0..4 {
@@ -235,7 +235,7 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
 #[test]
 fn an_acknowledgement_out_of_turn_does_not_end_a_resync() {
     let (mut site, running) = busy_site();
-    let mut chain = open(&site.identity, &MemoryDisk::new());
+    let mut chain = open(&site.identity, &FaultyDisk::new());
     let (mut reconciler, hello) = Reconciler::start(Phase::Starting, &chain);
     let holds = site.tell_witness(&running, hello);
     let FromWitness::Holds { extent, status, .. } = holds else { panic!("{holds:?}") };
@@ -251,7 +251,7 @@ fn a_running_validator_is_not_fenced_by_an_unsigned_entry_in_a_witness_backup() 
         let orphan = site.entry(&mut running, &[site.sample.payment(50, 2, 0, 10)]);
         site.save_at_witness(&mut running, &orphan);
         let with_orphan = site.witness_disk.snapshot();
-        site.restart_witness_on(MemoryDisk::new());
+        site.restart_witness_on(FaultyDisk::new());
         let mut running = site.start().unwrap();
         if signs_first {
             site.heartbeat(&mut running);
@@ -261,7 +261,7 @@ fn a_running_validator_is_not_fenced_by_an_unsigned_entry_in_a_witness_backup() 
         site.restart_witness_on(site.witness_disk.clone());
         site.reconnect(&mut running).unwrap();
         let last = site.heartbeat(&mut running);
-        site.disk = MemoryDisk::new();
+        site.disk = FaultyDisk::new();
         assert_remembers(&mut site, last);
     }
 }
@@ -323,7 +323,7 @@ fn a_body_that_only_the_lost_disk_held_is_named_by_the_ids_that_it_voted_for() {
     let [first, second] = [1, 2].map(|payer| site.sample.payment(payer, 0, 0, 10));
     site.commit(&mut running, &[first]);
     let Release { record, answers, .. } = site.commit(&mut running, &[first, second]);
-    site.disk = MemoryDisk::new();
+    site.disk = FaultyDisk::new();
     let mut running = site.start().unwrap();
 
     let (history, header) = (running.chain.history(), record.seal.header);

@@ -7,7 +7,7 @@ use tallyline_chain::{Chain, Entry, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer};
 use tallyline_protocol::{Bundle, Payment, Record, Timestamp, ValidatorIndex};
-use tallyline_store::{MemoryDisk, Options};
+use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{
     Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper, Step,
 };
@@ -29,8 +29,8 @@ pub const PACE: Pace = Pace {
 pub struct Site {
     pub sample: Sample,
     pub identity: Identity,
-    pub disk: MemoryDisk,
-    pub witness_disk: MemoryDisk,
+    pub disk: FaultyDisk,
+    pub witness_disk: FaultyDisk,
     pub witness: Witness,
     pub pace: Pace,
     pub now: Moment,
@@ -45,7 +45,7 @@ pub struct Running {
     session: Session,
 }
 
-pub fn open(identity: &Identity, disk: &MemoryDisk) -> Chain {
+pub fn open(identity: &Identity, disk: &FaultyDisk) -> Chain {
     let options = Options { segment_bytes: 2048 };
     Chain::open(Arc::new(disk.clone()), options, identity.network.clone(), identity.index).unwrap()
 }
@@ -59,7 +59,7 @@ impl Site {
         let sample = Sample::new(1, 6);
         let network = Arc::new(sample.network.clone());
         let identity = Identity { network, index: ValidatorIndex(2), key: sample.validators[2].clone() };
-        let (disk, witness_disk) = (MemoryDisk::new(), MemoryDisk::new());
+        let (disk, witness_disk) = (FaultyDisk::new(), FaultyDisk::new());
         open(&identity, &disk).create().unwrap();
         open(&identity, &witness_disk).create().unwrap();
         let witness = Witness::new(open(&identity, &witness_disk), 0);
@@ -82,7 +82,7 @@ impl Site {
         self.witness_clock = self.witness_clock + time;
     }
 
-    pub fn restart_witness_on(&mut self, disk: MemoryDisk) {
+    pub fn restart_witness_on(&mut self, disk: FaultyDisk) {
         self.witness = Witness::new(open(&self.identity, &disk), 0);
         self.witness_disk = disk;
     }

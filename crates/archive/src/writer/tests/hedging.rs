@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, Payment, Record, Stamp, Timestamp};
 use tallyline_reader::{Followed, Resend};
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 
 use crate::address::{Bitmap, Location};
 use crate::fuzzing::script::review;
@@ -196,7 +196,7 @@ fn play(
     mut between: impl FnMut(&mut Writer, &World),
 ) -> (Writer, tempfile::TempDir) {
     let (sample, folder) = (world.sample, tempfile::tempdir().unwrap());
-    let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
+    let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(FaultyDisk::new()));
     let mut writer = Writer::open(network, disk, folder.path(), 256).unwrap();
     while world.tick < ticks || !world.is_quiet() {
         let payers = 0..if world.tick < ticks { rate } else { 0 };

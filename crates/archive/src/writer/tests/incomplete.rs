@@ -9,7 +9,7 @@ use tallyline_protocol::{
     Bundle, LostBody, MAX_ISSUED_AHEAD, Offset, Payment, Range, Record, Stamp, Timestamp, ValidatorIndex,
 };
 use tallyline_reader::{Followed, Resend};
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 
 use crate::config::DEFAULT_CHECKPOINT_KIB;
 use crate::query::QueryContext;
@@ -31,7 +31,7 @@ impl Stage {
 
     pub fn of(validators: usize) -> Self {
         let (sample, folder) = (Sample::new(1, validators), tempfile::tempdir().unwrap());
-        let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(MemoryDisk::new()));
+        let (network, disk) = (Arc::new(sample.network.clone()), Arc::new(FaultyDisk::new()));
         let writer = Writer::open(network, disk, folder.path(), DEFAULT_CHECKPOINT_KIB).unwrap();
         Self { sample, writer, logs: vec![None; validators], now: Duration::ZERO, _folder: folder }
     }

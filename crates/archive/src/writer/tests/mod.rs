@@ -18,7 +18,7 @@ use tallyline_protocol::{
     BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote,
 };
 use tallyline_reader::Followed;
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 use tallyline_store::drill::Snapshot;
 
 use super::Writer;
@@ -35,11 +35,11 @@ struct Bank {
     void: BTreeSet<(PaymentId, ValidatorIndex)>,
 }
 
-fn open(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Result<Writer, Error> {
+fn open(sample: &Sample, disk: &FaultyDisk, folder: &Path) -> Result<Writer, Error> {
     Writer::open(Arc::new(sample.network.clone()), Arc::new(disk.clone()), folder, 24)
 }
 
-fn open_with_no_room(sample: &Sample, disk: &MemoryDisk, folder: &Path) -> Writer {
+fn open_with_no_room(sample: &Sample, disk: &FaultyDisk, folder: &Path) -> Writer {
     let mut writer = open(sample, disk, folder).unwrap();
     writer.indexer.review_queue.room = 0;
     writer
@@ -63,7 +63,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
     let sample = Sample::new(1, VALIDATORS.into());
     for seed in 0..8 {
         let (rng, disk, folder) =
-            (&mut StdRng::seed_from_u64(seed), MemoryDisk::new(), tempfile::tempdir().unwrap());
+            (&mut StdRng::seed_from_u64(seed), FaultyDisk::new(), tempfile::tempdir().unwrap());
         let (script, mut bank) = (script(&sample, rng, 40), Bank::default());
         assert!(script.confirmed.len() > 5 && script.dead.len() > 5, "seed {seed} tests too little");
         for _ in 0..6 {
@@ -103,7 +103,7 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
 #[test]
 fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
     let (ours, theirs) = (Sample::new(1, 6), Sample::new(2, 6));
-    let (disk, folder) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (disk, folder) = (FaultyDisk::new(), tempfile::tempdir().unwrap());
     drop(open(&theirs, &disk, folder.path()).unwrap());
     assert!(matches!(open(&ours, &disk, folder.path()), Err(Error::WrongNetwork(_))));
     open(&theirs, &disk, folder.path()).unwrap().close().unwrap();
@@ -112,7 +112,7 @@ fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
 
 #[test]
 fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
     let [minor, major] =
@@ -127,7 +127,7 @@ fn a_payment_announced_through_one_bundle_is_marked_in_the_others() {
 
 #[test]
 fn a_bundle_that_is_crowded_off_the_review_queue_is_still_re_sent_and_its_death_announced() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let [loser, winner] =
         [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));
     let mut last: Vec<Option<Record>> = vec![None; 6];
@@ -183,7 +183,7 @@ fn stamp_after(
 
 #[test]
 fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_review() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let halves = [2, 3].map(|payer| {
         Arc::new(Bundle::new(
@@ -202,7 +202,7 @@ fn a_quorum_split_over_two_bundles_is_announced_with_no_wait_and_one_review() {
 
 #[test]
 fn a_second_vote_in_the_copy_of_a_confirmed_payment_is_still_evidence() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let (payment, other) = (sample.payment(0, 1, 0, 1), sample.payment(2, 1, 0, 1));
     let [first, hedge] =
@@ -215,7 +215,7 @@ fn a_second_vote_in_the_copy_of_a_confirmed_payment_is_still_evidence() {
 
 #[test]
 fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let [ours, other] =
         [0, 2].map(|payer| Arc::new(Bundle::new(&sample.network, vec![sample.payment(payer, 1, 0, 1)])));
@@ -230,7 +230,7 @@ fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
 
 #[test]
 fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 1)]));
     let mut receipt = sample.receipt(&bundle, 0);
@@ -247,7 +247,7 @@ fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
 
 #[test]
 fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let bundle = |payers: &[u64]| {
         let payments = payers.iter().map(|&payer| sample.payment(payer, 1, 0, 1)).collect();
@@ -274,7 +274,7 @@ fn queued_resends_hold_up_no_confirmation_and_are_dropped_once_decided() {
 
 #[test]
 fn a_pending_payment_is_resent_with_backoff_to_those_that_have_neither_voted_nor_ruled_it_out() {
-    let (sample, disk, folder) = (Sample::new(1, 6), MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let [pending, rival] =
         [1, 2].map(|amount| Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, amount)])));

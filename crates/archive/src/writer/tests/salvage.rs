@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Bundle, Record, Stamp};
-use tallyline_store::MemoryDisk;
+use tallyline_store::FaultyDisk;
 
 use super::open;
 use crate::address::Address;
@@ -15,7 +15,7 @@ use crate::disk::{Entry, Journal};
 fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]);
-    let backup = Arc::new(Journal::open(Arc::new(MemoryDisk::new())).unwrap());
+    let backup = Arc::new(Journal::open(Arc::new(FaultyDisk::new())).unwrap());
     let mut appender = backup.append_from(Address(0), 1 << 20).unwrap();
     appender.append(&Entry::Bundle(bundle.body().clone()));
     for validator in 0..5 {
@@ -26,7 +26,7 @@ fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
     }
     appender.write().unwrap();
 
-    let mut writer = open(&sample, &MemoryDisk::new(), folder.path()).unwrap();
+    let mut writer = open(&sample, &FaultyDisk::new(), folder.path()).unwrap();
     let stalls = writer.salvage(&backup, false).unwrap();
     (writer.store.summary.read().confirmed, stalls.len())
 }
