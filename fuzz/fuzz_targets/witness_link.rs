@@ -17,15 +17,16 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 Err(error) if error.damaged().is_some_and(|sequence| sequence < skipped_to) => None,
                 newest => newest.unwrap().map(|head| head.header),
             };
-            let held = held.filter(|held| match &request {
-                ToWitness::Discard { .. } => false,
-                ToWitness::Resync(source) => held.sequence >= source.needed,
-                _ => true,
-            });
-            if let ToWitness::Resync(source) = &request {
-                skipped_to = skipped_to.max(source.needed);
-            }
-            witness.handle(Session(0), request, Timestamp::ZERO).unwrap();
+            let reply = witness.handle(Session(0), request.clone(), Timestamp::ZERO).unwrap();
+            // A request that is refused excuses nothing.
+            let held = match (request, reply) {
+                (ToWitness::Discard { .. }, FromWitness::Saved { .. }) => None,
+                (ToWitness::Resync(source), FromWitness::Saved { .. }) => {
+                    skipped_to = skipped_to.max(source.needed);
+                    held.filter(|held| held.sequence >= source.needed)
+                }
+                _ => held,
+            };
             let history = witness.chain().history();
             if let Some(held) = held.filter(|held| held.sequence >= history.first()) {
                 assert_eq!(history.head(held.sequence).unwrap().header, held);
