@@ -433,6 +433,8 @@ impl Validator {
             before = prunable(self.chain.history(), released, retention, Some(self.archived))?;
         }
         self.chain.pruner().prune(before.0)?;
+        let first = self.chain.history().first();
+        self.stamper().handle_pruned(first);
         self.chain.scrubber().step()?;
         if self.reconciler.is_none() {
             self.witness.send(context, 0, &ToWitness::Prune(before));

@@ -28,7 +28,7 @@ pub struct Memory {
     pub(super) tip: SealHeader,
     salt: Salt,
     ranges: Ranges,
-    recent: Recent,
+    pub(super) recent: Recent,
     checkpoint: Checkpoint,
 }
 
@@ -55,7 +55,7 @@ impl Memory {
         let (shards, table) = (1 << pace.shard_bits, Ranges::new(pace.shard_bits, pace.most_holes));
         let mut ranges = Rebuilding::new(table, newest.replay_from > Sequence(0), pace.replay_threads);
         let mut checkpoint = Checkpoint::new(shards, pace.checkpoint_cycle_bytes);
-        let mut recent = Recent::new(pace.recent_payments);
+        let mut recent = Recent::new(pace.recent_payments, history.first());
         let recent_from = recent_from(history, pace.recent_payments)?;
         let read = |sequence| match decode(history, Sequence(sequence), shards) {
             // Before the checkpoint it would only have told which payments are recent.
@@ -119,7 +119,7 @@ impl Memory {
                 continue;
             };
             exclusions.insert(index);
-            match self.recent.find(id) {
+            match self.recent.find(id, bundle.root()) {
                 Some(original) if outcome.earlier.iter().rev().any(|known| Arc::ptr_eq(known, original)) => {}
                 Some(original) => outcome.earlier.push(original.clone()),
                 None => outcome.refusals.push((index as u16, refusal)),

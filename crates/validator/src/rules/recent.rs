@@ -2,12 +2,14 @@
 //!
 //! Nothing here bears on safety: the ranges alone keep a payment from being stamped twice. Forgetting one, or
 //! mixing up two whose ids start alike, costs the payer a visit to an archive.
+//!
+//! A vote on another bundle is of no use without that bundle's body. So once that is pruned, the payer is sent to an archive too.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use tallyline_protocol::{PaymentId, Sequence, Stamp, Timestamp, Vote};
+use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Stamp, Timestamp, Vote};
 
 use super::Identity;
 use super::claims::Claim;
@@ -35,6 +37,8 @@ struct Generation {
 pub(super) struct Recent {
     generations: VecDeque<Generation>,
     generation_size: usize,
+    /// The oldest entry that has not been pruned.
+    pub(super) first: Sequence,
 }
 
 impl Logged {
@@ -54,14 +58,16 @@ fn fingerprint(id: &PaymentId) -> [u8; 8] {
 }
 
 impl Recent {
-    pub(super) fn new(payments: usize) -> Self {
-        Self { generations: VecDeque::new(), generation_size: payments / GENERATIONS }
+    pub(super) fn new(payments: usize, first: Sequence) -> Self {
+        Self { generations: VecDeque::new(), generation_size: payments / GENERATIONS, first }
     }
 
-    pub(super) fn find(&self, id: &PaymentId) -> Option<&Arc<Logged>> {
+    /// The stamp of a payment that has come again, in `bundle`.
+    pub(super) fn find(&self, id: &PaymentId, bundle: BundleRoot) -> Option<&Arc<Logged>> {
         let mut newest_first = self.generations.iter().rev();
         newest_first
             .find_map(|held| held.by_payment.get(&fingerprint(id)).map(|&at| &held.stamps[at as usize]))
+            .filter(|logged| logged.sequence >= self.first || logged.stamp.bundle == bundle)
     }
 
     /// Remembers a stamp.

@@ -129,6 +129,11 @@ impl Stamper {
         self.timekeeper.handle_witness_clock(witness.clock, uptime);
     }
 
+    /// The log now starts at `first`.
+    pub fn handle_pruned(&mut self, first: Sequence) {
+        self.memory.recent.first = first;
+    }
+
     /// The link to the witness has ended. No entry is made until the two have been reconciled.
     pub fn handle_witness_lost(&mut self) {
         self.witness_in_step = false;

@@ -226,6 +226,7 @@ impl Node {
             Finished::Pruned(pruned) => {
                 let Pruned { before, free_bytes, short_of_room } = pruned?;
                 (self.is_pruning, self.short_of_room) = (false, short_of_room);
+                self.parts.stamper.handle_pruned(self.parts.feed.first());
                 self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
                 if let Some(witness) = &self.witness {
                     witness.send(&ToWitness::Prune(before));

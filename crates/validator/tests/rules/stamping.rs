@@ -71,6 +71,21 @@ fn a_duplicate_gets_its_original_vote_even_after_a_restart() {
 }
 
 #[test]
+fn a_vote_on_a_pruned_bundle_is_given_only_to_whoever_has_that_bundle() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let both = [site.sample.payment(1, 2, 0, 10), site.sample.payment(3, 2, 0, 10)];
+    let vote = site.submit(&mut running, &both).vote.unwrap();
+    running.stamper.handle_pruned(vote.sequence);
+    assert_eq!(site.submit(&mut running, &both[..1]).earlier.len(), 1);
+
+    running.stamper.handle_pruned(vote.sequence.next());
+    let again = site.submit(&mut running, &both[..1]);
+    assert_eq!((again.earlier, again.refusals), (vec![], vec![(0, Refusal::Overlaps)]));
+    assert_eq!(site.submit(&mut running, &both).earlier[0].1, vote);
+}
+
+#[test]
 fn a_payment_from_the_future_waits_and_takes_no_range() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
