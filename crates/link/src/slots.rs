@@ -3,13 +3,15 @@
 //! First come, first served would let a few machines take every slot and keep it. So when all are taken, the address
 //! with the most slots gives up its quietest one to an address with fewer. Among equals, only an idle slot is taken.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
 
 /// A request may wait this long for its answer, with nothing sent either way.
@@ -31,8 +33,17 @@ struct Table {
 #[derive(Debug, Default)]
 struct Taken {
     total: usize,
+    /// Numbers both slots and turns.
     newest: u64,
-    by_address: HashMap<IpAddr, BTreeMap<u64, Arc<Holder>>>,
+    by_address: HashMap<IpAddr, Held>,
+    /// Each address with how many slots it has and its turn. The last is the next to be asked to give way.
+    order: BTreeSet<(usize, Reverse<u64>, IpAddr)>,
+}
+
+#[derive(Debug, Default)]
+struct Held {
+    turn: u64,
+    slots: BTreeMap<u64, Arc<Holder>>,
 }
 
 #[derive(Debug)]
@@ -61,6 +72,16 @@ pub fn source(address: IpAddr) -> IpAddr {
     }
 }
 
+/// As many of `wanted` connections as fit in one of so many `parts` of this process's descriptors. Clients must never take them
+/// all, or a node could neither open a file nor reach its peers again, just when an outage has brought a crowd.
+pub fn affordable(wanted: usize, parts: u64) -> usize {
+    let part = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| (limit / parts) as usize);
+    if part < wanted {
+        tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
+    }
+    wanted.min(part)
+}
+
 impl Slots {
     /// Room for `capacity` connections.
     pub fn new(capacity: usize) -> Self {
@@ -77,23 +98,20 @@ impl Slots {
         let (table, address) = (&self.0, source(address));
         let share = if address.is_loopback() { table.capacity } else { table.capacity.div_ceil(4) };
         let mut taken = table.taken.lock();
-        let held = taken.by_address.get(&address).map_or(0, BTreeMap::len);
+        let held = taken.by_address.get(&address).map_or(0, |held| held.slots.len());
         if held >= share || taken.total >= table.capacity {
-            let rivals = taken.by_address.iter().filter(|(rival, _)| held < share || **rival == address);
-            let (&fullest, slots) = rivals.max_by_key(|(_, slots)| slots.len())?;
-            let (used_at, number) =
-                slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
-            let is_idle = Duration::from_micros(table.now().saturating_sub(used_at)) >= table.idle;
-            if !is_idle && slots.len() <= held + 1 {
-                return None;
-            }
-            taken.vacate(fullest, number)?.evicted.cancel();
+            let fullest = if held >= share { address } else { taken.order.last()?.2 };
+            let evicted = taken.change(fullest, |slots| {
+                let (used_at, number) =
+                    slots.iter().map(|(&number, holder)| (holder.used_at.load(Relaxed), number)).min()?;
+                let is_idle = Duration::from_micros(table.now().saturating_sub(used_at)) >= table.idle;
+                if is_idle || slots.len() > held + 1 { slots.remove(&number) } else { None }
+            });
+            evicted?.evicted.cancel();
         }
         let holder = Arc::new(Holder { used_at: table.now().into(), evicted: CancellationToken::new() });
-        taken.total += 1;
-        taken.newest += 1;
         let number = taken.newest;
-        taken.by_address.entry(address).or_default().insert(number, holder.clone());
+        taken.change(address, |slots| slots.insert(number, holder.clone()));
         Some(Slot { address, number, holder, table: table.clone() })
     }
 }
@@ -105,14 +123,19 @@ impl Table {
 }
 
 impl Taken {
-    fn vacate(&mut self, address: IpAddr, number: u64) -> Option<Arc<Holder>> {
-        let slots = self.by_address.get_mut(&address)?;
-        let holder = slots.remove(&number)?;
-        if slots.is_empty() {
-            self.by_address.remove(&address);
+    /// Changes an address's slots, and puts it behind all that have as many. So one busy connection cannot shield the idle.
+    fn change<T>(&mut self, address: IpAddr, change: impl FnOnce(&mut BTreeMap<u64, Arc<Holder>>) -> T) -> T {
+        let Held { turn, mut slots } = self.by_address.remove(&address).unwrap_or_default();
+        self.order.remove(&(slots.len(), Reverse(turn), address));
+        self.total -= slots.len();
+        let outcome = change(&mut slots);
+        self.total += slots.len();
+        self.newest += 1;
+        if !slots.is_empty() {
+            self.order.insert((slots.len(), Reverse(self.newest), address));
+            self.by_address.insert(address, Held { turn: self.newest, slots });
         }
-        self.total -= 1;
-        Some(holder)
+        outcome
     }
 }
 
@@ -130,6 +153,6 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.table.taken.lock().vacate(self.address, self.number);
+        self.table.taken.lock().change(self.address, |slots| slots.remove(&self.number));
     }
 }

@@ -175,6 +175,18 @@ async fn a_full_room_makes_way_for_an_address_with_fewer_slots() {
     assert!(slots.take(address(8, 1)).is_none(), "equals that are not idle keep their slots");
 }
 
+#[test]
+fn wallets_that_each_have_an_address_take_the_place_of_the_idle_ones() {
+    let idle = Duration::from_secs(1);
+    let slots = Slots::idle_after(1000, idle);
+    let take = |wallet: u32| slots.take(IpAddr::from((0xc000_0000 + wallet).to_be_bytes()));
+    let earlier: Vec<_> = (0..1000).map(|wallet| take(wallet).unwrap()).collect();
+    std::thread::sleep(idle);
+    earlier[0].touch();
+    let later: Vec<_> = (1000..2000).filter_map(take).collect();
+    assert!(later.len() >= 999, "only {} were let in", later.len());
+}
+
 #[tokio::test]
 async fn strangers_cannot_keep_a_listed_key_out_and_are_told_when_there_is_no_room() {
     let (key, listed) = (SecretKey::generate(), SecretKey::generate());

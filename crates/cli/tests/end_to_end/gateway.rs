@@ -1,6 +1,8 @@
 //! A gateway's two doors, and a relay with no gateway, against real validators.
 
 use std::collections::BTreeSet;
+use std::net::TcpStream;
+use std::path::Path;
 
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
@@ -12,7 +14,7 @@ use tallyline_service::Problem;
 use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
 use tokio::time::timeout;
 
-use crate::program::{PATIENCE, eventually};
+use crate::program::{PATIENCE, TALLYLINE, eventually};
 use crate::rig::Rig;
 
 async fn link(rig: &Rig, gateway: usize) -> (Receiver, Sender) {
@@ -82,6 +84,25 @@ fn a_relay_with_no_gateway_reconnects_by_itself() {
         rig.kill(Role::Validator, 0..3);
         rig.restart(Role::Validator, 0..3);
     }
+}
+
+#[test]
+fn a_crowd_of_clients_leaves_a_gateway_the_descriptors_to_reach_validators_again() {
+    let mut rig = Rig::bare();
+    let gateway = rig.node(Role::Gateway.node(0)).clone();
+    let shell = ["/bin/sh", "-c", "ulimit -n 256; exec \"$@\"", "sh"].map(str::to_owned);
+    rig.kill(Role::Gateway, 0..1);
+    rig.processes.start_with(&gateway, [&shell[..], &gateway.argv(Path::new(TALLYLINE))].concat()).unwrap();
+    rig.wait_ready();
+
+    rig.kill(Role::Validator, 0..3);
+    let doors =
+        [gateway.http.trim_start_matches("http://"), &rig.devnet.network().file().gateways[0].address];
+    let _crowd: Vec<_> = (0..600).map(|client| TcpStream::connect(doors[client % 2]).unwrap()).collect();
+    rig.restart(Role::Validator, 0..3);
+    // Sooner than the crowd's connections time out.
+    let paid = async { timeout(PATIENCE / 6, deliver(&rig, 0, &[rig.payment(0, 1)])).await };
+    assert_eq!(rig.runtime.block_on(paid).unwrap(), []);
 }
 
 #[test]

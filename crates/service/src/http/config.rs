@@ -21,7 +21,7 @@ pub struct HttpConfig {
     /// The largest request body.
     #[serde(default = "max_body_bytes")]
     pub max_body_bytes: usize,
-    /// The most open connections, of which one remote address gets a quarter.
+    /// The most open connections, of which one remote address gets a quarter. It is at most half the limit on open files.
     #[serde(default = "max_connections")]
     pub max_connections: usize,
     /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.
