@@ -35,6 +35,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups.
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*
+- [A frozen archive](wallets/frozen-archive.md): how long a wallet waits to learn that it is an old snapshot, and what that buys.
 - [The TypeScript SDK](wallets/typescript-sdk.md): a second implementation, and the vectors that hold both to the document.
 
 ## Overload

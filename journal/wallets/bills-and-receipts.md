@@ -20,6 +20,7 @@ Neither the index nor the memory was measured. By the types' sizes, a wallet hol
 
 **The price** is that an archive that hangs delays the first bill after opening by 3 s, where it was 250 ms. Taking the first answer would be quicker, but
 the quickest archive may be the one that lies. While a listed archive stays away, each opening reads back to where it was last heard.
+The 3 s missed the promise of one second, and [are now 750 ms](frozen-archive.md).
 
 An archive's history has no page limit. It gets 3 s, and 3 s more for each 100 distinct payments that it has listed, which it cannot forge.
 

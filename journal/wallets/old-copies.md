@@ -1,6 +1,6 @@
 # Old copies of a wallet or a till
 
-Superseded in part by [Bills and receipts that outlive a backup](bills-and-receipts.md), which replaces the 250 ms question to the archives.
+Superseded in part by [Bills and receipts that outlive a backup](bills-and-receipts.md) and by [A frozen archive](frozen-archive.md), which replace the 250 ms question to the archives.
 
 **Problem.** A folder put back from a backup is consistent, so no checksum shows it. Each case below is a test that failed first.
 

@@ -20,7 +20,7 @@ use tallyline_service::api::text::Base64;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::{Error, Fate, History, Paid};
+use crate::{Error, Fate, History, POLL, Paid};
 
 /// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -30,6 +30,20 @@ const PAGE: u32 = 500;
 /// Each so many payments that an archive lists earn it the same patience again. So a history of any length is read to
 /// its end, while a liar cannot go on for ever with pages that are empty or repeat themselves.
 const PAYMENTS_PER_PATIENCE: usize = 100;
+
+/// Repeats `attempt` for as long as [`PATIENCE`], while it fails only because it `is_early`.
+pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
+    attempt: impl Fn() -> F,
+    is_early: fn(&Error) -> bool,
+) -> Result<T, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(error) if is_early(&error) && Instant::now() < deadline => tokio::time::sleep(POLL).await,
+            outcome => return outcome,
+        }
+    }
+}
 
 /// Which payments to list. Some others may come too.
 #[derive(Clone, Copy)]
@@ -161,12 +175,17 @@ impl Inquirer {
         select_ok(self.archives().iter().map(ask)).await.map(drop).map_err(Error::Archive)
     }
 
-    /// An archive answers only once it has caught up to `up_to`. It waits for every archive, since one that is quick may be behind, or lie. The error is
-    /// there unless all answered.
-    pub(crate) async fn history(&self, search: Search, up_to: Timestamp) -> (History, Result<(), Error>) {
+    /// Asks every archive, since one that is quick may be behind, or lie. An archive has answered only once it has caught
+    /// up to `up_to`. The error is there unless all answered.
+    pub(crate) async fn history(
+        &self,
+        search: Search,
+        up_to: Timestamp,
+        patience: Duration,
+    ) -> (History, Result<(), Error>) {
         let read = async |archive: &ServiceInfo| {
             let mut found = HashMap::new();
-            (self.history_at(&archive.http, search, up_to, &mut found).await, found)
+            (self.history_at(&archive.http, search, up_to, patience, &mut found).await, found)
         };
         let (mut history, mut failure) = (History::default(), None);
         for (ending, found) in join_all(self.archives().iter().map(read).collect::<Vec<_>>()).await {
@@ -223,6 +242,7 @@ impl Inquirer {
         archive: &str,
         search: Search,
         up_to: Timestamp,
+        patience: Duration,
         found: &mut HashMap<PaymentId, Payment>,
     ) -> Result<(), CallError> {
         #[derive(serde::Serialize)]
@@ -241,11 +261,11 @@ impl Inquirer {
         let (http, mut query) = (self.http().await?, Paging { cursor: None, limit: FIRST_PAGE });
         let (started, mut backoff) = (Instant::now(), Backoff::new());
         loop {
-            let earned = PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
+            let earned = patience * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
             if started.elapsed() > earned {
                 return Err(CallError::Malformed("it is behind, or its history does not end".to_owned()));
             }
-            let page: archive::History = match call(http.get(&url).query(&query), PATIENCE).await {
+            let page: archive::History = match call(http.get(&url).query(&query), patience).await {
                 Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
                     backoff.wait().await;
                     continue;

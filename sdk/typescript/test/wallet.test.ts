@@ -136,6 +136,28 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await (await old(await relayed(t, () => sleep(600)))).pay(rent)).id, id);
   });
 
+  test("lets no bill pass the first payment of an old journal", async (t) => {
+    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+    const { id } = await (await devnet.wallet(key)).pay(rent);
+    await eventually("the archive has it", () =>
+      call(devnet.node("archive", 0).http, `/v1/payments/${id}`).catch(() => null),
+    );
+    // Too slow for the first question, and the second bill's range would be free.
+    const archives = [await relayed(t, () => sleep(1500))];
+    const old = await devnet.wallet(key, { journal: await devnet.journal("passed"), archives });
+    await old.prepare(bill(5n, "tea"));
+    equal((await old.pay(rent)).id, id);
+  });
+
+  test("pays while any or all archives are frozen, without sitting out a request's 3 s", async () => {
+    for (const frozen of [[0], [0, 1]]) {
+      const wallet = await devnet.wallet(await devnet.customer());
+      await devnet.pausing("archive", frozen, () =>
+        wallet.pay(bill(5n, "tea"), { signal: AbortSignal.timeout(2900) }),
+      );
+    }
+  });
+
   test("pays on with no archive, and finds the bills under those payments later", async (t) => {
     for (const reopens of [false, true]) {
       const { rent, id, old } = await rentPaidSince();

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use tallyline_devnet::Role::{Gateway, Validator, Witness};
+use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
 
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
@@ -39,6 +39,21 @@ fn a_wallet_fails_over_between_gateways_or_does_without() {
     rig.kill(Gateway, 0..2);
     rig.run("pay --dir . --from alice --to bob --amount 3 --direct").expect(0);
     rig.assert_audit(3);
+}
+
+/// The black box holds `pay` to its second. Here it must only not sit out the 3 s that a request gets.
+#[test]
+fn a_wallet_pays_a_bill_once_while_any_or_all_archives_are_frozen() {
+    let mut rig = Rig::whole();
+    for archive in 0..2 {
+        rig.processes.pause(Archive.node(archive)).unwrap();
+        let line = format!("pay --dir . --from alice --to bob --amount 1 --json --reference bill-{archive}");
+        let paid = rig.run(&line).json();
+        assert!(paid["elapsed_ms"].as_f64().unwrap() < 3000.0, "{paid}");
+        assert_eq!(rig.run(&line).json()["id"], paid["id"]);
+    }
+    (0..2).for_each(|archive| rig.processes.resume(Archive.node(archive)).unwrap());
+    rig.assert_audit(2);
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub struct WalletState {
     unchecked: Option<Offset>,
     /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
     is_checked: bool,
+    /// The first payment that it has signed since it was opened.
+    first_signed: Option<PaymentId>,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
@@ -70,6 +72,7 @@ impl WalletState {
             complete: false,
             unchecked: None,
             is_checked: false,
+            first_signed: None,
             allowance: None,
             next: Offset(0),
             closed: RangeSet::default(),
@@ -107,6 +110,13 @@ impl WalletState {
     /// Whether every archive has answered since the wallet was opened.
     pub fn is_checked(&self) -> bool {
         self.is_checked
+    }
+
+    /// The payment that a new bill must not pass while some archive has not answered. An old copy's first payment takes a
+    /// range that has been spent since, and dies. One that went ahead of it could land beyond all that was spent, and confirm.
+    pub fn must_not_pass(&self) -> Option<PaymentId> {
+        let highest = self.line.last().map(|&(.., id)| id);
+        self.first_signed.or(highest).filter(|id| !self.is_checked && self.open.contains_key(id))
     }
 
     /// The archives' answer to a question about the payments that end above `from`.
@@ -174,7 +184,7 @@ impl WalletState {
         self.outgoing.get(&id)
     }
 
-    /// The payment that is not dead, if there is one, to this payee with this reference.
+    /// The payment that is not dead, if there is one, for this bill. An empty reference names no bill.
     pub fn payment_for(&self, payee: Account, reference: Reference) -> Option<&OutgoingPayment> {
         let alive =
             self.bills.get(&(payee, reference.as_bytes().to_vec()))?.iter().map(|id| &self.outgoing[id]);

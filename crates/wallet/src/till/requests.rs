@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use super::outcome::{Disposition, Opened, RequestState, Returned};
 use super::request_files::RequestFiles;
 use super::store::Saved;
-use crate::inquiry::Search;
+use crate::inquiry::{PATIENCE, Search};
 use crate::{Error, Inquirer, POLL, Paid};
 
 /// A till's payment requests. Any number of processes may use them at once, but only an open [`super::Till`] hears of
@@ -143,7 +143,8 @@ impl Requests {
     /// Learns from the archives what happened to a request after the backup was made.
     async fn recover(&self, opened: Opened) -> Result<(), Error> {
         let PaymentRequest { payee: account, amount, reference, .. } = opened.request;
-        let (named, answered) = self.inquirer.history(Search::Named(reference), self.started_at).await;
+        let (named, answered) =
+            self.inquirer.history(Search::Named(reference), self.started_at, PATIENCE).await;
         answered?;
         let fits = |it: &&Payment| {
             (it.terms.payee, it.terms.amount) == (account, amount) && !it.terms.is_self_payment()
@@ -154,7 +155,7 @@ impl Requests {
         let first = candidates().map(|it| it.terms.issued_at).fold(opened.opened_at, Timestamp::min);
         let since = Timestamp(first.0.saturating_sub(2 * MAX_ISSUED_AHEAD.as_micros() as u64));
         let (outgoing, answered) =
-            self.inquirer.history(Search::Since(account, since), self.started_at).await;
+            self.inquirer.history(Search::Since(account, since), self.started_at, PATIENCE).await;
         answered?;
         let mut returned = BTreeMap::new();
         for Payment { terms, .. } in &outgoing.payments {

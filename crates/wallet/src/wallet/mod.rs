@@ -1,29 +1,31 @@
 //! A key, its durable state and a courier, behind one handle.
 
 mod driver;
+mod signing;
 mod storage;
 
-use std::mem::discriminant;
+use std::future::ready;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use driver::{Driver, Shared};
 use parking_lot::Mutex;
+use signing::Check;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, BankRefusal, Network, Offset, PaymentId, PaymentRequest, Reference, Retry,
-    SecretKey, Terms, Timestamp, wire,
+    Account, Amount, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Reference, SecretKey, Terms,
+    wire,
 };
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::LogReader;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inquiry::{Inquirer, PATIENCE, Search};
+use crate::inquiry::{Inquirer, PATIENCE, patiently};
 use crate::queue::{Source, WorkQueue};
 use crate::{
-    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, POLL, Paid,
+    Balance, Courier, CourierOptions, Declined, Entry, Error, Fate, Identity, OutgoingPayment, Paid,
     PaymentState, Refund, Route, WalletState,
 };
 
@@ -36,23 +38,11 @@ pub struct Wallet {
     shared: Arc<Shared>,
     log: LogReader,
     saved: watch::Receiver<u64>,
-    check_archives: bool,
-    /// Held while the archives are asked whether the wallet is behind, so that many bills wait for one answer.
-    checking: Arc<tokio::sync::Mutex<Check>>,
+    check: Arc<Check>,
     forwarding: Arc<Vec<WorkQueue>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
     _driver: Arc<AbortOnDropHandle<()>>,
-}
-
-/// Whether the archives have said, since the wallet was opened, which payments its key has made.
-#[derive(Clone, Copy, Default)]
-enum Check {
-    #[default]
-    NotAsked,
-    /// None had answered by this time.
-    Unanswered(Instant),
-    Answered,
 }
 
 /// How a wallet reaches the network.
@@ -62,8 +52,8 @@ pub struct WalletOptions {
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening, and receipts to the archives. Turn it off to cancel one.
     pub resume: bool,
-    /// Whether the first bill after opening asks the archives for payments that the wallet does not know. That is the only
-    /// sign of a disk that was put back from a snapshot. If none answers, the bill is paid, and the next asks again.
+    /// Whether the first bill after opening asks the archives for payments that the wallet does not know. That shows a disk
+    /// that was put back from a snapshot. If none answers within 750 ms, the bill is paid, and the next asks again.
     pub check_archives: bool,
 }
 
@@ -97,13 +87,9 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let mut state = WalletState::new(network.clone(), Identity::load(folder.as_ref())?);
-        let deadline = Instant::now() + PATIENCE;
-        let log = loop {
-            match storage::open(folder.as_ref()) {
-                Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL).await,
-                opened => break opened?,
-            }
-        };
+        let log =
+            patiently(|| ready(storage::open(folder.as_ref())), |error| matches!(error, Error::InUse(_)))
+                .await?;
         storage::replay(&log.reader(), &network, &mut state)?;
         let routes = if options.routes.is_empty() { Route::gateways(&network) } else { options.routes };
         // The state bounds the payments in flight.
@@ -130,8 +116,7 @@ impl Wallet {
             forwarding: Arc::new(forwarding.unwrap_or_default()),
             log: log.reader(),
             saved,
-            check_archives: options.check_archives,
-            checking: Arc::default(),
+            check: Arc::new(Check::new(options.check_archives)),
             asking: Arc::default(),
             _driver: AbortOnDropHandle::new(tokio::spawn(
                 Driver::new(shared.clone(), courier, progress).run(log),
@@ -157,18 +142,12 @@ impl Wallet {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Error> {
-        if !reference.as_bytes().is_empty() {
-            self.check().await;
-        }
-        self.require_clearing(payee, reference).await?;
-        self.sign(|state, now| state.pay(now, payee, amount, reference)).await
+        self.begin_bill(payee, reference, |state, now| state.pay(now, payee, amount, reference)).await
     }
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
     pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
-        self.check().await;
-        self.require_clearing(request.payee, request.reference).await?;
-        self.sign(|state, now| state.pay_request(now, request)).await
+        self.begin_bill(request.payee, request.reference, |state, now| state.pay_request(now, request)).await
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account, once the bank has credited it. It needs
@@ -178,36 +157,24 @@ impl Wallet {
         if terms.payee != self.account() || !terms.can_be_paid_back() {
             return Err(Declined::NotRefundable.into());
         }
-        let deadline = Instant::now() + PATIENCE;
-        let allowance = loop {
-            match self.shared.inquirer.credit(original).await {
-                Err(Error::NotCredited(_)) if Instant::now() < deadline => sleep(POLL).await,
-                answer => break answer?,
-            }
-        };
+        let credit = || self.shared.inquirer.credit(original);
+        let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
         self.shared.state.lock().handle_allowance(allowance);
-        self.check().await;
         if !self.shared.state.lock().is_checked() {
-            let from = self.shared.state.lock().known_up_to();
-            self.catch_up(from).await?;
+            self.catch_up().await?;
         }
         let earlier = self.shared.state.lock().pay_backs(&terms);
         for (_, outgoing) in earlier.into_iter().filter(|(_, outgoing)| outgoing.state == PaymentState::Past)
         {
             self.fate_within(outgoing.id, PATIENCE).await?;
         }
-        self.sign(|state, now| state.pay_back(now, &terms, refund)).await
+        self.sign(false, |state, now| state.pay_back(now, &terms, refund)).await
     }
 
     /// The receipt of anyone's payment, from the archives.
     pub async fn fetch_receipt(&self, id: PaymentId) -> Result<Paid, Error> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            match self.shared.inquirer.receipt(id).await {
-                Ok(None) | Err(Error::Archive(_)) if Instant::now() < deadline => sleep(POLL).await,
-                found => return found?.ok_or(Error::NoReceipt(id)),
-            }
-        }
+        let fetch = || async { self.shared.inquirer.receipt(id).await?.ok_or(Error::NoReceipt(id)) };
+        patiently(fetch, |error| matches!(error, Error::NoReceipt(_) | Error::Archive(_))).await
     }
 
     /// [`Self::receipt`], or [`Error::TimedOut`].
@@ -289,17 +256,6 @@ impl Wallet {
         self.save().await.map(|()| cancels)
     }
 
-    /// Takes on every payment of this key that the archives know, and sees each to its end.
-    /// The wallet signs no new payment until all of them have answered.
-    pub async fn restore(&self) -> Result<(), Error> {
-        if self.shared.inquirer.archives().is_empty() {
-            return Err(Error::NoArchive);
-        }
-        self.shared.state.lock().handle_restored();
-        let outcome = self.catch_up(Offset(0)).await;
-        self.save().await.and(outcome)
-    }
-
     /// Waits until the archives have every receipt that the wallet has. It hands them over by itself while it is open.
     pub async fn forwarded(&self) {
         WorkQueue::finish_one(&self.forwarding).await;
@@ -350,101 +306,8 @@ impl Wallet {
         } else {
             outgoing
         };
-        Error::TimedOut {
-            id: outgoing.id,
-            state: if outgoing.state == PaymentState::Contested {
-                outgoing.state
-            } else {
-                PaymentState::Pending
-            },
-        }
-    }
-
-    /// A new payment that no validator will stamp would hold its money until it was cancelled.
-    async fn require_clearing(&self, payee: Account, reference: Reference) -> Result<(), Error> {
-        let has_payment = !reference.as_bytes().is_empty()
-            && self.shared.state.lock().payment_for(payee, reference).is_some();
-        if has_payment {
-            return Ok(());
-        }
-        self.shared.inquirer.clears(self.account().bank, payee.bank).await.map_err(Error::BankRefused)
-    }
-
-    /// Saves what `decide` signs, after asking for whatever it lacks.
-    async fn sign(
-        &self,
-        decide: impl Fn(&mut WalletState, Timestamp) -> Result<PaymentId, Declined>,
-    ) -> Result<PaymentId, Error> {
-        let attempt = || decide(&mut self.shared.state.lock(), SystemClock.now());
-        let id = match attempt() {
-            Err(Declined::Insufficient { .. } | Declined::NeedsRestore) => {
-                self.ask_and_retry(attempt).await?
-            }
-            signed => signed?,
-        };
-        self.save().await.map(|()| id)
-    }
-
-    /// Takes on any bills that this key has paid and the wallet does not know.
-    async fn check(&self) {
-        let wanted = Instant::now();
-        let mut check = self.checking.lock().await;
-        match *check {
-            Check::Answered => {}
-            Check::Unanswered(at) if at > wanted => {}
-            _ if !self.check_archives => {}
-            _ => {
-                let from = self.shared.state.lock().known_up_to();
-                let (answered, _) = self.ask_archives(from).await;
-                *check = if answered > 0 { Check::Answered } else { Check::Unanswered(Instant::now()) };
-            }
-        }
-    }
-
-    /// Fails unless every archive lists the payments that end above `from`.
-    async fn catch_up(&self, from: Offset) -> Result<(), Error> {
-        self.ask_archives(from).await.1
-    }
-
-    /// As [`Self::catch_up`], and also says how many archives answered.
-    async fn ask_archives(&self, from: Offset) -> (usize, Result<(), Error>) {
-        let (history, outcome) =
-            self.shared.inquirer.history(Search::Above(self.account(), from), Timestamp::ZERO).await;
-        let answered = history.answered;
-        self.shared.state.lock().handle_history(from, history);
-        (answered, outcome)
-    }
-
-    /// Refreshes until `attempt` has what it lacked, or patience runs out.
-    async fn ask_and_retry(
-        &self,
-        attempt: impl Fn() -> Result<PaymentId, Declined>,
-    ) -> Result<PaymentId, Error> {
-        let deadline = Instant::now() + PATIENCE;
-        let _asking = self.asking.lock().await;
-        let (mut refreshed, mut asked_for) = (None, None);
-        loop {
-            let lack = match attempt() {
-                Err(lack @ (Declined::Insufficient { .. } | Declined::NeedsRestore)) => lack,
-                signed => return Ok(signed?),
-            };
-            match refreshed {
-                Some(Err(error)) if Instant::now() >= deadline || Error::retry(&error) == Retry::No => {
-                    return Err(error);
-                }
-                Some(Ok(())) if Instant::now() >= deadline && asked_for == Some(discriminant(&lack)) => {
-                    return Err(lack.into());
-                }
-                Some(_) => sleep(POLL).await,
-                None => {}
-            }
-            asked_for = Some(discriminant(&lack));
-            let from = self.shared.state.lock().known_up_to();
-            refreshed = Some(match lack {
-                Declined::NeedsRestore => self.catch_up(from).await,
-                _ => self.refresh().await.map(drop),
-            });
-        }
+        let state = if outgoing.state.is_open() { outgoing.state } else { PaymentState::Pending };
+        Error::TimedOut { id: outgoing.id, state }
     }
 
     /// Waits until all that the wallet has decided so far is durable.

@@ -169,6 +169,31 @@ async fn a_wallet_that_has_gone_back_in_time_waits_for_a_slow_archive() {
     assert_eq!(world.open_and_pay(folder.path(), "rent").await.unwrap(), rent);
 }
 
+/// The archive is too slow for the first question, and the second bill's range would be free.
+#[tokio::test]
+async fn no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time() {
+    for reopens in [false, true] {
+        let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+        world.create(folder.path());
+        let rent = world.paid_since("rent", 0, 0);
+        *world.archive_delay.lock() = Duration::from_millis(1500);
+        let open = async || {
+            let sample = world.sample.clone();
+            let votes = |payment: Payment| if payment.terms.offset == Offset(0) { 1 } else { QUORUM };
+            let route = gateway(move |payment| receipts(&sample, payment, votes(payment))).await;
+            let options = WalletOptions { routes: vec![route], ..WalletOptions::default() };
+            Wallet::open(folder.path(), world.network.clone(), options).await.unwrap()
+        };
+        let mut wallet = open().await;
+        wallet.begin(world.sample.account(1), Amount(5), Reference::new(b"tea").unwrap()).await.unwrap();
+        if reopens {
+            drop(wallet);
+            wallet = open().await;
+        }
+        assert_eq!(world.pay(&wallet, "rent").await.unwrap(), rent);
+    }
+}
+
 #[tokio::test]
 async fn a_wallet_pays_on_with_no_archive_and_finds_the_bills_under_those_payments_later() {
     for reopens in [false, true] {

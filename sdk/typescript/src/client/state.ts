@@ -54,6 +54,9 @@ export interface Refund {
   number?: number;
 }
 
+const bytesOf = (reference: string | Uint8Array) =>
+  typeof reference === "string" ? new TextEncoder().encode(reference) : reference.slice();
+
 export class WalletState {
   readonly #outgoing = new Map<Hex, OutgoingPayment>();
   #next = 0n;
@@ -158,8 +161,7 @@ export class WalletState {
   #pay(nowMs: number, { payee, amount, reference = "", expiresAt }: Bill): Payment {
     ensure(typeof amount === "bigint", "malformed", "an amount is a bigint, such as 350n");
     ensure(payee !== this.account, "to_self", "a payment to oneself is a cancel, and moves no money");
-    const bytes = typeof reference === "string" ? new TextEncoder().encode(reference) : reference.slice();
-    const earlier = bytes.length > 0 ? this.#forBill(payee, hex.encode(bytes)) : undefined;
+    const [bytes, earlier] = [bytesOf(reference), this.paymentFor({ payee, reference })];
     if (earlier) {
       const same = earlier.payment.terms.amount === amount;
       ensure(same, "reference_taken", `payment ${earlier.id} is for the same bill, but another amount`);
@@ -213,14 +215,16 @@ export class WalletState {
 
   /** The payment that is not dead, if there is one, for the same bill as a dead one. */
   successor(id: Hex): OutgoingPayment | undefined {
-    const { payee, reference } = this.get(id).payment.terms;
-    return reference.length > 0 ? this.#forBill(payee, hex.encode(reference)) : undefined;
+    return this.paymentFor(this.get(id).payment.terms);
   }
 
-  #forBill(payee: Account, reference: Hex): OutgoingPayment | undefined {
+  /** The payment that is not dead, if there is one, for a bill. An empty reference names no bill. */
+  paymentFor({ payee, reference = "" }: Pick<Bill, "payee" | "reference">): OutgoingPayment | undefined {
+    if (reference.length === 0) return undefined;
+    const name = hex.encode(bytesOf(reference));
     const alive = this.payments.filter(
       ({ state, payment: { terms } }) =>
-        state !== "dead" && terms.payee === payee && hex.encode(terms.reference) === reference,
+        state !== "dead" && terms.payee === payee && hex.encode(terms.reference) === name,
     );
     return alive.find(({ state }) => state === "confirmed") ?? alive[0];
   }

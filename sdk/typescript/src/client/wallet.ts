@@ -37,9 +37,9 @@ export interface WalletOptions extends CourierOptions {
   /** The wallet closes it. A key must have one journal only, or its payments will compete. */
   journal: Journal;
   /**
-   * How long the first bill after opening waits for each archive to show a payment that the journal lacks, which is
-   * the only sign that it is an old copy. If none answers, the bill is paid, and the next asks again. It is 3000
-   * unless told, and 0 does not ask.
+   * How long the first bill after opening waits for each archive to show a payment that the journal lacks, which shows
+   * that it is an old copy. If none answers, the bill is paid, and the next asks again. It is 750 unless told, which
+   * leaves time to pay within a second, and 0 does not ask.
    */
   archivePatienceMs?: number;
 }
@@ -72,6 +72,13 @@ export class Wallet {
   /** How many of the archives have listed the key's payments since the wallet was opened. */
   #heard: "none" | "some" | "all" = "none";
   #checking: Promise<void> | undefined;
+  /** The first payment that it has signed since it was opened. */
+  #firstSigned: Hex | undefined;
+  /** The question that a bill which is held back has put to the archives, and whether they have had their full time for it. */
+  #asking: Promise<void> | undefined;
+  #isExhausted = false;
+  /** Wakes the bills that are held back, when a payment ends. */
+  readonly #heldBack: (() => void)[] = [];
   #closed = false;
 
   private constructor(options: WalletOptions) {
@@ -80,7 +87,7 @@ export class Wallet {
     this.#state = new WalletState(options.network, options.key, this.account);
     this.#writer = new JournalWriter(options.journal);
     this.#courier = new Courier(options.network, options);
-    this.#archivePatienceMs = options.archivePatienceMs ?? PATIENCE_MS;
+    this.#archivePatienceMs = options.archivePatienceMs ?? 750;
     const queue = {
       items: this.#receipts,
       save: (note: Progress) => this.#writer.write(note),
@@ -148,7 +155,7 @@ export class Wallet {
     const isOurs = original.payment.terms.payee === this.account;
     ensure(isOurs, "wrong_payment", `payment ${original.id} was not to this account`);
     this.#state.allow(await soon(() => fetchCredit(network, original, signal), signal));
-    await this.#catchUp(waiting);
+    if (this.#isBehind) await this.restore({ signal });
     if (this.#heard !== "all") await this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS, signal);
     // One that was restored is pending here, though it may have ended long ago.
     const restored = this.#state
@@ -169,10 +176,14 @@ export class Wallet {
 
   /** Signs and saves a payment without sending it, and returns its id. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
-    if (bill.reference?.length || this.#isBehind) await this.#catchUp(waiting);
+    const isNewBill = () => !!bill.reference?.length && !this.#state.paymentFor(bill);
+    if (isNewBill() || this.#isBehind) await this.#catchUp(waiting);
     const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
     if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
-    const sign = () => this.#sign(() => this.#state.pay(Date.now(), bill));
+    const sign = async () => {
+      while (this.#mustWait() && isNewBill()) await until(this.#turn(), waiting.signal);
+      return this.#sign(() => this.#state.pay(Date.now(), bill));
+    };
     try {
       return await sign();
     } catch (error) {
@@ -259,6 +270,7 @@ export class Wallet {
     const entry = { id, state: fate.verdict, atMs: Date.now(), proof: base64.encode(fate.proof) };
     await this.#record(entry);
     this.#offer(entry);
+    for (const wake of this.#heldBack.splice(0)) wake();
     for (const queue of this.#forwarding) void queue.run();
     return fate;
   }
@@ -283,6 +295,25 @@ export class Wallet {
       await until(this.#checking, signal);
     }
     if (this.#isBehind) await this.restore({ signal });
+  }
+
+  /**
+   * An old journal's first payment takes a range that has been spent since, and dies. A bill that went ahead of it could
+   * land beyond all that was spent, and confirm. So none does, until the archives have answered or had their full time.
+   */
+  #mustWait(): boolean {
+    if (this.#heard === "all" || this.#isExhausted || this.#archivePatienceMs === 0) return false;
+    const ahead = this.#firstSigned ? this.#state.get(this.#firstSigned) : this.payments.at(-1);
+    return ahead?.state === "pending";
+  }
+
+  async #turn(): Promise<void> {
+    this.#asking ??= this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS)
+      .catch(() => {})
+      .finally(() => {
+        this.#isExhausted = true;
+      });
+    await Promise.race([this.#asking, new Promise<void>((wake) => this.#heldBack.push(wake))]);
   }
 
   /**
@@ -334,6 +365,7 @@ export class Wallet {
     if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
       this.#note({ unchecked: String(next) });
     }
+    if (payment.terms.offset >= next) this.#firstSigned ??= paymentId(this.#network, payment.terms);
     return this.#hold(payment, false);
   }
 
