@@ -27,7 +27,7 @@ def too_many_holes_are_refused_and_can_be_closed(h: History):
 @check("holes", STUCK)
 def a_wallet_a_reader_and_an_archive_each_fill_holes(h: History):
     """Each is alone with a payment that a validator, which the quorum needs, has refused for the holes that it has."""
-    for event in h.events["refill"]:
+    for event in h.events["hole_fill"]:
         if not event["refused"]:
             yield f"the {event['by']}'s payment was never refused, so this shows nothing"
         elif not isinstance(receipt := h.verified(event["receipt"]), Endorsement) or receipt.payment.id != event["id"]:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from ..journal import SECOND
 from . import disks as bad
-from . import faults, mirrors, privacy, pruning, refills
+from . import faults, hole_fills, mirrors, privacy, pruning
 from .rig import Rig, free_ports
 
 VALIDATORS = 11
@@ -309,7 +309,7 @@ SCENARIOS = {
         validators=FEW,
     ),
     "upgrade": Scenario(40, upgrade, start_older, afterwards=bad.damage_the_only_copies),
-    "refills": Scenario(9, one_crash, start_few, afterwards=refills.run),
+    "hole-fills": Scenario(9, one_crash, start_few, afterwards=hole_fills.run),
     "forgetting": Scenario(40, forgetting, start_forgetful),
     "bad-disks": Scenario(30, bad_disks, start_watched, afterwards=beyond_repair),
     "lost-history": Scenario(30, absent_archive, start_lonely, afterwards=pruning.lose_all_history),

@@ -26,7 +26,7 @@ On one machine, every log, answer and metric is then searched for the secret key
 | `wallets` | Each gateway paused and killed, with a validator. The product's wallet cancels, too late and in a race as well, reclaims, pays anew, and has its files damaged. Its first gateway plays one of 12 tricks, and then every gateway and archive lies. Its till has an archive with 8 lies. A payer signs in ways that only ZIP 215 accepts. |
 | `sdk` | The same, with the TypeScript SDK's wallet and till. |
 | `holes` | Validators allow 5,000 holes. One account makes holes until it is refused, fills those named, is refused again, and raises its floor. |
-| `refills` | A validator allows 32 holes, misses every other payment of three accounts, and is then needed for the quorum. One account has only a reader to fill its holes, one its wallet, and one the archives. |
+| `hole-fills` | A validator allows 32 holes, misses every other payment of three accounts, and is then needed for the quorum. One account has only a reader to fill its holes, one its wallet, and one the archives. |
 | `hidden-votes` | A validator hides its whole log from a payee, and for 6 s every receipt needs its vote. |
 | `mirrors` | Each copy of a bank's journal has a bit flipped, stopped and running, or goes back in time. The other copy and the books are then lost, while the archives hide every payment. At the end, 100 bits flip in each archive's journal. |
 | `backups` | Gateways and validators killed. The product's wallet and the SDK's are put back from a copy, or rolled back in place, cannot write, get false allowances, and restore with an archive that tells 4 lies. Tills go back to a copy, catch up in another order, are damaged or cut short, or cannot write. |
@@ -57,7 +57,7 @@ met no outage, and so had 1 s, as did the product's wallets.
 | `wallets` | 1,345 | 8,897 | 865 | 18 | 286 | 326 | 9 |
 | `sdk` | 1,340 | 8,796 | 859 | 18 | 316 | 480 | 19 |
 | `holes` | 423 | 2,990 | 277 | 12 | 47 | 93 | 17 |
-| `refills` | 428 | 2,995 | 277 | 15 | 36 | 175 | 18 |
+| `hole-fills` | 428 | 2,995 | 277 | 15 | 36 | 175 | 18 |
 | `hidden-votes` | 661 | 4,649 | 429 | 16 | 281 | 115 | 18 |
 | `mirrors` | 1,041 | 7,313 | 675 | 14 | 125 | 219 | 11 |
 | `backups` | 1,071 | 6,876 | 748 | 19 | 287 | 132 | 10 |

@@ -1,4 +1,4 @@
-"""Spoilers of what was seen of mirrors, old copies, refills, hidden votes and strangers' links."""
+"""Spoilers of what was seen of mirrors, old copies, hole fills, hidden votes and strangers' links."""
 
 from ...check import CHECKS, History
 from ...protocol.proof import Endorsement
@@ -97,20 +97,20 @@ def a_payee_waits_for_a_hidden_vote(h):
     h.blinkered.remove({"event": "confirmed", "id": unrivalled})
 
 
-def refill(h: History) -> dict:
+def hole_fill(h: History) -> dict:
     answer = next(a for a in h.answers if a["event"] == "answer" and isinstance(a.get("proof"), Endorsement))
     outcome = {"id": answer["payment"].id, "refused": True, "receipt": answer["body"]["receipt"]}
-    return passing(h, REFILL, "refill", by="archive", **outcome)
+    return passing(h, HOLE_FILL, "hole_fill", by="archive", **outcome)
 
 
-@caught_by(REFILL := "a_wallet_a_reader_and_an_archive_each_fill_holes")
+@caught_by(HOLE_FILL := "a_wallet_a_reader_and_an_archive_each_fill_holes")
 def an_archive_fills_no_holes(h):
-    refill(h)["receipt"] = None
+    hole_fill(h)["receipt"] = None
 
 
-@caught_by(REFILL)
+@caught_by(HOLE_FILL)
 def there_were_no_holes_to_fill(h):
-    refill(h)["refused"] = False
+    hole_fill(h)["refused"] = False
 
 
 def send_gibberish(h: History) -> dict:

@@ -208,14 +208,16 @@ impl Reader<'_> {
                     self.taken = self.buffer.len() - rest.len();
                     return Ok(Some(item));
                 }
-                Err(postcard::Error::DeserializeUnexpectedEnd) if !self.unread.is_empty() => self.refill()?,
+                Err(postcard::Error::DeserializeUnexpectedEnd) if !self.unread.is_empty() => {
+                    self.read_more()?
+                }
                 Err(_) if self.taken == self.buffer.len() => return Ok(None),
                 Err(reason) => return Err(damaged(reason)),
             }
         }
     }
 
-    fn refill(&mut self) -> Result<(), Error> {
+    fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.drain(..std::mem::take(&mut self.taken));
         let (kept, more) = (self.buffer.len(), (self.unread.end - self.unread.start).min(READ_BYTES as u64));
         self.buffer.resize(kept + more as usize, 0);

@@ -27,7 +27,7 @@ pub(super) struct Wallet {
     routes: usize,
     /// Indexes into the scenario's payments, by when to submit them.
     due: BTreeSet<(Duration, usize)>,
-    refills_from: Duration,
+    resends_from: Duration,
 }
 
 impl Wallet {
@@ -45,7 +45,7 @@ impl Wallet {
             .collect();
         let options = CourierOptions { seed: context.dice().roll(0..=9), ..CourierOptions::default() };
         let courier = Dispatcher::new(scenario.network.clone(), routes, options);
-        Self { courier, peers: Dialer::new(context, peers), routes, due, refills_from: Duration::ZERO }
+        Self { courier, peers: Dialer::new(context, peers), routes, due, resends_from: Duration::ZERO }
     }
 
     fn handle_reply(&mut self, context: &mut Context, route: usize, reply: FromGateway) {
@@ -90,17 +90,17 @@ impl Wallet {
                 self.due.insert((context.now + ms(500), tag as usize));
             }
             Outcome::Overlaps => {}
-            Outcome::Holes { route, holes } => self.refill(context, route, &holes),
+            Outcome::Holes { route, holes } => self.fill_holes(context, route, &holes),
         }
     }
 
     /// Only one payer ever has so many holes, though a liar may say so of any.
-    fn refill(&mut self, context: &mut Context, route: usize, holes: &[Range]) {
+    fn fill_holes(&mut self, context: &mut Context, route: usize, holes: &[Range]) {
         context.judge().count("refusals for holes");
-        if context.now < self.refills_from {
+        if context.now < self.resends_from {
             return;
         }
-        self.refills_from = context.now + retry::SILENCE;
+        self.resends_from = context.now + retry::SILENCE;
         let sent =
             context.scenario.payments.iter().filter(|it| it.kind == Kind::Riddled && it.due <= context.now);
         self.courier.handle_resend(route, to_resend(holes, sent.map(|it| &it.payment)));

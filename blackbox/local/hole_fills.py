@@ -24,8 +24,8 @@ PATIENCE_S, LOAD_S = 15, 20
 
 def run(rig: Rig) -> None:
     rig.reconfigure(rig.named("validator", 5), "tuning", {"most_holes": MOST_HOLES})
-    session = new_session(rig.network, rig.folder / "keys", rig.folder.parent / "refills", str(rig.tallyline), 1)
-    load = rig.load("background-refills", "--network", rig.network, "--rate", 300, "--seconds", LOAD_S, "--seed", 2)
+    session = new_session(rig.network, rig.folder / "keys", rig.folder.parent / "hole-fills", str(rig.tallyline), 1)
+    load = rig.load("background-hole-fills", "--network", rig.network, "--rate", 300, "--seconds", LOAD_S, "--seed", 2)
     asyncio.run(_Stuck(rig, session).run())
     load.wait()
 
@@ -50,7 +50,7 @@ class _Stuck:
         await asyncio.gather(*(purse.open() for purse in self.purses.values()))
         with self.seen.open("w") as out:
             argv = [rig.tallyline, "follow", "--network", rig.network, "--payee", self.payee, "--json"]
-            reader = rig.spawn("refilling-reader", argv, stdout=out)
+            reader = rig.spawn("hole-filling-reader", argv, stdout=out)
         async with self._unseen():
             await self._pay_every_other_point(0)
         await self._pay_every_other_point(1)
@@ -84,7 +84,7 @@ class _Stuck:
         (id,) = [line["id"] for line in (await purse.wallet("list"))["lines"] if line["offset"] == 2 * MADE]
         await purse.wallet("proof", id, file)
         receipt = base64.b64encode(file.read_bytes()).decode() if file.exists() else None
-        self.rig.journal.write("refill", by="wallet", id=id, refused=refused, receipt=receipt)
+        self.rig.journal.write("hole_fill", by="wallet", id=id, refused=refused, receipt=receipt)
 
     async def _walk_away(self, name: str, point: int = 2 * MADE) -> tuple[Payment, bool]:
         payment = self.purses[name].owner.sign(self.payee, point, 1)
@@ -100,7 +100,7 @@ class _Stuck:
         reader.terminate()
         reader.wait()
         receipt = (await self.session.submit(payment, 0)).body.get("receipt") if confirmed else None
-        self.rig.journal.write("refill", by="reader", id=payment.id, refused=refused, receipt=receipt)
+        self.rig.journal.write("hole_fill", by="reader", id=payment.id, refused=refused, receipt=receipt)
 
     async def _by_the_archives(self) -> None:
         payment, refused = await self._walk_away("archive")
@@ -110,4 +110,4 @@ class _Stuck:
             return (await call("GET", f"{self.archives[0].http}/v1/payments/{payment.id}/receipt")).body.get("proof")
 
         found = await _eventually(receipt)
-        self.rig.journal.write("refill", by="archive", id=payment.id, refused=refused, receipt=found)
+        self.rig.journal.write("hole_fill", by="archive", id=payment.id, refused=refused, receipt=found)
