@@ -61,6 +61,29 @@ What is weaker than before:
 - Under load, if every validator that stamped a gateway's bundle loses its disk, and no archive has it, its payments are gone from the log. Only receipts still prove them,
   and a statement made earlier can be recomputed only from its own export.
 
+## Witnesses take turns
+
+A later review held this design to the promises as worded, where a validator that loses its disk and has a sound witness is not one of the f. It breaks them in two ways.
+
+1. **Confirmed payments were lost with nobody faulty.** Above the limit no witness had any gateway's bundle, so wiping the validators before an archive had read them left only ids.
+2. **An honest payment can stay unconfirmed for ever.** Without the judge's excuse, seeds 1155, 2230 and 2860 of 0 to 2,999 fail. Two have a single validator. In 2230 a bundle reached only
+   a liar and one honest validator of six, which then lost its disk. With full witnesses and no excuse, all 3,000 pass.
+
+| Option | Bytes for a payment at the peak, by arithmetic | |
+|---|---|---|
+| A full witness | 714 | Closes both. It remains a setting. |
+| Each bundle on 60 of 150 witnesses, so that any quorum has an honest one | 530 | Closes the first even against 29 chosen liars, and not the second. |
+| **The limit becomes a share** | 380 to 390, from 351 | Chosen. A witness keeps a bundle with a chance of `witnessed_body_kib` over its entry's size. The default was halved to 8, which is 9 of 150 witnesses at the peak. |
+| Send a body late, if no archive has fetched it | 351 | Shortens the time in which a disk must be lost, and closes neither. |
+| The witness keeps Merkle leaves, so that a vote is proved without its bundle | 415 | Would close the second. Gateways, readers, archives and audits would each need a second kind of body. Not built. |
+| The validator votes again | 351 | It would have two timestamps for one payment, which is what makes it one of the f. |
+
+Turns follow from the bundle's root and the validator's index, in steps of the golden ratio, so each bundle's keepers are few, certain and far apart. A test wipes all six validators while the archive is down,
+with each witness keeping about half of 80 bundles, and all 800 payments are confirmed again from the validators and from the archive. That has not been run at full size.
+
+What is left is all of the second, and the first where none of a bundle's keepers stamped it honestly: about one bundle in 4,000 with 59 validators out at random, and any bundle of a gateway that chooses its validators.
+The judge keeps its excuse, and the simulator's witnesses still keep no gateway's bodies.
+
 ## A payment that only notices name
 
 A [review of the simulator's excuses](../testing/changed-tests.md) found that in seed 2081 a reader listed a payment as `lost` and never confirmed it, although the archive had its receipt.

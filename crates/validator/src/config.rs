@@ -60,8 +60,8 @@ pub struct Tuning {
     pub verify_threads: usize,
     /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,
-    /// The witness gets all the payments of a seal if they take no more than this, which by default is up to about 14,000
-    /// payments a second. Of a larger seal it gets only ids and ranges, but for bundles that came from no gateway.
+    /// The witness gets all the payments of a seal if they take no more than this, which by default is up to about 7,000
+    /// payments a second. Of a larger seal it gets ids and ranges, this much of the gateways' bundles on average, and all other bundles.
     pub witnessed_body_kib: usize,
     /// How many recent payments are answered with their original vote when they come again.
     pub recent_payments: usize,

@@ -4,8 +4,8 @@ use tallyline_devnet::Role;
 use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Bundle, Confirmation, Offset, Payment, ProofFile, Reference,
-    SecretKey, Sequence, Terms, Verdict, sample,
+    Account, Allowance, Amount, BankIndex, Bundle, BundleError, Confirmation, Offset, Payment, ProofFile,
+    Reference, SecretKey, Sequence, Terms, Verdict, sample,
 };
 use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
@@ -69,18 +69,18 @@ impl Rig {
 
     /// A link to a validator that has been welcomed.
     pub async fn greet(&self, validator: usize) -> (Receiver, Sender) {
-        self.welcome(validator).await.0
+        self.welcome(None, validator).await.0
     }
 
     /// The first record that a validator has not pruned.
     pub fn oldest_record(&self, validator: usize) -> Sequence {
-        self.runtime.block_on(self.welcome(validator)).1
+        self.runtime.block_on(self.welcome(None, validator)).1
     }
 
-    async fn welcome(&self, validator: usize) -> ((Receiver, Sender), Sequence) {
+    async fn welcome(&self, key: Option<&SecretKey>, validator: usize) -> ((Receiver, Sender), Sequence) {
         let (network, info) =
             (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
-        let link = connect(&info.address, &info.link_key, None, wire::MAX_FRAME_BYTES).await.unwrap();
+        let link = connect(&info.address, &info.link_key, key, wire::MAX_FRAME_BYTES).await.unwrap();
         let (mut receiver, mut sender) = link.split();
         let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await.unwrap();
@@ -90,14 +90,20 @@ impl Rig {
     }
 
     /// What one validator says to a bundle.
-    pub fn offer(
+    pub fn offer(&self, validator: usize, payments: &[Payment]) -> Result<Answer, BundleError> {
+        self.offer_as(None, validator, payments)
+    }
+
+    /// The same, from the member with this link key.
+    pub fn offer_as(
         &self,
+        key: Option<&SecretKey>,
         validator: usize,
         payments: &[Payment],
-    ) -> Result<Answer, tallyline_protocol::BundleError> {
+    ) -> Result<Answer, BundleError> {
         let bundle = Bundle::new(self.devnet.network(), payments.to_vec());
         self.runtime.block_on(async {
-            let (mut receiver, mut sender) = self.greet(validator).await;
+            let (mut receiver, mut sender) = self.welcome(key, validator).await.0;
             sender.send(&ToValidator::Submit(bundle.root(), bundle.body().clone())).await.unwrap();
             match timeout(PATIENCE, receiver.next()).await.unwrap().unwrap() {
                 FromValidator::Answer(answer) => Ok(*answer),

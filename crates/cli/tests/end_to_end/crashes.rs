@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
+use tallyline_devnet::Plan;
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
 
 use crate::program::{Background, eventually};
@@ -114,11 +115,9 @@ fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
 
 #[test]
 fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audit_names_its_payment() {
-    // As at the peak, when entries are too large to go to the witness whole.
+    // As when none of those who stamp a bundle has its turn to have it witnessed.
     let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 0 } })].into();
-    let plan =
-        tallyline_devnet::Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Default::default() };
-    let mut rig = Rig::start(&plan);
+    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     rig.kill(Validator, 5..6);
     let id = rig.submit(0, &rig.payment(0, 10)).unwrap().id();
     rig.kill(Gateway, 0..2);
@@ -136,6 +135,34 @@ fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audi
     let cut = std::fs::read(rig.devnet.dir().join("cut.json")).unwrap();
     let cut: tallyline_audit::Cut = serde_json::from_slice(&cut).unwrap();
     assert_eq!(cut.losses.iter().map(|notice| &notice.lost.ids[..]).collect::<Vec<_>>(), [[id]; 5]);
+}
+
+#[test]
+fn payments_outlive_every_validators_disk_though_each_witness_keeps_only_some_bodies() {
+    const BUNDLES: u64 = 80;
+    const SIZE: u64 = 10;
+    // Each witness gets about half of such bundles.
+    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 1 } })].into();
+    let mut rig = Rig::start(&Plan { archives: 1, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    rig.kill(Archive, 0..1);
+    rig.kill(Gateway, 0..2);
+    let gateway = rig.devnet.keys(Gateway.node(0)).unwrap().link;
+    for first in (0..BUNDLES).map(|bundle| bundle * SIZE) {
+        let payments: Vec<_> = (first..first + SIZE).map(|offset| rig.payment(offset, 1)).collect();
+        (0..6).for_each(|validator| drop(rig.offer_as(Some(&gateway), validator, &payments).unwrap()));
+    }
+    rig.kill(Validator, 0..6);
+    rig.wipe(Validator, 0..6);
+    rig.restart(Validator, 0..6);
+    rig.restart(Gateway, 0..2);
+    rig.restart(Archive, 0..1);
+    rig.wait_ready();
+    for source in ["validators", "archive-0"] {
+        eventually("every payment is confirmed", || {
+            let audit = rig.run(&format!("audit --network network.toml --json --from {source}"));
+            (audit.code == Some(0) && audit.json()["confirmed"] == BUNDLES * SIZE).then_some(())
+        });
+    }
 }
 
 #[test]

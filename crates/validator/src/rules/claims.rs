@@ -1,12 +1,13 @@
 //! What the log says of each stamped payment, which is all that the witness gets of it: a quarter of its bytes.
 //!
-//! A gateway sends its bundles to every validator, so their bodies outlive any one disk. Anyone else may have sent a bundle
-//! to this validator alone. Those are few, and the witness gets their bodies too, as it does all those of a small entry.
+//! A gateway sends its bundles to every validator, so the witnesses take [turns](turn) to keep their bodies. Anyone else may have
+//! sent a bundle to this validator alone. Those are few, and the witness gets them all.
 
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::{
-    Amount, Body, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms, wire,
+    Amount, Body, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms,
+    ValidatorIndex, wire,
 };
 
 use super::Identity;
@@ -66,6 +67,15 @@ impl<'a> Payload<'a> {
             .filter(|it| it.claims.len() == entry.head.stamps.len())
             .ok_or(Error::Foreign(entry.sequence()))
     }
+}
+
+/// A number below `turns`, which differs from bundle to bundle. Steps of the golden ratio spread any run of validators evenly,
+/// so a bundle's lowest turns go to validators that are far apart, and one of n has a turn in the first 2 / n.
+pub(super) fn turn(bundle: BundleRoot, validator: ValidatorIndex, turns: usize) -> usize {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    let start = u64::from_le_bytes(std::array::from_fn(|at| bundle.0[at]));
+    let fraction = start.wrapping_add(GOLDEN_RATIO.wrapping_mul(validator.0.into()));
+    ((u128::from(fraction) * turns as u128) >> 64) as usize
 }
 
 /// The bodies that the validator still has of an entry's stamps, and whether that is all of them.

@@ -79,7 +79,7 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// How many entries may wait for the disks at once.
     pub seals_in_flight: usize,
-    /// The witness gets all the bodies of an entry if they come to no more than this, since that costs it next to nothing.
+    /// The witness gets this much of an entry's bodies from gateways, on average, and so all those of a small entry.
     pub witnessed_body_bytes: usize,
     /// How many payments are remembered with their votes.
     pub recent_payments: usize,
@@ -99,7 +99,7 @@ impl Default for Pace {
             seal_interval: SEAL_INTERVAL,
             heartbeat: HEARTBEAT,
             seals_in_flight: MAX_UNSIGNED as usize,
-            witnessed_body_bytes: 16 << 10,
+            witnessed_body_bytes: 8 << 10,
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,

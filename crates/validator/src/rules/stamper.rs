@@ -16,6 +16,7 @@ use tallyline_protocol::{
     BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
 };
 
+use super::claims::turn;
 use super::memory::{Memory, Outcome};
 use super::timekeeper::Timekeeper;
 use super::{Client, HEARTBEAT, Identity, Moment, Pace};
@@ -177,9 +178,9 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        let is_small =
-            bodies.iter().map(|body| body.0.len()).sum::<usize>() <= self.pace.witnessed_body_bytes;
-        witnessed.retain(|&(spread, _)| is_small || spread == Spread::Narrow);
+        let bytes = bodies.iter().map(|body| body.0.len()).sum();
+        let is_our_turn = |root| turn(root, self.identity.index, bytes) < self.pace.witnessed_body_bytes;
+        witnessed.retain(|&(spread, (root, _))| spread == Spread::Narrow || is_our_turn(root));
         let witnessed: Vec<_> = witnessed.into_iter().map(|(_, body)| body).collect();
         let (payload, replay_from) = self.memory.payload(sequence, &claims, &witnessed);
         let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
