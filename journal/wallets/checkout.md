@@ -60,6 +60,21 @@ A hostile review on a running network then found five ways to lose money, which 
 | A request is paid to an account that is not open, and the bank pays it back. | Nobody asked the bank. | The till asks, and goes on if the bank is away. |
 | A late payment is refunded by hand, and after a restore its request is paid. | It looked like a refunded sale. | `tallyline refund` gives it number 0. Counting every full refund as "expired" would have changed the outcome of ordinary refunded sales. A library's caller must pass that number itself, or leave it to the till. |
 
+### A payment that came before its request
+
+A second review had a customer pay with the merchant's next reference. The till reported that payment as unrequested, and the merchant could have given something for it. The request was then opened, never paid,
+and put back from a backup, and the archives' history made it "paid". The till's tables knew better, but requests are decided by any process, and only the running till can read those.
+
+| Option | |
+|---|---|
+| Early payments never end a restore's doubt | A till whose clock is ahead would then pay back a sale. |
+| Only the running till ends a doubt | `request` could no longer answer by itself. |
+| References derived from a secret | A payer would no longer see the merchant's own reference. |
+| **The till lists unrequested ids in one file beside the requests** | Chosen. It costs one more sync for a batch that has such a payment with a reference, and is read only in a doubt. The SDK has its journal in memory, and asks that. |
+
+A payment that the till has never seen still pays a request that is opened later with its reference and amount: it cannot be told from a sale whose request a backup lacks. The till reports it once. A merchant who has
+also acted on its receipt through `verify` gives twice; through `wallet accept`, once. Both were tried.
+
 ### Silence takes every archive
 
 The first answer to the third attack let a restored wallet go on with only some archives. It signed while settled payments covered its whole line, until a new one was

@@ -270,6 +270,16 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
   });
 
+  test("is not paid, after a restore, by a payment that the till had before it", async (t) => {
+    const [shop, other] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    const early = await other.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
+    await first.till.accept(early.proof);
+    await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 2000 });
+    await first.close();
+    deepEqual(await (await shop.open({ restored: true })).till.outcome("tea"), { state: "expired" });
+  });
+
   test("opens no request for an account that its bank has not opened", async (t) => {
     const till = await Till.open({
       network: devnet.network,

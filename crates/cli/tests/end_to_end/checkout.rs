@@ -466,3 +466,17 @@ fn a_payment_that_was_dealt_with_before_a_request_was_opened_does_not_pay_it() {
     refund(&rig.pay_bob(400, 100, "order-20"));
     assert!(rig.request("--reference order-20 --wait").expect(1).stdout.contains("\"expired\""));
 }
+
+#[test]
+fn a_payment_that_the_till_reported_before_a_request_does_not_pay_it_after_a_restore() {
+    let rig = Rig::whole();
+    rig.pay_bob(0, 100, "order-18");
+    assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
+    rig.request("--reference order-18").expect(0);
+    rig.back_up_bob();
+    rig.restore_bob();
+    let state = || Some(rig.request("--reference order-18")).filter(|it| it.code == Some(0));
+    assert_eq!(eventually("the archives have answered", state).json()["state"], "open");
+    let sale = rig.pay_bob(100, 100, "order-18");
+    assert_eq!(rig.request("--reference order-18 --wait").json()["id"], sale);
+}

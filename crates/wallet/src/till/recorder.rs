@@ -54,6 +54,7 @@ impl Recorder {
                     .collect::<Result<Vec<_>, Error>>()?;
                 if !payments.is_empty() {
                     let store = store.upgrade().ok_or(Error::TillStopped)?;
+                    requests.note_unrequested(&payments)?;
                     let news = store.save(payments, &cursors)?;
                     // Whether each is in time is decided now, however late the caller asks. A failure shows when it does.
                     news.iter().for_each(|saved| _ = requests.decide(saved));

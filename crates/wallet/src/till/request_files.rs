@@ -1,8 +1,9 @@
 //! A till's requests on disk: one small file for each, changed under one lock.
 //!
 //! So any process can open a request or ask for its outcome, and the outcome is whatever is written first. Each file
-//! holds its own fingerprint, which a copy of it does not have.
+//! holds its own fingerprint, which a copy of it does not have. One more file lists the payments that named no request.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use super::outcome::{Opened, RequestState};
 use crate::Error;
 
 const EXTENSION: &str = "request";
+const UNREQUESTED: &str = "unrequested";
 
 /// The request, its expiry and opening, its state, any early payment, and the file's fingerprint unless the request is in doubt.
 type Saved =
@@ -44,6 +46,31 @@ impl RequestFiles {
         self.update_at(&path, change).map_err(|error| Error::File(path, error))
     }
 
+    /// Notes, durably, that these payments came while there was no request with their reference.
+    pub fn note_unrequested(&self, ids: &[PaymentId]) -> Result<(), Error> {
+        let path = self.folder.join(UNREQUESTED);
+        let append = || {
+            let (folder, mut file) = (self.lock()?, File::options().append(true).create(true).open(&path)?);
+            let is_new = file.metadata()?.len() == 0;
+            is_new.then(|| folder.sync_all()).transpose()?;
+            file.write_all(&ids.iter().flat_map(|id| id.0).collect::<Vec<_>>())?;
+            file.sync_data()
+        };
+        if ids.is_empty() { Ok(()) } else { append().map_err(|error| Error::File(path, error)) }
+    }
+
+    /// Those of `ids` that were not noted so. A torn write shifts all later ids, so every position is tried.
+    pub fn without_unrequested(&self, mut ids: BTreeSet<PaymentId>) -> Result<BTreeSet<PaymentId>, Error> {
+        let path = self.folder.join(UNREQUESTED);
+        match fs::read(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(Error::File(path, error)),
+            noted => {
+                noted.iter().flat_map(|it| it.array_windows()).for_each(|id| _ = ids.remove(&PaymentId(*id)))
+            }
+        }
+        Ok(ids)
+    }
+
     /// Puts every open request in doubt. A damaged one says so when it is used.
     pub fn doubt_all(&self) -> Result<(), Error> {
         for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
@@ -61,13 +88,16 @@ impl RequestFiles {
         Ok(())
     }
 
-    fn update_at<T>(&self, path: &Path, change: impl FnOnce(&mut Option<Opened>) -> T) -> io::Result<T> {
+    fn lock(&self) -> io::Result<File> {
         if !self.folder.try_exists()? {
             create_folder_durably(&self.folder)?;
         }
         let folder = File::open(&self.folder)?;
-        folder.lock()?;
-        let before = self.read(path)?;
+        folder.lock().map(|()| folder)
+    }
+
+    fn update_at<T>(&self, path: &Path, change: impl FnOnce(&mut Option<Opened>) -> T) -> io::Result<T> {
+        let (folder, before) = (self.lock()?, self.read(path)?);
         let mut after = before;
         let answer = change(&mut after);
         if let Some(after) = after.filter(|_| after != before) {

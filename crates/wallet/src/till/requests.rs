@@ -134,6 +134,14 @@ impl Requests {
         self.files.has(paid.receipt.payment().terms.reference)
     }
 
+    /// Keeps those of these payments that name no request from paying one that is opened later, even after a restore. It blocks.
+    pub(super) fn note_unrequested(&self, payments: &[Saved]) -> Result<(), Error> {
+        let could_name_one = |paid: &&Paid| paid.receipt.payment().terms.reference != Reference::EMPTY;
+        let unrequested =
+            payments.iter().filter(|it| !it.is_requested).map(|it| &it.paid).filter(could_name_one);
+        self.files.note_unrequested(&unrequested.map(|paid| paid.confirmation.id()).collect::<Vec<_>>())
+    }
+
     /// Says that the till's folder is from a backup, so that no open request ends before the archives have shown what became
     /// of it. A till notices copied files by itself, but not a snapshot of a whole disk. It blocks.
     pub fn mark_restored(&self) -> Result<(), Error> {
@@ -151,6 +159,7 @@ impl Requests {
         };
         let candidates = || named.payments.iter().filter(fits);
         let ids: BTreeSet<_> = candidates().map(|it| it.id(&self.network)).collect();
+        let ids = self.on_disk(move |files| files.without_unrequested(ids)).await?;
         // A pay-back comes after its original, give or take two clocks.
         let first = candidates().map(|it| it.terms.issued_at).fold(opened.opened_at, Timestamp::min);
         let since = Timestamp(first.0.saturating_sub(2 * MAX_ISSUED_AHEAD.as_micros() as u64));

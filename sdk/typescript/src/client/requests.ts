@@ -54,6 +54,8 @@ export interface Surroundings {
   write: (entry: RequestEntry) => Promise<void>;
   /** Resolves once all that has been written is durable. */
   saved: () => Promise<void>;
+  /** Whether the till has this payment, and it named no request when it came. */
+  isUnrequested: (id: Hex) => boolean;
 }
 
 export class Requests {
@@ -158,7 +160,7 @@ export class Requests {
         ...search,
         of: { reference: keyOf(request.reference) },
       })) {
-        if (!fits(payment)) continue;
+        if (!fits(payment) || this.till.isUnrequested(id)) continue;
         candidates.add(id);
         first = least(first, payment.terms.issuedAt);
       }

@@ -98,7 +98,9 @@ export class Till {
     const writer = new JournalWriter<Entry>(options.journal);
     const write = (entry: Entry) => writer.write(entry);
     [this.#options, this.#archives, this.#writer] = [options, archives, writer];
-    this.#requests = new Requests({ network, account, archives, write, saved: () => writer.saved() });
+    const saved = () => writer.saved();
+    const isUnrequested = (id: Hex) => this.#takings.some((taking) => taking.id === id && !taking.request);
+    this.#requests = new Requests({ network, account, archives, write, saved, isUnrequested });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({ name, work, items: this.#takings, save: write, onSetback });
     this.#forwarding = archives.map((archive) =>
