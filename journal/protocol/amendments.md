@@ -18,7 +18,8 @@ so an honest one has checked it. The reader, the audit's rules, the till and the
 What that gives up:
 
 - A receipt from an added bank rests on the quorum for its allowance, as banks' feeds and batches of receipts always have.
-- A liar that stamps a forged allowance of an added bank leaves no evidence of that. Its stamp confirms nothing.
+- A liar's stamp on a forged allowance of an added bank confirms nothing, and at first left no evidence. Evidence of it now carries the amendment, so that anyone can check it.
+  Only an audit looks for it, only in bundles without a quorum, and only if its network file has the amendment. So it stays out of the digest.
 - Anyone can make a valid payment that no validator will stamp, by naming a bank that does not exist. I first judged that no worse than a replay, which was wrong:
   gateways limited floods of replays and not of these, and a reviewer's flood left two thirds of honest payments unconfirmed. Every refusal now counts towards a gateway's flood alarm.
 - So the retries of a large suspended bank's wallets raise that alarm too, and links that have no receipts yet then share 2,000 payments a second at each gateway.

@@ -3,7 +3,7 @@
 //! An amendment states all there is to say about one bank, so only its highest version matters, and whoever missed
 //! the earlier ones has missed nothing. An index keeps its key for ever; [`Drafts`](crate::Drafts) sees to that.
 //!
-//! Amendments decide which payments validators stamp, and never which are valid. So no proof, log or statement
+//! Amendments decide which payments validators stamp, and never which are valid. So no receipt, log or statement
 //! depends on them, and a verifier that has heard of none gives the same verdicts as one that holds them all.
 
 use serde::{Deserialize, Serialize};

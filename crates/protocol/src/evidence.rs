@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::SignedAmendment;
 use crate::bundle::Place;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::network::Network;
@@ -53,6 +54,8 @@ pub enum Evidence {
     InvalidVote(PaymentVote),
     /// A whole seal, and a vote on this bundle that claims to be in it and is not.
     UnloggedVote(Record, BundleRoot, Vote),
+    /// A vote for a payment whose allowance is forged, and an amendment that gives the key of the payer's bank.
+    ForgedAllowance(PaymentVote, SignedAmendment),
 }
 
 /// The knowledge that a validator broke the rules. Only verification makes one.
@@ -72,9 +75,10 @@ impl Evidence {
         match self {
             Self::Fork(first, _) | Self::TimeReversed(first, _) => first.position().0,
             Self::BrokenLink(first, _) => first.header.validator,
-            Self::DoubleVote(first, _) | Self::OverlappingVotes(first, _) | Self::InvalidVote(first) => {
-                first.vote.validator
-            }
+            Self::DoubleVote(first, _)
+            | Self::OverlappingVotes(first, _)
+            | Self::InvalidVote(first)
+            | Self::ForgedAllowance(first, _) => first.vote.validator,
             Self::UnloggedVote(record, ..) => record.seal.header.validator,
         }
     }
@@ -89,6 +93,7 @@ impl Evidence {
             Self::OverlappingVotes(..) => "overlapping_votes",
             Self::InvalidVote(..) => "invalid_vote",
             Self::UnloggedVote(..) => "unlogged_vote",
+            Self::ForgedAllowance(..) => "forged_allowance",
         }
     }
 
@@ -103,6 +108,7 @@ impl Evidence {
             Self::OverlappingVotes(first, second) => court.overlapping_votes(first, second),
             Self::InvalidVote(only) => court.vote_for(only).map(|_| only.payment.verify(network).is_err()),
             Self::UnloggedVote(record, bundle, vote) => court.unlogged_vote(record, bundle, vote),
+            Self::ForgedAllowance(cast, signed) => court.forged_allowance(cast, signed),
         };
         guilty?.then_some(Conviction(court.accused)).ok_or(ProofError::NoContradiction)
     }
@@ -170,6 +176,15 @@ impl Court<'_> {
         let logged =
             record.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.exclusions == vote.exclusions);
         Ok(record.header().sequence == vote.sequence && !logged)
+    }
+
+    /// An index has one key for ever, and an honest validator checks the allowance against it before it votes.
+    fn forged_allowance(&self, cast: &PaymentVote, signed: &SignedAmendment) -> Result<bool, ProofError> {
+        self.vote_for(cast)?;
+        let (mut network, terms) = (self.network.clone(), &cast.payment.terms);
+        let gives_key = signed.amendment.bank == terms.payer.bank && network.amend(signed).is_ok();
+        Ok(gives_key
+            && terms.allowance.signature_check(&network, &terms.payer).is_ok_and(|check| !check.holds()))
     }
 
     fn vote_for(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {

@@ -69,6 +69,9 @@ impl Sweep<'_> {
         let (mut tally, mut next) = (FirstVotes::new(self.quorum), Some(*first));
         while let Some(copy) = next {
             for ballot in copy.ballots(self.shelf)? {
+                if copy.is_forged {
+                    offences.note(Offence::ForgedAllowance(ballot.clone(), copy.payer.bank));
+                }
                 if let Some((first, second)) = tally.add(ballot) {
                     offences.note(Offence::DoubleVote(first.clone(), second));
                 }

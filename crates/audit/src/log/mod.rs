@@ -84,8 +84,9 @@ impl Log {
 
         let (past_perfect, (runs, counts)) =
             (network.quorum().past_perfect(&heads.times), summarise(&entries)?);
-        let convictions: Vec<_> =
-            evidence.iter().map(|evidence| (evidence.accused(), evidence.kind())).collect();
+        // Only an auditor who has the bank's amendment finds a forged allowance, so the digest leaves those out.
+        let found_by_all = evidence.iter().filter(|it| !matches!(it, Evidence::ForgedAllowance(..)));
+        let convictions: Vec<_> = found_by_all.map(|it| (it.accused(), it.kind())).collect();
         let losses: Vec<_> = cut.losses.iter().map(|notice| notice.lost.hash(network)).collect();
         let content = (network.id(), cut.hashes(network), losses, past_perfect, runs, &gaps, convictions);
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, past_perfect, gaps, evidence })

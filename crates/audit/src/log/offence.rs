@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tallyline_protocol::{CastVote, Evidence, Network, PaymentVote, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    BankIndex, CastVote, Evidence, Network, PaymentVote, Sequence, Timestamp, ValidatorIndex,
+};
 
 use crate::error::{Fault, Flaw};
 use crate::source::{Source, Wanted};
@@ -28,6 +30,7 @@ pub(super) enum Offence {
     DoubleVote(Ballot, Ballot),
     OverlappingVotes(Ballot, Ballot),
     InvalidVote(Ballot),
+    ForgedAllowance(Ballot, BankIndex),
 }
 
 /// The earliest offence of each validator and kind.
@@ -86,6 +89,7 @@ impl Offence {
             Self::DoubleVote(first, second) => (0, first, second),
             Self::OverlappingVotes(first, second) => (1, first, second),
             Self::InvalidVote(only) => (2, only, only),
+            Self::ForgedAllowance(only, _) => (3, only, only),
         }
     }
 
@@ -102,6 +106,10 @@ impl Offence {
                 Evidence::OverlappingVotes(prove(first)?, prove(second)?)
             }
             Self::InvalidVote(only) => Evidence::InvalidVote(prove(only)?),
+            Self::ForgedAllowance(only, bank) => Evidence::ForgedAllowance(
+                prove(only)?,
+                network.amendment(*bank).expect("it gave the key").clone(),
+            ),
         };
         // This fails only if the source has told a different story the second time.
         evidence.verify(network).map_err(|_| self.parts().1.wanted().flaw(Fault::OtherBranch))?;

@@ -21,6 +21,8 @@ use crate::votes::stamps::{Stamped, Stamps};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Sighting {
     pub valid: bool,
+    /// Whether its allowance is known to be forged, which leaves it valid if its bank was added.
+    pub is_forged: bool,
     pub payer: Account,
     pub range: Range,
     pub id: PaymentId,
@@ -79,7 +81,22 @@ pub(super) fn read(
         payments.iter().try_for_each(|&Checked { index, id, terms, valid }| {
             let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
             let alone = shared.unwrap_or_else(|| summary(index)).filter(|_| !heads.has_lost_vote(&id));
-            sorter.push(Sighting { valid, payer, range, id, payee, floor, stamped: address, index, alone })
+            // Honest validators have checked the allowance of a payment that has a quorum.
+            let is_forged = alone.is_none()
+                && !network.is_founder(payer.bank)
+                && terms.allowance.signature_check(network, &payer).is_ok_and(|check| !check.holds());
+            sorter.push(Sighting {
+                valid,
+                is_forged,
+                payer,
+                range,
+                id,
+                payee,
+                floor,
+                stamped: address,
+                index,
+                alone,
+            })
         })
     };
     bundles::open_each(network, stamps, source, progress, visit)?;

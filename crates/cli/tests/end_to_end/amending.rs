@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::client::payer;
 use crate::forming::fund;
 use crate::liar::Liar;
-use crate::lying::alone;
+use crate::lying::{alone, offences};
 use crate::program::{Background, PATIENCE, Ran, eventually, run};
 use crate::rig::Rig;
 
@@ -43,7 +43,7 @@ fn enact(rig: &Rig, change: &str) -> Ran {
 
 /// Pays bob in bursts until it is told to stop, and returns how often. Every payment must be confirmed.
 #[tokio::main(flavor = "current_thread")]
-async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBool>) -> u64 {
+pub async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBool>) -> u64 {
     const BURST: u64 = 100;
     let (courier, mut deliveries) =
         Courier::start(network.clone(), Route::gateways(&network), CourierOptions::default());
@@ -265,10 +265,13 @@ fn a_suspended_bank_pays_back_once_it_is_resumed_and_the_old_suspension_cannot_b
 }
 
 #[test]
-fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_spoils_no_bundle_and_no_statement() {
+fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_is_convicted_and_spoils_no_bundle_and_no_statement()
+{
     let mut rig = Rig::whole();
     rig.run("member init --dir west --name west --bank host").expect(0);
     enact(&rig, "--add west/public.toml").expect(0);
+    fs::copy(rig.devnet.dir().join("network.toml"), rig.devnet.dir().join("amended.toml")).unwrap();
+    rig.run("amendment fetch --network amended.toml").expect(0);
     let (mut terms, honest) = (rig.terms(0, 500), rig.payment(0, 3));
     terms.payer.bank = BankIndex(2);
     let forged = terms.sign(rig.devnet.network(), &payer());
@@ -281,4 +284,12 @@ fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_spoils_no_bundle_and_n
     rig.assert_audit(1);
     let statement = rig.run("settle --network network.toml --statements books --json").json();
     assert_eq!((&statement["payments"], &statement["positions"][1]["net"]), (&1.into(), &3.into()));
+
+    // It takes the amendment to find the evidence, but not to check it, and the digest is the same without.
+    let audit = rig.run("audit --network amended.toml --save-cut cut.json --evidence found --json").json();
+    assert_eq!(
+        rig.run("audit --network network.toml --cut cut.json --json").json()["digest"],
+        audit["digest"]
+    );
+    assert_eq!(offences(rig, "found"), ["forged_allowance"]);
 }

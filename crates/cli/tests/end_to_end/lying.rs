@@ -15,7 +15,7 @@ pub fn alone(rig: &Rig, payment: Payment) -> Bundle {
 }
 
 /// Stops the network, and returns the offences that the files in `folder` prove.
-fn offences(mut rig: Rig, folder: &str) -> Vec<Value> {
+pub fn offences(mut rig: Rig, folder: &str) -> Vec<Value> {
     rig.runtime.block_on(rig.processes.stop());
     let mut files: Vec<_> =
         fs::read_dir(rig.devnet.dir().join(folder)).unwrap().map(|it| it.unwrap().path()).collect();

@@ -2,9 +2,9 @@
 
 use serde_json::Value;
 use tallyline_protocol::Evidence::{
-    BrokenLink, DoubleVote, Fork, InvalidVote, OverlappingVotes, TimeReversed, UnloggedVote,
+    BrokenLink, DoubleVote, ForgedAllowance, Fork, InvalidVote, OverlappingVotes, TimeReversed, UnloggedVote,
 };
-use tallyline_protocol::{Evidence, Payment, PaymentVote, ProofFile, Record, SealOrVote};
+use tallyline_protocol::{BankIndex, Evidence, Payment, PaymentVote, ProofFile, Record, SealOrVote};
 
 use crate::{SAMPLE, at, bundle_with, network, proof_case, stamp};
 
@@ -67,7 +67,18 @@ pub fn about_payments() -> Vec<Value> {
     let (payment, vote) = (pay(500, 250), || cast(3, pay(500, 250), 0, &[]));
     let record = SAMPLE.record(3, None, at(10), vec![stamp(&bundle_with(payment, 1, 3), &[])]);
     let forged = Payment { signature: pay(0, 1).signature, ..payment };
+    let added = SAMPLE.payment_between([BankIndex(9), BankIndex(0)], 0, 0, 5);
+    let mut terms = added.terms;
+    terms.allowance.limit.0 += 1;
+    let raised = || cast(3, terms.sign(network(), &SAMPLE.wallet(0)), 0, &[]);
+    let adds = |bank| SAMPLE.signed(SAMPLE.amendment(BankIndex(bank), 1, false));
+    let mut draft = adds(9);
+    draft.signatures.pop();
     vec![
+        case("a limit raised", GUILTY, ForgedAllowance(raised(), adds(9))),
+        case("a true allowance", INNOCENT, ForgedAllowance(cast(3, added, 0, &[]), adds(9))),
+        case("another bank's key", INNOCENT, ForgedAllowance(cast(3, added, 0, &[]), adds(8))),
+        case("an amendment without a quorum", INNOCENT, ForgedAllowance(raised(), draft)),
         case("in two seals", GUILTY, DoubleVote(vote(), cast(3, payment, 1, &[]))),
         case("two stamps of one seal", GUILTY, DoubleVote(vote(), cast(3, payment, 0, &[2]))),
         case(

@@ -2,7 +2,19 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "../error.js";
-import { bool, bytes, type Hex, hash, optional, struct, u16, u64 } from "./codec.js";
+import {
+  bool,
+  bytes,
+  type Decoded,
+  type Hex,
+  hash,
+  list,
+  optional,
+  signature,
+  struct,
+  u16,
+  u64,
+} from "./codec.js";
 import { digest, isWeak, signatureHolds } from "./signature.js";
 
 /** Every bank's index is below this. */
@@ -41,6 +53,16 @@ const Signed = struct({
   name: bytes,
   http: optional(bytes),
 });
+
+/** As evidence carries it. */
+export const Carried = struct({ amendment: Signed, signatures: list(struct({ validator: u16, signature })) });
+
+export function fromCarried({ amendment, signatures }: Decoded<typeof Carried>): SignedAmendment {
+  const text = (bytes: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  const { version, name, http } = amendment;
+  const texts = { name: text(name), http: http && text(http) };
+  return { amendment: { ...amendment, version: Number(version), ...texts }, signatures };
+}
 
 const isHex = (text: unknown, bytes: number) =>
   typeof text === "string" && /^[0-9a-f]*$/.test(text) && text.length === 2 * bytes;

@@ -1,10 +1,11 @@
 // Evidence (protocol §8): things that one validator signed, and that no honest validator signs together.
 
 import { ensure, TallylineError } from "../error.js";
+import { Carried, fromCarried, verifyAmendment } from "./amendment.js";
 import { type Decoded, type Hex, hash, struct, variants } from "./codec.js";
 import { Path } from "./merkle.js";
 import type { Network } from "./network.js";
-import { compete, Payment, paymentId, verifyPayment } from "./payment.js";
+import { compete, Payment, parseAccount, paymentId, verifyAllowance, verifyPayment } from "./payment.js";
 import {
   bundleRoot,
   ensureCovers,
@@ -28,6 +29,7 @@ export const Evidence = variants({
   overlapping_votes: { first: PaymentVote, second: PaymentVote },
   invalid_vote: { only: PaymentVote },
   unlogged_vote: { record: LogRecord, bundle: hash, vote: Vote },
+  forged_allowance: { only: PaymentVote, signed: Carried },
 });
 type Evidence = Decoded<typeof Evidence>;
 
@@ -79,13 +81,19 @@ function examine(network: Network, evidence: Evidence): Finding {
       return [a.id !== b.id && compete(a.terms, b.terms), a, b];
     }
     case "invalid_vote":
-      return [isInvalid(network, evidence.only.payment), cast(network, evidence.only)];
+      return [fails(() => verifyPayment(network, evidence.only.payment)), cast(network, evidence.only)];
     case "unlogged_vote": {
       const { record, bundle, vote } = evidence;
       verifyRecord(network, record);
       verifyVote(network, bundle, vote);
       const logged = record.stamps.some((stamp) => sameStamp(stamp, { bundle, exclusions: vote.exclusions }));
       return [record.seal.header.sequence === vote.sequence && !logged, record.seal.header, vote];
+    }
+    case "forged_allowance": {
+      const [vote, signed] = [cast(network, evidence.only), fromCarried(evidence.signed)];
+      const [{ payer, allowance }, { bank, key }] = [vote.terms, signed.amendment];
+      const givesKey = parseAccount(payer).bank === bank && !fails(() => verifyAmendment(network, signed));
+      return [givesKey && fails(() => verifyAllowance(network, payer, allowance, key)), vote];
     }
   }
 }
@@ -104,9 +112,9 @@ function cast(network: Network, { payment, path, vote }: Decoded<typeof PaymentV
   return { ...vote, id, bundle, index: path.index, terms: payment.terms };
 }
 
-function isInvalid(network: Network, payment: Payment): boolean {
+function fails(check: () => unknown): boolean {
   try {
-    verifyPayment(network, payment);
+    check();
     return false;
   } catch (error) {
     // A fault of our own must not convict anyone.

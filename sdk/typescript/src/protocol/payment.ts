@@ -95,14 +95,14 @@ export function signPayment(network: Network, key: SecretKey, terms: Terms): Pay
   return { terms, signature: key.sign("tl/payment", paymentId(network, terms)) };
 }
 
-export function verifyAllowance(network: Network, account: Account, { limit, signature }: Allowance): void {
+export function verifyAllowance(
+  network: Network,
+  account: Account,
+  { limit, signature }: Allowance,
+  key = network.bank(parseAccount(account).bank).key,
+): void {
   const signed = digest("tl/allowance", BoundLimit, { network: network.id, account, limit });
-  const holds = signatureHolds(
-    network.bank(parseAccount(account).bank).key,
-    "tl/allowance",
-    signed,
-    signature,
-  );
+  const holds = signatureHolds(key, "tl/allowance", signed, signature);
   ensure(holds, "forged_allowance", "the bank's signature on the allowance does not hold");
 }
 
