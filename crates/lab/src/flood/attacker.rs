@@ -97,6 +97,17 @@ impl Attacker {
                 let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
                 self.pour(link, FORGERIES_A_FRAME, || frame.clone()).await
             }
+            Kind::UnknownBankHttp => self.post(self.forgeries.of_unknown_bank(&self.network, 1).pop()).await,
+            Kind::UnknownBankBundles => {
+                let submit = || {
+                    let bundle = Bundle::new(
+                        &self.network,
+                        self.forgeries.of_unknown_bank(&self.network, FORGERIES_A_FRAME),
+                    );
+                    wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()))
+                };
+                self.pour(self.greet(None).await?, FORGERIES_A_FRAME, submit).await
+            }
             Kind::Scraps => self.repeat(&ToValidator::Submit(BundleRoot([0; 32]), Body(Bytes::new()))).await,
             Kind::Rewinds => self.repeat(&ToValidator::Follow(Start::At(Sequence(0)))).await,
             Kind::Status => {

@@ -42,6 +42,10 @@ pub enum Kind {
     ReplaysHttp,
     /// Valid payments from a bank that does not exist, which anyone can make, on links to the gateways
     UnknownBank,
+    /// The same, over HTTP
+    UnknownBankHttp,
+    /// Bundles of those, straight to the validators
+    UnknownBankBundles,
     /// One of those, over and over
     Repeats,
     /// Empty bundles, which are the most frames for the fewest bytes
@@ -82,8 +86,11 @@ impl Kind {
         match (self, role) {
             (_, Role::Bank) => 0,
             (Self::ForgedLinks | Self::Replays | Self::UnknownBank | Self::Repeats, Role::Gateway)
-            | (Self::ForgedBundles | Self::Scraps, Role::Validator) => 32,
-            (Self::ForgedChurn | Self::ForgedHttp | Self::ReplaysHttp, Role::Gateway)
+            | (Self::ForgedBundles | Self::UnknownBankBundles | Self::Scraps, Role::Validator) => 32,
+            (
+                Self::ForgedChurn | Self::ForgedHttp | Self::ReplaysHttp | Self::UnknownBankHttp,
+                Role::Gateway,
+            )
             | (Self::Status, Role::Archive) => 128,
             (Self::ForgedListed, Role::Validator) => 4,
             (Self::Deaf, Role::Validator | Role::Gateway | Role::Archive) => 128,
