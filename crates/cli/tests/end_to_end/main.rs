@@ -24,6 +24,7 @@ mod lying;
 mod money;
 mod monitoring;
 mod paying;
+mod paying_back;
 mod power;
 mod power_cuts;
 mod program;

@@ -1,0 +1,108 @@
+//! A bank that pays back, as banks do by default, under load and while it and everything around it fails.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
+use tallyline_devnet::{OPENING_DEPOSIT, Plan};
+use tallyline_protocol::{Account, Allowance, Amount, Offset, SecretKey, Terms};
+use tallyline_service::api::bank::AccountState;
+use tallyline_service::api::client::{self, call};
+
+use crate::amending::keep_paying;
+use crate::power::Power;
+use crate::program::{PATIENCE, TALLYLINE, eventually};
+use crate::rig::Rig;
+
+const ROUNDS: u64 = 24;
+const PER_ROUND: u64 = 8;
+
+/// Every amount is paid once, so it names its payment. Odd ones go to Carol, whose account is opened halfway, and even ones to nobody.
+#[test]
+fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes_lost_disks_and_power_cuts() {
+    let mut rig = Rig::exactly(&Plan::default());
+    let (network, bank) = (rig.devnet.network().clone(), rig.node(Bank.node(1)).clone());
+    let (key, stop) = (SecretKey::generate(), Arc::new(AtomicBool::new(false)));
+    let [carol, nobody] = [(); 2].map(|()| rig.terms(0, 1).payee);
+    let terms = |payer: Account, payee| {
+        let allowance = Allowance::issue(
+            &network,
+            &rig.devnet.keys(Bank.node(0)).unwrap().signing,
+            &payer,
+            Offset(1 << 30),
+        );
+        Terms { payer, payee, allowance, ..rig.terms(0, 1) }
+    };
+    let usual = terms(rig.terms(0, 1).payer, rig.devnet.customers().unwrap()[1].account);
+    let stray = terms(Account { key: key.public(), ..usual.payer }, nobody);
+    let load = {
+        let (network, stop) = (network.clone(), stop.clone());
+        std::thread::spawn(move || keep_paying(network, usual, stop))
+    };
+    let open_carol = |rig: &Rig| {
+        let request = client::new().unwrap().put(format!("{}/v1/accounts/{carol}", bank.http));
+        let request = request.bearer_auth(rig.devnet.operator_token(1).unwrap());
+        rig.runtime.block_on(async { call::<AccountState>(request, PATIENCE).await }).ok().map(|it| it.limit)
+    };
+
+    let folders = [bank.data.clone(), rig.devnet.dir().join("mirrors/bank-1")];
+    rig.kill(Bank, 1..2);
+    let power = Power::on(&[&folders[0], &folders[1]]);
+    rig.processes.start_with(&bank, power.argv(bank.argv(TALLYLINE.as_ref()))).unwrap();
+    let mut offset = Offset(0);
+    for round in 0..ROUNDS {
+        for amount in round * PER_ROUND + 1..=(round + 1) * PER_ROUND {
+            let payee = if amount % 2 == 1 { carol } else { nobody };
+            let payment = Terms { payee, offset, amount: Amount(amount), ..stray }.sign(&network, &key);
+            offset = payment.terms.range().end;
+            rig.submit(1, &payment).unwrap();
+        }
+        if round == ROUNDS / 2 {
+            eventually("the account opens", || open_carol(&rig));
+        }
+        std::thread::sleep(Duration::from_millis(round * 389 % 1200));
+        let other = [Gateway, Archive, Validator][round as usize % 3];
+        rig.kill(Bank, 1..2);
+        rig.kill(other, 0..1);
+        if round % 2 == 1 {
+            power.cut();
+        }
+        if other != Gateway && round % 12 < 3 {
+            rig.wipe(other, 0..1);
+        }
+        // One copy of the journal is lost, once the bank has had both again.
+        if round % 6 == 5 {
+            let lost = fs::read_dir(&folders[round as usize / 6 % 2]).unwrap().map(|it| it.unwrap().path());
+            lost.for_each(|path| fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap());
+        }
+        rig.restart(other, 0..1);
+        rig.restart(Bank, 1..2);
+        if round % 6 == 4 {
+            rig.wait_ready();
+        }
+    }
+    stop.store(true, Ordering::Relaxed);
+    let paid_to_bob = load.join().unwrap();
+    rig.assert_spendable("bob", OPENING_DEPOSIT.0 + paid_to_bob);
+
+    // Whatever has not gone back must be Carol's.
+    let returned = |rig: &Rig| {
+        rig.run("audit --network network.toml --export exported --jsonl log.jsonl").expect(0);
+        let log = fs::read_to_string(rig.devnet.dir().join("log.jsonl")).unwrap();
+        let entries = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let entries = entries.filter(|it| it["payee"] == json!(stray.payer) && it["state"] == "confirmed");
+        entries.map(|it| it["amount"].as_u64().unwrap()).collect::<Vec<_>>()
+    };
+    let (returned, credited) = eventually("all the money is somewhere", || {
+        let (returned, credited) = (returned(&rig), open_carol(&rig)?);
+        (returned.iter().sum::<u64>() + credited >= offset.0).then_some((returned, credited))
+    });
+    let kept: Vec<_> = (1..=ROUNDS * PER_ROUND).filter(|amount| !returned.contains(amount)).collect();
+    assert_eq!((kept.len() + returned.len(), kept.iter().sum()), ((ROUNDS * PER_ROUND) as usize, credited));
+    assert!(kept.iter().all(|amount| amount % 2 == 1) && returned.contains(&1), "{kept:?}");
+    assert!(!returned.iter().any(|&it| it % 2 == 1 && it > (ROUNDS / 2 + 1) * PER_ROUND), "{returned:?}");
+    rig.assert_audit(paid_to_bob + ROUNDS * PER_ROUND + returned.len() as u64);
+}
