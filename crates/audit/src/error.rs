@@ -18,7 +18,7 @@ pub struct Flaw {
     pub fault: Fault,
 }
 
-/// Why a record cannot be taken. Only a broken link or another branch is the validator's own doing.
+/// Why a record cannot be taken. Only a broken link, another branch or too many losses are the validator's own doing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Fault {
@@ -42,6 +42,10 @@ pub enum Fault {
     MissingBody(BundleRoot),
     #[error("the body of bundle {0}, which it stamps, was changed")]
     ChangedBody(BundleRoot),
+    #[error(
+        "this validator has declared too many payments lost; if it did lose its disk, raise --max-lost-payments"
+    )]
+    TooManyLost,
     #[error("{0}")]
     Unavailable(String),
 }

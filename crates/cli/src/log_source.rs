@@ -28,8 +28,17 @@ pub enum LogSource {
     Folder(PathBuf),
 }
 
-/// All its values, in the order in which they are asked.
-pub struct LogSources(Vec<LogSource>);
+/// Where to read, in the order in which they are asked, and how much to take on a validator's word.
+#[derive(Clone, clap::Args)]
+pub struct LogSources {
+    /// `network` (validators, then archives for the rest), which is the default, `validators`, `archive-N`, or an exported folder.
+    /// If it is repeated, each log comes from the first source that has it
+    #[arg(long, value_name = "SOURCE")]
+    from: Vec<LogSource>,
+    /// Read a validator's log no further once it has declared this many payments lost, in all
+    #[arg(long, value_name = "COUNT", default_value_t = Export::MAX_LOST_PAYMENTS)]
+    max_lost_payments: usize,
+}
 
 /// An export to audit, and why it is shorter than the validators' logs, where it is.
 pub struct Fetched {
@@ -52,8 +61,8 @@ impl FromStr for LogSource {
 }
 
 impl LogSources {
-    pub fn new(given: &[LogSource], otherwise: LogSource) -> Self {
-        Self(if given.is_empty() { vec![otherwise] } else { given.to_vec() })
+    pub fn or(&self, otherwise: LogSource) -> Self {
+        Self { from: if self.from.is_empty() { vec![otherwise] } else { self.from.clone() }, ..*self }
     }
 
     /// Gets all that lies under `cut`, or else the newest there is, into `folder` or else a temporary one.
@@ -64,7 +73,7 @@ impl LogSources {
         folder: Option<&Path>,
         progress: &Progress,
     ) -> Result<Fetched> {
-        let (folder, scratch) = match (&self.0[..], folder) {
+        let (folder, scratch) = match (&self.from[..], folder) {
             ([LogSource::Folder(own)], None) => {
                 return Ok(Fetched { export: open(network, own)?, flaws: Vec::new(), _scratch: None });
             }
@@ -75,23 +84,24 @@ impl LogSources {
             }
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let sources = self.0.iter().map(|source| source.sources(network, runtime.handle()));
+        let sources = self.from.iter().map(|source| source.sources(network, runtime.handle()));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
+        export.max_lost_payments = self.max_lost_payments;
         let began = SystemClock.now();
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
         let only_copies =
-            self.0.iter().all(|source| matches!(source, LogSource::Archive(_) | LogSource::Folder(_)));
+            self.from.iter().all(|source| matches!(source, LogSource::Archive(_) | LogSource::Folder(_)));
         for flaw in &flaws {
             // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged.
-            if only_copies && flaw.evidence().is_none() {
+            if only_copies && flaw.evidence().is_none() && flaw.fault != Fault::TooManyLost {
                 return Err(flaw.clone()).context("this source cannot be relied on; try another");
             }
             tracing::warn!("the cut stops short at {flaw}");
         }
-        if cut.is_none() && !self.0.iter().all(|source| matches!(source, LogSource::Folder(_))) {
+        if cut.is_none() && !self.from.iter().all(|source| matches!(source, LogSource::Folder(_))) {
             warn_if_stale(export.cut().quorum_time(network), began);
         }
         Ok(Fetched { export, flaws, _scratch: scratch })
@@ -99,7 +109,7 @@ impl LogSources {
 
     /// The archives that it reads from.
     pub fn archives(&self, network: &Network) -> Vec<ServiceInfo> {
-        self.0.iter().flat_map(|source| source.archives(network)).cloned().collect()
+        self.from.iter().flat_map(|source| source.archives(network)).cloned().collect()
     }
 }
 

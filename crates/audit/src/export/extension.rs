@@ -22,10 +22,6 @@ use crate::source::{Source, Wanted};
 /// A thread holds at most this many bodies, which is 19 MB of the largest.
 const BATCH_BODIES: usize = 64;
 
-/// One extension takes notices for about this many payments of each log, since a liar can sign any number, and they stay
-/// in every later cut. The next extension takes more.
-const LOST_PAYMENTS: usize = 8192;
-
 pub(super) struct Extension<'a> {
     export: &'a Export,
     network: &'a Network,
@@ -41,7 +37,7 @@ struct Strand<'a> {
     flaw: Option<Flaw>,
     /// The sources that are still worth asking.
     sources: Vec<&'a dyn Source>,
-    /// Why the last body that could not be had could not be had.
+    /// Why the first body that could not be had could not be had.
     withheld: Option<Flaw>,
     losses: Vec<LossNotice>,
 }
@@ -197,7 +193,7 @@ impl<'a> Extension<'a> {
         Ok(flaw)
     }
 
-    /// Runs the strand's errands, and stops at the first body that no source has.
+    /// Runs the strand's errands, until they end or a source stops answering.
     fn fetch_bodies(
         &self,
         strand: &mut Strand,
@@ -205,11 +201,14 @@ impl<'a> Extension<'a> {
         errands: &Errands,
     ) -> Result<(), Error> {
         let mut missing = errands.still_missing(strand.validator)?;
+        strand.withheld = None;
         loop {
             let batch = missing.by_ref().take(BATCH_BODIES).collect::<Result<Vec<_>, _>>()?;
             let is_last = batch.len() < BATCH_BODIES;
-            strand.withheld = self.fetch_batch(&strand.sources, batch, stragglers)?;
-            if is_last || strand.withheld.is_some() {
+            let withheld = self.fetch_batch(&strand.sources, batch, stragglers)?;
+            let is_silent = matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_), .. }));
+            strand.withheld = strand.withheld.take().or(withheld);
+            if is_last || is_silent {
                 return Ok(());
             }
         }
@@ -248,49 +247,48 @@ impl<'a> Extension<'a> {
         Ok(wanted.first().and_then(|first| flaws.into_iter().find(|flaw| flaw.sequence == first.sequence)))
     }
 
-    /// Takes the log past the bodies that its validator has lost, and returns the first that still stops it.
+    /// Takes the log past the bodies that its validator has lost, and returns what still stops it.
     fn pass_losses(
         &self,
         strand: &mut Strand,
         stragglers: &Stragglers,
         errands: &Errands,
-    ) -> Result<Option<Wanted>, Error> {
-        let mut payments = 0;
+    ) -> Result<Option<Flaw>, Error> {
+        // The rest of a notice takes as much room as four ids.
+        let weight = |notice: &LossNotice| notice.lost.ids.len() + 4;
+        let earlier = self.export.cut().losses.iter().filter(|it| it.lost.validator == strand.validator);
+        let mut payments: usize = earlier.map(weight).sum();
         for wanted in errands.still_missing(strand.validator)? {
             let wanted = wanted?;
-            // The earlier rounds stopped at the first lost body, and have not asked for those after it.
-            if payments > 0 && self.fetch_batch(&strand.sources, vec![wanted], stragglers)?.is_none() {
-                continue;
-            }
-            // A seal's notices are taken together, or one with many would never be passed.
-            let is_begun = strand.losses.last().is_some_and(|last| last.lost.sequence == wanted.sequence);
-            let may_lose = matches!(self.goal, Goal::Newest)
-                && (payments < LOST_PAYMENTS || is_begun && payments < 3 * LOST_PAYMENTS);
-            let sources = strand.sources.iter().filter(|_| may_lose);
+            let sources = strand.sources.iter().filter(|_| matches!(self.goal, Goal::Newest));
             let mut notices = sources.filter_map(|source| Hurried(*source, stragglers).loss(&wanted).ok()?);
             let Some(notice) = notices.find(|it| wanted.is_named_by(it) && it.verify(self.network).is_ok())
             else {
-                strand.losses.retain(|notice| notice.lost.sequence < wanted.sequence);
-                return Ok(Some(wanted));
+                let known = strand.withheld.take().filter(|flaw| flaw.sequence == wanted.sequence);
+                return Ok(known.or(Some(wanted.flaw(Fault::MissingBody(wanted.bundle)))));
             };
-            // The rest of a notice takes as much room as four ids.
-            payments += notice.lost.ids.len() + 4;
+            payments += weight(&notice);
+            if payments > self.export.max_lost_payments {
+                return Ok(Some(wanted.flaw(Fault::TooManyLost)));
+            }
             strand.losses.push(notice);
         }
         Ok(None)
     }
 
     fn trim(&self, strand: &mut Strand, stragglers: &Stragglers, errands: &Errands) -> Result<(), Error> {
-        let validator = strand.validator;
-        let Some(wanted) = self.pass_losses(strand, stragglers, errands)? else { return Ok(()) };
-        let known = strand.withheld.take().filter(|flaw| flaw.sequence == wanted.sequence);
+        let Some(flaw @ Flaw { validator, sequence, .. }) = self.pass_losses(strand, stragglers, errands)?
+        else {
+            return Ok(());
+        };
+        strand.losses.retain(|notice| notice.lost.sequence < sequence);
         if strand.flaw.as_ref().is_none_or(|flaw| flaw.evidence().is_none()) {
-            strand.flaw = known.or(Some(wanted.flaw(Fault::MissingBody(wanted.bundle))));
+            strand.flaw = Some(flaw);
         }
         strand.head = self.export.cut().head(validator).copied();
-        if after(strand.head.as_ref()) < wanted.sequence {
-            let last = Sequence(wanted.sequence.0 - 1);
-            let record = (self.export.logs.records(validator, last, wanted.sequence))
+        if after(strand.head.as_ref()) < sequence {
+            let last = Sequence(sequence.0 - 1);
+            let record = (self.export.logs.records(validator, last, sequence))
                 .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)));
             strand.head = Some(record.map_err(|fault| fault.at(validator, last))?.seal);
         }

@@ -39,6 +39,9 @@ const MANIFEST: &str = "export.json";
 
 /// A folder of signed output. As a [`Source`] it is trusted no more than any other.
 pub struct Export {
+    /// A log stops at the loss notice that would take its validator's past this many payments, over all extensions. A liar can
+    /// sign any number, and each stays in every later cut.
+    pub max_lost_payments: usize,
     folder: PathBuf,
     manifest: Manifest,
     logs: Logs,
@@ -65,6 +68,9 @@ pub enum Goal<'a> {
 }
 
 impl Export {
+    /// Eight full bundles, which are under 1 MB of a statement.
+    pub const MAX_LOST_PAYMENTS: usize = 8192;
+
     /// Opens an export for reading, which writes nothing in its folder.
     pub fn open(network: &Network, folder: &Path) -> Result<Self, Error> {
         Self::open_with(network, folder, Index::temporary(1), None)
@@ -94,7 +100,8 @@ impl Export {
         let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
         manifest.cut.verify(network)?;
         let bodies = RwLock::new(Bodies::open(folder.join("bodies.bin"), manifest.bodies_bytes, index)?);
-        Ok(Self { folder: folder.to_owned(), manifest, logs: Logs::new(folder), bodies, lock })
+        let (logs, max_lost_payments) = (Logs::new(folder), Self::MAX_LOST_PAYMENTS);
+        Ok(Self { max_lost_payments, folder: folder.to_owned(), manifest, logs, bodies, lock })
     }
 
     /// The newest cut that it holds.
@@ -113,7 +120,10 @@ impl Export {
     ) -> Result<Vec<Flaw>, Error> {
         if self.lock.is_none() {
             // Someone else may have extended it since it was opened, and their work must not be cut off.
-            *self = Self::open_or_create(network, &self.folder)?;
+            *self = Self {
+                max_lost_payments: self.max_lost_payments,
+                ..Self::open_or_create(network, &self.folder)?
+            };
         }
         self.logs.forget_beyond(&self.manifest.cut);
         let bodies = self.bodies.get_mut();

@@ -25,10 +25,8 @@ pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder.
-    /// If it is repeated, each log comes from the first source that has it
-    #[arg(long, value_name = "SOURCE", default_value = "network")]
-    from: Vec<LogSource>,
+    #[command(flatten)]
+    sources: LogSources,
     /// Audit this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
@@ -95,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (cut, log, flaws) = with_progress(|progress| {
-        let sources = LogSources::new(&args.from, LogSource::Network);
+        let sources = args.sources.or(LogSource::Network);
         let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;

@@ -36,10 +36,8 @@ pub struct Args {
     /// Only recheck the statements, against the folder's own copy of the log unless --from is given
     #[arg(long, conflicts_with_all = ["cut", "receipt"])]
     check: bool,
-    /// `network` (validators, then archives for the rest), `validators`, `archive-N`, or an exported folder.
-    /// If it is repeated, each log comes from the first source that has it
-    #[arg(long, value_name = "SOURCE")]
-    from: Vec<LogSource>,
+    #[command(flatten)]
+    sources: LogSources,
     /// Settle up to this cut instead of the newest
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
@@ -98,7 +96,7 @@ pub struct Summary<'a> {
 fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let mut given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
-    let (sources, log) = (LogSources::new(&args.from, LogSource::Network), folder.log());
+    let (sources, log) = (args.sources.or(LogSource::Network), folder.log());
     if let Some(last) = folder.last()? {
         if !Export::open_or_create(network, &log)?.cut().reaches(&last.cut) {
             // The statements came without their log, which must be fetched along the branches that they name.
@@ -139,7 +137,7 @@ fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Prog
 
 fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let last = folder.last()?.ok_or(Usage(format!("{} has no statements", args.statements.display())))?;
-    let sources = LogSources::new(&args.from, LogSource::Folder(folder.log()));
+    let sources = args.sources.or(LogSource::Folder(folder.log()));
     let fetched = sources.fetch(network, Some(&last.cut), None, progress)?;
     folder.catch_up(&mut Books::temporary(network), &fetched.export, progress)?;
     Ok(last)

@@ -3,14 +3,16 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{Bundle, BundleRoot, PaymentId, Terms, Timestamp};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::client::payer;
 use crate::liar::Liar;
 use crate::lying::alone;
-use crate::program::{Background, Ran, eventually};
+use crate::program::{Background, Ran, eventually, signal};
 use crate::rig::Rig;
 
 fn audit(rig: &Rig, options: &str) -> Ran {
@@ -115,4 +117,47 @@ fn the_statements_hold_just_what_the_last_cut_confirms_whoever_was_given_a_body(
     fs::write(rig.devnet.dir().join("cut.json"), read(&rig, "west/statement-000001.json")["cut"].to_string())
         .unwrap();
     assert_eq!(audit(&rig, "--cut cut.json --from west/log").json()["confirmed"], settled);
+}
+
+#[test]
+fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
+    let mut rig = Rig::whole();
+    let liar = Liar::start(&mut rig, &[], &[]);
+    let (payment, rival) = (rig.payment(0, 10), rig.payment(0, 10));
+    let id = payment.id(rig.devnet.network());
+    let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
+    let (pid, mut events) = (reader.0.id(), reader.events());
+    events.find(|event| event["event"] == "past_perfect").unwrap();
+    liar.lose(&[(BundleRoot([7; 32]), vec![id], SystemClock.now())]);
+    events.find(|event| event["event"] == "lost").unwrap();
+    // Neither is sent on to the other side before that has voted.
+    rig.kill(Role::Archive, 0..2);
+    signal(pid, Signal::STOP);
+    rig.stamp_at(0..3, payment);
+    rig.stamp_at(3..5, rival);
+    signal(pid, Signal::CONT);
+    events.find(|event| event["event"] == "contested" && event["id"] == id.to_string()).unwrap();
+}
+
+#[test]
+fn a_liars_notices_stop_growing_the_statements_and_its_log_counts_again_if_more_are_allowed() {
+    let mut rig = Rig::whole();
+    let liar = Liar::start(&mut rig, &[], &[]);
+    let notices = |number| read(&rig, &format!("books/statement-00000{number}.json"))["cut"]["losses"].take();
+    for round in 0..3 {
+        let lost = |at| (BundleRoot([5 * round + at; 32]), vec![PaymentId([at; 32]); 1000], Timestamp::ZERO);
+        liar.lose(&(0..5).map(lost).collect::<Vec<_>>());
+        rig.stamp_at(0..5, rig.payment(round.into(), 1));
+        let settled = settle(&rig, "books", "--from validators");
+        assert_eq!(notices(round).as_array().unwrap().len(), 5);
+        assert_eq!(settled.stderr.contains("--max-lost-payments"), round > 0, "{}", settled.stderr);
+        assert_eq!(settled.json()["payments"], 1);
+    }
+    eventually("an archive that has passed them all is not blamed", || {
+        let report = audit(&rig, "--from archive-0");
+        (report.code == Some(0) && report.json()["cut_short"][0]["validator"] == 5).then_some(())
+    });
+    settle(&rig, "books", "--from validators --max-lost-payments 16000").expect(0);
+    assert_eq!(notices(3).as_array().unwrap().len(), 15);
+    settle(&rig, "books", "--check").expect(0);
 }

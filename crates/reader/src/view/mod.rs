@@ -524,14 +524,16 @@ impl View {
         self.store.entry(key).is_partial || Some(self.store.terms(key).issued_at) <= horizon
     }
 
-    fn may_have_unseen_votes(&self, key: Key) -> bool {
-        self.is_historical(key) || self.lost_votes.get(&self.store.id(key)).is_some()
+    /// Those who seem to have ruled out a payment may have voted for it first, unseen. A notice casts that doubt on its signer alone.
+    fn is_surely_contested(&self, Dispute { key, voters, opposition, .. }: &Dispute) -> bool {
+        let voters = self.lost_votes.get(&self.store.id(*key)).map_or(*voters, |lost| lost.voters | *voters);
+        !self.is_historical(*key) && Fate::of(self.quorum, voters, opposition) == Fate::Contested
     }
 
     /// Whether someone else may hold a receipt, with votes that liars hide or that the reader has missed.
     fn may_be_final(&self, key: Key) -> bool {
         let voters = || self.store.voters(key) | self.lost_votes.possible_voters(&self.store.id(key));
-        self.has_archives() && (self.may_have_unseen_votes(key) || self.is_quorum_with_liars(voters()))
+        self.has_archives() && (self.is_historical(key) || self.is_quorum_with_liars(voters()))
     }
 
     fn is_quorum_with_liars(&self, voters: ValidatorSet) -> bool {
@@ -606,8 +608,7 @@ impl View {
                     proofs::death(&self.store, self.quorum, key, &dispute.rivals),
                 )
             }
-            // Those who seem to have ruled out such a payment may have voted for it first.
-            Fate::Contested if reported == Some(Fate::Pending) && !self.may_have_unseen_votes(key) => {
+            Fate::Contested if reported == Some(Fate::Pending) && self.is_surely_contested(dispute) => {
                 Event::Contested(self.store.seen(key))
             }
             _ => return,
