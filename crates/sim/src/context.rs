@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex, wire};
+use tallyline_stand_in::Signer;
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
 
@@ -40,6 +41,11 @@ impl<'a> Context<'a> {
     /// The network, with the amendments that this machine has heard of.
     pub fn amended(&self) -> &Network {
         self.scenario.amending.known_to(self.me.address, self.now).unwrap_or(&self.scenario.network)
+    }
+
+    pub fn signer(&self, index: ValidatorIndex) -> Signer {
+        let key = self.scenario.sample.validators[index.as_usize()].clone();
+        Signer { network: self.scenario.network.clone(), index, key }
     }
 
     pub fn judge(&mut self) -> &mut Judge {
@@ -95,7 +101,7 @@ impl<'a> Context<'a> {
         let (from, to, now) = (self.me.address, self.peer(link), self.now);
         let distorted = match &self.host().conduct {
             Conduct::Honest => Some((bytes, Duration::ZERO)),
-            conduct => conduct.distort(from, to, bytes),
+            conduct => self.distort(conduct, to, bytes),
         };
         let Some((bytes, delay)) = distorted else { return };
         let World { machines, links, dice, .. } = &mut *self.world;

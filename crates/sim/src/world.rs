@@ -288,8 +288,7 @@ impl World {
             let from = context.peer(*link);
             context.meter().note_message(from, me.address, bytes);
         }
-        let input =
-            input.filter(|input| conduct == Conduct::Honest || !conduct.intercepts(&mut context, input));
+        let input = input.filter(|input| conduct == Conduct::Honest || !context.intercepts(&conduct, input));
         let handled = input.map_or(Ok(()), |input| node.handle(&mut context, input));
         match handled.and_then(|()| node.act(&mut context)) {
             Ok(deadline) => {

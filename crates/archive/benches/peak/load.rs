@@ -160,10 +160,10 @@ impl Load {
             }
             self.committee
                 .seal(validator, offers.iter().flat_map(|offer| offer.stamps_of(validator)).collect());
-            let mut log = self.committee.logs[usize::from(validator)].state.lock();
+            let mut log = self.committee.logs[usize::from(validator)].lock();
             log.prune();
             for offer in offers {
-                offer.last_stamp.fetch_max(log.last.as_ref().unwrap().seal.header.timestamp.0, SeqCst);
+                offer.last_stamp.fetch_max(log.time().0, SeqCst);
                 offer.stamps.fetch_add(1, SeqCst);
             }
         }

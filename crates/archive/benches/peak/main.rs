@@ -24,8 +24,6 @@ mod committee;
 mod load;
 #[path = "../../tests/archive/process.rs"]
 mod process;
-#[path = "../../tests/archive/scripted.rs"]
-mod scripted;
 
 use std::path::Path;
 use std::process::Command;

@@ -6,19 +6,16 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use tallyline_archive::Config;
-use tallyline_link::Listener;
-use tallyline_protocol::sample::{Sample, key};
-use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{Bundle, Gap, Network, Payment, ServiceInfo, Stamp, ValidatorIndex};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Bundle, Gap, Network, NetworkFile, Payment, ServiceInfo, Stamp};
 use tallyline_service::{Clock, HttpConfig, NodeKeys, SystemClock};
-
-use crate::scripted::{Bodies, Log};
+use tallyline_stand_in::{Bodies, Served, Signer, Validator};
 
 const SEED: u64 = 7;
 
 pub struct Committee {
     pub sample: Sample,
-    pub logs: Vec<Arc<Log>>,
+    pub logs: Vec<Arc<Served>>,
     /// The archives' config files.
     pub configs: Vec<PathBuf>,
     bodies: Bodies,
@@ -27,22 +24,15 @@ pub struct Committee {
 impl Committee {
     /// Starts the validators, and writes the network file and each archive's keys and config into `folder`.
     pub async fn start(folder: &Path, validators: usize, archives: usize, checkpoint_kib: u64) -> Arc<Self> {
-        let mut sample = Sample::new(SEED, validators);
-        let (mut file, mut listeners) = (sample.network.file().clone(), Vec::new());
-        for (index, info) in (0..).zip(&mut file.validators) {
-            let (any, link) = (([127, 0, 0, 1], 0).into(), key(SEED, "validator-link", index));
-            let listener = Listener::bind(any, &link, MAX_FRAME_BYTES).await.unwrap();
-            info.address = listener.local_addr().to_string();
-            listeners.push(listener);
-        }
+        let (mut sample, listeners) = tallyline_stand_in::listen(SEED, validators).await;
         let (configs, infos) = (0..archives).map(|index| configure(folder, index, checkpoint_kib)).unzip();
-        file.archives = infos;
+        let file = NetworkFile { archives: infos, ..sample.network.file().clone() };
         sample.network = Network::new(file).unwrap();
         std::fs::write(folder.join("network.toml"), sample.network.to_toml()).unwrap();
 
         let (bodies, mut logs) = (Bodies::default(), Vec::new());
-        for ((index, key), listener) in (0..).zip(&sample.validators).zip(listeners) {
-            let log = Log::new(&sample.network, ValidatorIndex(index), key, &bodies);
+        for (signer, listener) in Signer::all(&sample).zip(listeners) {
+            let log = Served::new(signer, &bodies);
             logs.push(log.clone());
             tokio::spawn(async move {
                 loop {
@@ -70,15 +60,13 @@ impl Committee {
     }
 
     pub fn seal(&self, validator: u16, stamps: Vec<Stamp>) {
-        self.logs[usize::from(validator)].append(SystemClock.now(), stamps, false);
+        self.logs[usize::from(validator)].seal(SystemClock.now(), stamps);
     }
 
     /// Seals a heartbeat that declares all the time since the last seal a gap.
     #[allow(dead_code, reason = "the benchmark shares this file, and has no use for it")]
     pub fn declare_gap(&self, validator: u16) -> Gap {
-        self.logs[usize::from(validator)]
-            .append(SystemClock.now(), Vec::new(), true)
-            .expect("it was asked for")
+        self.logs[usize::from(validator)].append(SystemClock.now(), Validator::wake)
     }
 }
 

@@ -152,8 +152,7 @@ async fn a_hidden_vote_is_made_up_for_by_a_resend_or_a_receipt() {
     assert!(rig.post::<PaymentStatus>("/v1/receipts", &receipt).await.unwrap_err().retry);
 
     rig.stamp(&[payment], 0..4, &[]);
-    let sent =
-        |validator: usize| rig.committee.logs[validator].state.lock().submitted.contains(&bundle.root());
+    let sent = |validator: usize| rig.committee.logs[validator].lock().submitted.contains(&bundle.root());
     eventually("it is re-sent", async || (sent(4) && sent(5)).then_some(())).await;
     assert!(!(0..4).any(sent));
 
@@ -175,7 +174,7 @@ async fn a_fork_whose_sides_went_to_different_archives_is_found() {
     rig.start_heartbeats(0..5);
     rig.committee.seal(5, Vec::new());
     let _other = rig.start(1).await;
-    *rig.committee.logs[5].state.lock() = Default::default();
+    rig.committee.logs[5].lock().log.clear();
     rig.committee.seal(5, Vec::new());
     let _archive = rig.start(0).await;
     assert_eq!(accusations(&rig, 1).await, [(5, "fork".to_owned())]);
@@ -198,7 +197,7 @@ async fn a_payment_below_too_many_floors_is_contested_and_never_dead() {
 /// A receipt with the logged votes of 0 to 3, and one that validator 5 signed for this place in its log.
 fn receipt_with_a_lie(rig: &Rig, payment: Payment, sequence: u64, timestamp: Timestamp) -> Proof {
     let (bundle, sample) = (rig.stamp(&[payment], 0..4, &[]), &rig.committee.sample);
-    let logged = (0..4).map(|it| rig.committee.logs[it].state.lock().last.as_ref().unwrap().vote(0));
+    let logged = (0..4).map(|it| rig.committee.logs[it].lock().log.last().unwrap().vote(0));
     let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
     let votes = logged.chain([sample.vote(5, sequence, timestamp, &stamp)]).collect();
     let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
@@ -215,10 +214,10 @@ async fn a_vote_that_its_log_does_not_bear_out_ends_as_evidence_though_the_log_c
         (1 << 40, None, "time_reversed"),
     ] {
         let rig = Rig::silent().await;
-        let (archive, liar) = (rig.spawn(0), &rig.committee.logs[5].state);
+        let (archive, liar) = (rig.spawn(0), &rig.committee.logs[5]);
         eventually("the archive answers", async || rig.request("/v1/status").send().await.ok()).await;
         rig.committee.seal(5, Vec::new());
-        let timestamp = timestamp.unwrap_or(liar.lock().last.as_ref().unwrap().seal.header.timestamp);
+        let timestamp = timestamp.unwrap_or(liar.lock().time());
         let receipt = receipt_with_a_lie(&rig, rig.payment(0, 1, 0, 70), sequence, timestamp);
         rig.start_heartbeats(0..5);
         rig.catch_up(0).await;

@@ -47,9 +47,9 @@ fn copy(from: &Path, to: &Path) {
 
 pub async fn acknowledged_and_pruned(rig: &Rig) {
     for log in &rig.committee.logs {
-        let sealed = log.state.lock().next();
-        eventually("it is acknowledged", async || (log.state.lock().archived >= sealed).then_some(())).await;
-        log.state.lock().prune();
+        let sealed = log.lock().next();
+        eventually("it is acknowledged", async || (log.lock().archived >= sealed).then_some(())).await;
+        log.lock().prune();
     }
 }
 
@@ -67,7 +67,7 @@ async fn nothing_is_lost_or_doubled_by_kills_under_load() {
             tokio::time::sleep(Duration::from_millis(3 * life)).await;
         }
         // Whatever the archive has acknowledged, nobody else has.
-        rig.committee.logs.iter().for_each(|log| log.state.lock().prune());
+        rig.committee.logs.iter().for_each(|log| log.lock().prune());
     }
     let _archive = rig.start(0).await;
     assert_has_all(&rig, &mut bank, &payments).await;
@@ -169,7 +169,7 @@ async fn an_empty_disk_waits_for_another_archive_to_refill_what_was_pruned() {
 async fn the_votes_of_a_validator_that_is_away_come_from_another_archive() {
     let rig = Rig::new().await;
     let (payments, _other) = (pay(&rig, 0), rig.start(1).await);
-    rig.committee.logs[4].state.lock().away = true;
+    rig.committee.logs[4].go_away();
     let _archive = rig.start(0).await;
     assert!(!rig.catch_up(0).await.validators[4].connected);
     assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
@@ -224,9 +224,9 @@ async fn a_reader_gets_from_an_archive_a_gap_that_was_pruned_before_it_came() {
     let rig = Rig::new().await;
     let _archive = rig.start(1).await;
     let (log, gap) = (&rig.committee.logs[3], rig.committee.declare_gap(3));
-    let declared = log.state.lock().next();
-    eventually("the gap is archived", async || (log.state.lock().archived >= declared).then_some(())).await;
-    log.state.lock().prune();
+    let declared = log.lock().next();
+    eventually("the gap is archived", async || (log.lock().archived >= declared).then_some(())).await;
+    log.lock().prune();
 
     let mut reader = Reader::start(rig.network().clone().into(), Options::default());
     let is_gap = |event: &Event| matches!(event, Event::Gap(ValidatorIndex(3), shown) if *shown == gap);

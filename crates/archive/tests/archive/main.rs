@@ -6,5 +6,4 @@ mod faults;
 mod process;
 mod rig;
 mod salvage;
-mod scripted;
 mod serving;

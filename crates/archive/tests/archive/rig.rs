@@ -129,7 +129,7 @@ impl Rig {
 
     /// Waits until the archive is ready and holds all that has been sealed so far.
     pub async fn catch_up(&self, archive: usize) -> Status {
-        let sealed: Vec<_> = self.committee.logs.iter().map(|log| log.state.lock().next()).collect();
+        let sealed: Vec<_> = self.committee.logs.iter().map(|log| log.lock().next()).collect();
         eventually("the archive has caught up", async || {
             let response = self.http.get(format!("{}/v1/status", self.committee.url(archive))).send().await;
             let status: Status = response.ok()?.json().await.ok()?;

@@ -96,7 +96,7 @@ async fn a_feed_longer_than_a_page_has_each_payment_once() {
 async fn logs_and_bodies_come_back_as_they_were_signed() {
     let rig = Rig::silent().await;
     let bundle = rig.stamp(&[rig.payment(0, 1, 0, 1)], 0..6, &[]);
-    let first = rig.committee.logs[2].state.lock().last.clone().unwrap();
+    let first = rig.committee.logs[2].lock().log.last().unwrap().clone();
     rig.start_heartbeats(0..6);
     let _archive = rig.start(0).await;
 

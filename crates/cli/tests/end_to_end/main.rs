@@ -31,8 +31,6 @@ mod program;
 mod readme;
 mod receipts;
 mod rig;
-#[path = "../../../archive/tests/archive/scripted.rs"]
-mod scripted;
 mod settling;
 mod status;
 mod usage;

@@ -1,8 +1,8 @@
-//! A lying validator: an honest one, behind a relay that holds its keys and tells [lies](super::lies).
+//! A lying validator: an honest one, behind a relay that holds its keys and shows each client a [`Liar`].
 //!
-//! So the product has no code for lying, and a liar is as quick and as well informed as anyone.
+//! So a liar is as quick and as well informed as anyone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,26 +10,27 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tallyline_devnet::{Devnet, NodeId, Role};
 use tallyline_link::{Link, Listener, Receiver, Sender, connect};
-use tallyline_protocol::wire::{self, Greeting, MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{Network, PublicKey, SecretKey};
-use tallyline_service::NodeKeys;
+use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{PublicKey, SecretKey, ValidatorIndex};
+use tallyline_stand_in::{Conduct, Liar, Signer};
 
-use super::lies::Face;
-use super::schedule::Schedule;
+use super::schedule::{Conditions, Schedule};
 
 /// How often to see whether what is held back may go.
 const POLL: Duration = Duration::from_millis(50);
+/// The most that is held back from one client. After that its link is dropped.
+const MAX_WITHHELD: usize = 1 << 16;
 
-pub struct Liar {
-    network: Arc<Network>,
-    keys: NodeKeys,
+pub struct Front {
+    signer: Signer,
+    link_key: PublicKey,
     /// The link keys of gateways and archives, so that the validator inside serves them as it would have.
     clients: BTreeMap<PublicKey, SecretKey>,
     validator: SocketAddr,
     schedule: Arc<Schedule>,
 }
 
-impl Liar {
+impl Front {
     /// Listens on `address` in the name of validator `id`, which is really at `validator`.
     pub async fn start(
         devnet: &Devnet,
@@ -44,7 +45,9 @@ impl Liar {
         let (clients, keys) = (clients.collect::<Result<_, _>>()?, devnet.keys(id)?);
         let listener = Listener::bind(address, &keys.link, MAX_FRAME_BYTES).await?;
         let address = listener.local_addr();
-        let liar = Arc::new(Self { network: devnet.network().clone(), keys, clients, validator, schedule });
+        let (network, index) = (devnet.network().clone(), ValidatorIndex(id.index as u16));
+        let (signer, link_key) = (Signer { network, index, key: keys.signing }, keys.link.public());
+        let liar = Arc::new(Self { signer, link_key, clients, validator, schedule });
         tokio::spawn(async move {
             for number in 1.. {
                 tokio::spawn(liar.clone().serve(listener.accept().await, number));
@@ -55,8 +58,7 @@ impl Liar {
 
     async fn serve(self: Arc<Self>, client: Link, number: u64) -> Result<()> {
         let identity = client.peer().and_then(|key| self.clients.get(&key));
-        let inside =
-            connect(&self.validator.to_string(), &self.keys.link.public(), identity, MAX_FRAME_BYTES).await?;
+        let inside = connect(&self.validator.to_string(), &self.link_key, identity, MAX_FRAME_BYTES).await?;
         let ((from_client, to_client), (from_inside, to_inside)) = (client.split(), inside.split());
         tokio::select! {
             ended = pass_requests(from_client, to_inside) => ended,
@@ -65,7 +67,7 @@ impl Liar {
     }
 
     async fn tell(&self, mut inside: Receiver, mut client: Sender, number: u64) -> Result<()> {
-        let mut face = Face::new(self.network.clone(), self.keys.signing.clone(), number);
+        let mut face = Face::new(self.signer.clone(), number);
         loop {
             if let Ok(message) = tokio::time::timeout(POLL, inside.next()).await {
                 ensure!(face.handle(self.schedule.now(), message?), "too much is held back");
@@ -75,6 +77,35 @@ impl Liar {
             }
             client.flush().await?;
         }
+    }
+}
+
+/// What one client is told, and when. Clients are numbered from one as they connect.
+pub struct Face {
+    liar: Liar,
+    client: u64,
+    unsent: VecDeque<FromValidator>,
+}
+
+impl Face {
+    pub fn new(signer: Signer, client: u64) -> Self {
+        Self { liar: Liar::new(signer), client, unsent: VecDeque::new() }
+    }
+
+    /// Takes the honest validator's next message. Returns false if too much is being held back.
+    pub fn handle(&mut self, conditions: Conditions, message: FromValidator) -> bool {
+        let conduct = match message {
+            FromValidator::Body(..) if conditions.withholds => Conduct::WithholdsBodies,
+            _ if conditions.equivocates => Conduct::Equivocates(conditions.shift_us + self.client as i64),
+            _ => Conduct::Shifts(conditions.shift_us),
+        };
+        self.unsent.extend(self.liar.tell(&conduct, message));
+        self.unsent.len() <= MAX_WITHHELD
+    }
+
+    /// The next message for the client.
+    pub fn poll(&mut self, conditions: Conditions) -> Option<FromValidator> {
+        self.unsent.pop_front_if(|_| !conditions.withholds || self.client.is_multiple_of(2))
     }
 }
 

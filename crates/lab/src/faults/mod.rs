@@ -9,7 +9,6 @@
 
 mod kind;
 mod liar;
-mod lies;
 mod proxy;
 pub mod schedule;
 #[cfg(test)]

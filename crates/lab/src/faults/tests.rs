@@ -4,11 +4,12 @@ use std::sync::Arc;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Answer, FromValidator};
 use tallyline_protocol::{BundleRoot, Record, Stamp, Timestamp};
+use tallyline_stand_in::Signer;
 use tallyline_store::{Disk, FaultyDisk, RealDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::lies::Face;
+use super::liar::Face;
 use super::schedule::{Conditions, Schedule};
 use super::*;
 use crate::clock;
@@ -20,7 +21,7 @@ fn fault(fields: &str) -> Result<Faults, String> {
 }
 
 fn face(sample: &Sample, client: u64) -> Face {
-    Face::new(Arc::new(sample.network.clone()), sample.validators[1].clone(), client)
+    Face::new(Signer::all(sample).nth(1).unwrap(), client)
 }
 
 /// Three records of an honest log, as `face` shows them.

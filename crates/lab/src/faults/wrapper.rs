@@ -20,8 +20,7 @@ use tallyline_store::{FaultyDisk, RealDisk};
 use tallyline_validator::{Config, Environment};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::liar::Liar;
-use super::lies::shifted;
+use super::liar::Front;
 use super::schedule::Schedule;
 use super::{Kind, proxy};
 
@@ -44,7 +43,7 @@ struct SkewedClock {
 
 impl Clock for SkewedClock {
     fn now(&self) -> Timestamp {
-        shifted(SystemClock.now(), self.offset_us + self.schedule.now().skew_us)
+        Timestamp(SystemClock.now().0.saturating_add_signed(self.offset_us + self.schedule.now().skew_us))
     }
 }
 
@@ -93,7 +92,7 @@ async fn put_in_front(devnet: &Devnet, node: &Node, schedule: &Arc<Schedule>) ->
     let mut behind_proxy = validator;
     if lies {
         let address = if proxied { loopback(0) } else { node.listen };
-        behind_proxy = Liar::start(devnet, node.id, address, validator, schedule.clone()).await?;
+        behind_proxy = Front::start(devnet, node.id, address, validator, schedule.clone()).await?;
     }
     if proxied {
         tokio::spawn(proxy::serve(tallyline_link::tcp::listen(node.listen)?, behind_proxy, schedule.clone()));

@@ -1,33 +1,38 @@
-//! A validator that holds its key and follows no rule. It keeps no ranges, so it votes for double spends, for
-//! invalid payments and for the same payment twice. After a restart it begins its log again.
+//! Scripted validators whose script the seed writes. They keep no ranges, so they vote for double spends, for
+//! invalid payments and for the same payment twice. After a restart they begin their logs again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, FromValidator, Refusal, Start, ToValidator};
 use tallyline_protocol::{
-    Body, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, Record, SealHash, Sequence, Signature,
-    Stamp, Timestamp, ValidatorIndex, VoteProof,
+    Body, BundleError, BundleRoot, LostBody, MAX_BUNDLE_PAYMENTS, SealHash, Sequence, Signature, Stamp,
+    Timestamp, ValidatorIndex, VoteProof,
 };
+use tallyline_stand_in::{Cursor, Validator};
 
 use super::{Exit, Input, Node, decode};
 use crate::context::Context;
-use crate::dice::Dice;
 use crate::links::LinkId;
 
 pub(super) struct Liar {
     index: ValidatorIndex,
     faces: Vec<Face>,
     /// Which face each client is shown, and how far it has been sent that face's log.
-    clients: BTreeMap<LinkId, (usize, Option<usize>)>,
+    clients: BTreeMap<LinkId, (usize, Cursor)>,
     bodies: BTreeMap<BundleRoot, Body>,
     beats_at: Duration,
 }
 
-/// One side of a fork. The chances are percentages.
-#[derive(Debug)]
+/// One side of a fork.
 struct Face {
-    log: Vec<Record>,
+    validator: Validator,
+    habits: Habits,
+}
+
+/// The chances are percentages.
+#[derive(Debug)]
+struct Habits {
     offset_us: i64,
     wanders: bool,
     is_silent: bool,
@@ -38,10 +43,10 @@ struct Face {
 }
 
 impl Face {
-    fn new(dice: &mut Dice) -> Self {
+    fn new(context: &mut Context, index: ValidatorIndex) -> Self {
+        let dice = context.dice();
         let offset_us = dice.pick(&[0, 30_000, 2_000_000, 60_000_000, 1 << 50]);
-        Self {
-            log: Vec::new(),
+        let habits = Habits {
             offset_us: dice.pick(&[offset_us, -offset_us]),
             wanders: dice.percent(15),
             is_silent: dice.percent(15),
@@ -49,33 +54,30 @@ impl Face {
             withholds_bodies: dice.pick(&[0, 0, 50, 100]),
             invents_bundles: dice.pick(&[0, 0, 0, 0, 10]),
             corrupts: dice.pick(&[0, 0, 0, 20]),
-        }
+        };
+        Self { validator: Validator::new(context.signer(index)), habits }
     }
 
-    fn seal(&mut self, context: &mut Context, index: ValidatorIndex, mut stamps: Vec<Stamp>) {
-        let scenario = context.scenario.clone();
-        let wander = if self.wanders { context.dice().roll(0..=1_000_000) } else { 0 };
-        let timestamp = Timestamp(context.wall().0.saturating_add_signed(self.offset_us) - wander);
-        if context.dice().percent(self.invents_bundles) {
-            stamps.push(Stamp {
-                bundle: BundleRoot([self.log.len() as u8; 32]),
-                exclusions: Default::default(),
-            });
+    fn seal(&mut self, context: &mut Context, mut stamps: Vec<Stamp>) {
+        let Self { validator, habits } = self;
+        let wander = if habits.wanders { context.dice().roll(0..=1_000_000) } else { 0 };
+        let timestamp = Timestamp(context.wall().0.saturating_add_signed(habits.offset_us) - wander);
+        if context.dice().percent(habits.invents_bundles) {
+            let bundle = BundleRoot([validator.next() as u8; 32]);
+            stamps.push(Stamp { bundle, exclusions: Default::default() });
         }
-        let mut record = scenario.sample.record(index.0, self.log.last(), timestamp, stamps);
-        if context.dice().percent(self.corrupts / 4) {
-            record.seal.header.previous = SealHash([1; 32]);
-            record.seal =
-                record.seal.header.sign(&scenario.network, &scenario.sample.validators[index.as_usize()]);
+        if context.dice().percent(habits.corrupts / 4) {
+            validator.seal_with(timestamp, stamps, |header| header.previous = SealHash([1; 32]));
+        } else {
+            validator.seal(timestamp, stamps);
         }
-        self.log.push(record);
     }
 }
 
 impl Liar {
     pub fn start(context: &mut Context, index: ValidatorIndex) -> Self {
-        let faces: Vec<_> = (0..context.dice().pick(&[1, 2, 2])).map(|_| Face::new(context.dice())).collect();
-        context.trace(&faces);
+        let faces: Vec<_> = (0..context.dice().pick(&[1, 2, 2])).map(|_| Face::new(context, index)).collect();
+        context.trace(&Vec::from_iter(faces.iter().map(|face| &face.habits)));
         Self { index, faces, clients: BTreeMap::new(), bodies: BTreeMap::new(), beats_at: context.now }
     }
 
@@ -84,16 +86,16 @@ impl Liar {
         let count = body.claimed_count();
         self.bodies.insert(root, body);
         for face in &mut self.faces {
-            let exclusions = (0..=count).filter(|_| context.dice().percent(face.omits)).collect();
-            face.seal(context, self.index, vec![Stamp { bundle: root, exclusions }]);
+            let exclusions = (0..=count).filter(|_| context.dice().percent(face.habits.omits)).collect();
+            face.seal(context, vec![Stamp { bundle: root, exclusions }]);
         }
         let face = &self.faces[self.clients[&link].0];
-        let record = face.log.last().expect("it has just sealed");
+        let record = face.validator.log.last().expect("it has just sealed");
         let (header, sample) = (record.seal.header, &context.scenario.sample);
         let mut vote = sample.vote(self.index.0, header.sequence.0, header.timestamp, &record.stamps[0]);
         let refusals = vote.exclusions.iter().map(|index| (index as u16, Refusal::Overlaps)).collect();
         let mut earlier = Vec::new();
-        match context.dice().percent(face.corrupts).then(|| context.dice().roll(0..=4)) {
+        match context.dice().percent(face.habits.corrupts).then(|| context.dice().roll(0..=4)) {
             None => {}
             Some(0) => vote.proof = VoteProof::Signed(Signature([3; 64])),
             Some(1) => vote.validator.0 ^= 1,
@@ -107,7 +109,7 @@ impl Liar {
 
     fn send_body(&self, context: &mut Context, link: LinkId, (sequence, root): (Sequence, BundleRoot)) {
         let mut body = self.bodies.get(&root).cloned();
-        if context.dice().percent(self.faces[self.clients[&link].0].withholds_bodies) {
+        if context.dice().percent(self.faces[self.clients[&link].0].habits.withholds_bodies) {
             match context.dice().roll(0..=3) {
                 0 => return,
                 1 => body = None,
@@ -147,20 +149,17 @@ impl Node for Liar {
         };
         let faces = self.faces.len();
         let (face, sent) = self.clients.entry(link).or_insert_with(|| (context.dice().index(faces), None));
-        let (is_silent, next) = (self.faces[*face].is_silent, self.faces[*face].log.len());
+        let Face { validator, habits } = &mut self.faces[*face];
         match request {
-            ToValidator::Greeting(_) => {
-                context
-                    .send(link, &FromValidator::Welcome { first: Sequence(0), next: Sequence(next as u64) });
-            }
-            _ if is_silent => {}
+            _ if habits.is_silent && !matches!(request, ToValidator::Greeting(_)) => {}
             ToValidator::Submit(root, body) => self.stamp(context, link, root, body),
-            ToValidator::Follow(Start::At(from)) => *sent = Some(from.0 as usize),
-            ToValidator::Follow(_) => *sent = Some(context.dice().index(next + 1)),
+            ToValidator::Follow(Start::Before(_) | Start::Newest) => {
+                *sent = Some(context.dice().index(validator.log.len() + 1));
+            }
             ToValidator::GetBodies(wanted) => {
                 wanted.into_iter().for_each(|stamp| self.send_body(context, link, stamp))
             }
-            ToValidator::Archived(_) | ToValidator::Describe | ToValidator::Amend(_) => {}
+            other => validator.answer(other, sent, |_| None).iter().for_each(|it| context.send(link, it)),
         }
         Ok(())
     }
@@ -168,12 +167,11 @@ impl Node for Liar {
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
         if self.beats_at <= context.now {
             self.beats_at = context.now + context.scenario.setting.pace.heartbeat;
-            self.faces.iter_mut().for_each(|face| face.seal(context, self.index, Vec::new()));
+            self.faces.iter_mut().for_each(|face| face.seal(context, Vec::new()));
         }
         for (&link, (face, sent)) in &mut self.clients {
-            while let Some(record) = sent.and_then(|sent| self.faces[*face].log.get(sent)) {
-                context.send(link, &FromValidator::Record(Box::new(record.clone())));
-                *sent = sent.map(|sent| sent + 1);
+            while let Some(record) = self.faces[*face].validator.poll(sent) {
+                context.send(link, &record);
             }
         }
         Ok(Some(self.beats_at))

@@ -15,10 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use conduct::Conduct;
 use serde::de::DeserializeOwned;
 use tallyline_chain::Chain;
 use tallyline_protocol::wire;
+pub use tallyline_stand_in::Conduct;
 use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{ReconcileError, Stamper};
 

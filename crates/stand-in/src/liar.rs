@@ -1,0 +1,157 @@
+//! Every way in which a validator's words are falsified on their way to a client.
+
+use std::time::Duration;
+
+use tallyline_protocol::wire::{Answer, FromValidator, Refusal, ToValidator};
+use tallyline_protocol::{
+    Body, BundleError, BundleRoot, Exclusions, Record, SealHash, Sequence, Stamp, Timestamp, Vote,
+};
+
+use crate::Signer;
+
+/// How a validator treats a client. The simulator also lets a gateway be silent, withhold or be late.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Conduct {
+    /// As the production code does.
+    #[default]
+    Honest,
+    /// It drops every bundle or payment unread.
+    Silent,
+    /// It does all the work, and keeps its votes to itself. A gateway sends signs of life in place of receipts.
+    Withholds,
+    /// All that it says is held back for this long, by whatever carries it.
+    Late(Duration),
+    /// It says at once that every bundle is malformed.
+    Slanders,
+    /// It refuses every payment at once.
+    Refuses(Refusal),
+    /// Its votes do not verify.
+    FalseSignatures,
+    /// It leaves out a third of each bundle, a different third from its neighbours.
+    Excludes,
+    /// It cites bundles that do not exist, and votes in others' names.
+    Invents,
+    /// It serves no bodies.
+    WithholdsBodies,
+    /// It serves false ones.
+    FalseBodies,
+    /// It adds so many microseconds to the times of its seals and votes. They are properly signed and chained, so a
+    /// client has to beat them by the protocol's own means. The true log, when it comes back, does not link to them.
+    Shifts(i64),
+    /// The same, and it votes for whatever it is sent. Two clients that are shown different shifts hold a fork.
+    Equivocates(i64),
+}
+
+/// The face that a validator shows to one client.
+#[derive(Clone, Debug)]
+pub struct Liar {
+    signer: Signer,
+    /// The last record shown, if it was false.
+    forged: Option<(Sequence, SealHash)>,
+    /// The last seal heard of, which a vote that was never made can claim to be in.
+    latest: Option<(Sequence, Timestamp)>,
+}
+
+impl Liar {
+    /// One that has said nothing yet.
+    pub fn new(signer: Signer) -> Self {
+        Self { signer, forged: None, latest: None }
+    }
+
+    /// Its own answers to a request, if the validator behind it is not to see that.
+    pub fn intercept(
+        &self,
+        conduct: &Conduct,
+        request: &ToValidator,
+        now: Timestamp,
+    ) -> Option<Vec<FromValidator>> {
+        let (bundle, positions) = match (conduct, request) {
+            (_, ToValidator::Submit(bundle, body)) => (*bundle, 0..body.claimed_count()),
+            (Conduct::Silent | Conduct::WithholdsBodies, ToValidator::GetBodies(_)) => {
+                return Some(Vec::new());
+            }
+            _ => return None,
+        };
+        let (vote, refused, refusal): (_, Vec<_>, _) = match conduct {
+            Conduct::Silent => return Some(Vec::new()),
+            Conduct::Slanders => return Some(vec![FromValidator::Rejected(bundle, BundleError::Malformed)]),
+            Conduct::Refuses(refusal) => (None, positions.collect(), refusal.clone()),
+            Conduct::Excludes => {
+                let third: Vec<_> = positions
+                    .filter(|at| (at + self.signer.index.as_usize() / 3).is_multiple_of(3))
+                    .collect();
+                let vote = self.vote((Sequence(0), now), 0, bundle, third.iter().copied().collect());
+                (Some(vote), third, Refusal::Overlaps)
+            }
+            _ => return None,
+        };
+        let refusals = refused.into_iter().map(|position| (position as u16, refusal.clone())).collect();
+        Some(vec![FromValidator::Answer(Box::new(Answer { bundle, vote, earlier: Vec::new(), refusals }))])
+    }
+
+    /// What the client is told in place of the validator's reply.
+    pub fn tell(&mut self, conduct: &Conduct, mut reply: FromValidator) -> Option<FromValidator> {
+        let shift_us = if let Conduct::Shifts(us) | Conduct::Equivocates(us) = *conduct { us } else { 0 };
+        match (conduct, &mut reply) {
+            (Conduct::Withholds, FromValidator::Answer(_)) => return None,
+            (Conduct::WithholdsBodies, FromValidator::Body(..)) => return None,
+            (Conduct::FalseBodies, FromValidator::Body(_, body)) => *body = Some(Body(vec![1, 2, 3].into())),
+            (Conduct::FalseSignatures, FromValidator::Answer(answer)) => {
+                answer.vote.iter_mut().for_each(|vote| vote.timestamp.0 += 1);
+            }
+            (Conduct::Invents, FromValidator::Answer(answer)) => {
+                if let Answer { bundle, vote: Some(vote), earlier, .. } = &mut **answer {
+                    let invented = |number| BundleRoot(bundle.0.map(|byte| byte ^ number));
+                    *earlier = (1..=200).map(|number| (invented(number), vote.clone())).collect();
+                    vote.validator.0 += 1000;
+                }
+            }
+            (_, FromValidator::Answer(answer)) => {
+                self.forge_votes(answer, shift_us, matches!(conduct, Conduct::Equivocates(_)));
+            }
+            (_, FromValidator::Record(record)) => self.forge_seal(record, shift_us),
+            _ => {}
+        }
+        Some(reply)
+    }
+
+    fn forge_seal(&mut self, record: &mut Record, shift_us: i64) {
+        let (mut header, forged) = (record.seal.header, self.forged.take());
+        if shift_us != 0 {
+            header.timestamp.0 = header.timestamp.0.saturating_add_signed(shift_us);
+            header.gap = None;
+            if let Some((_, previous)) = forged.filter(|(sequence, _)| sequence.next() == header.sequence) {
+                header.previous = previous;
+            }
+            self.forged = Some((header.sequence, header.hash(&self.signer.network)));
+            record.seal = header.sign(&self.signer.network, &self.signer.key);
+        }
+    }
+
+    fn forge_votes(&mut self, answer: &mut Answer, shift_us: i64, votes_for_all: bool) {
+        let seal_of = |vote: &Vote| (vote.sequence, vote.timestamp);
+        self.latest = answer.vote.as_ref().map(seal_of).or(self.latest);
+        if let Some(seal) = self.latest.filter(|_| votes_for_all) {
+            let vote = Some(self.vote(seal, shift_us, answer.bundle, Exclusions::default()));
+            *answer = Answer { bundle: answer.bundle, vote, earlier: Vec::new(), refusals: Vec::new() };
+        } else if shift_us != 0 {
+            let Answer { bundle, vote, earlier, .. } = answer;
+            let earlier = earlier.iter_mut().map(|(bundle, vote)| (*bundle, vote));
+            for (bundle, vote) in vote.iter_mut().map(|vote| (*bundle, vote)).chain(earlier) {
+                *vote = self.vote(seal_of(vote), shift_us, bundle, vote.exclusions.clone());
+            }
+        }
+    }
+
+    fn vote(
+        &self,
+        seal: (Sequence, Timestamp),
+        shift_us: i64,
+        bundle: BundleRoot,
+        exclusions: Exclusions,
+    ) -> Vote {
+        let (Signer { network, index, key }, (sequence, timestamp)) = (&self.signer, seal);
+        let seal = (*index, sequence, Timestamp(timestamp.0.saturating_add_signed(shift_us)));
+        Vote::sign(network, key, seal, &Stamp { bundle, exclusions })
+    }
+}
