@@ -29,6 +29,13 @@ stuttering() {
     echo "--validators 11 --gateways 8 --rate $fault_rate --seconds 12 --faults $reports/faults.json"
 }
 
+# For so many seconds at the peak, with 14 million accounts, faults strike one validator. It needs 16 quiet cores and 15 GB of disk.
+restarts() {
+    jq -n "[$2 | .validators = [0]]" >"$reports/faults.json"
+    echo "--validators 4 --archives 0 --readers 1 --rate 120000 --seconds $1 --wallets 14500000 --shape in-turn" \
+        "--sample 500 --set validator.retention_s=10 --faults $reports/faults.json"
+}
+
 options() {
     local peak="--validators 6 --rate 120000 --seconds $seconds"
     case $1 in
@@ -56,12 +63,11 @@ options() {
         jq -n '[{at_s: 4, for_s: 8, kind: "kill", validators: [range(6)]}]' >"$reports/faults.json"
         echo "--validators 11 --gateways 16 --rate 80000 --seconds 35 --mischief-percent 20 --sample 20 --faults $reports/faults.json"
         ;;
-    long-outage)
-        # 14 million accounts, and then 72 million payments missed. It needs 16 quiet cores, 15 GB of disk and 15 minutes.
-        jq -n '[{at_s: 124, for_s: 600, kind: "reboot", validators: [0]}]' >"$reports/faults.json"
-        echo "--validators 4 --archives 0 --readers 1 --rate 120000 --seconds 844 --wallets 14500000 --shape in-turn" \
-            "--sample 500 --set validator.retention_s=10 --faults $reports/faults.json"
-        ;;
+    restart-reboot | restart-empty_disk) restarts 145 "{at_s: 124, for_s: 1, kind: \"${1#restart-}\"}" ;;
+    # It misses 72 million payments.
+    long-outage) restarts 844 '{at_s: 124, for_s: 600, kind: "reboot"}' ;;
+    # It misses a third of an hour, which leaves ten holes in each account.
+    holes) restarts 3700 'range(10) | {at_s: (124 + 363 * .), for_s: 121, kind: "reboot"}' ;;
     no-quorum) fault 'kind: "kill", validators: [0, 1, 2, 3]' ;;
     blackout) fault 'kind: "power_loss", validators: [range(11)], witnesses: [range(11)]' ;;
     --*) echo "$1" ;;

@@ -21,8 +21,6 @@ mod retention;
 mod rival;
 mod shown;
 mod stamper;
-#[cfg(test)]
-mod synthetic;
 mod timekeeper;
 
 use std::sync::Arc;
