@@ -87,5 +87,5 @@ def damage(rig: Rig, bank: Node, copy: str, running: bool) -> None:
     mended = wait_until(is_mended, PATIENCE_S + ROUND_S * running)
     time.sleep(0.5)
     lines = log.read_bytes()[logged:].decode().splitlines()
-    named = any("mended one copy of the journal" in line and "/".join(hurt.parts[-2:]) in line for line in lines)
+    named = any("repaired one copy of the journal" in line and "/".join(hurt.parts[-2:]) in line for line in lines)
     rig.journal.write("journal damaged", nodes=[str(bank)], copy=copy, running=running, mended=mended, named=named)

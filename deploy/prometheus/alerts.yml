@@ -92,9 +92,9 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "An archive serves {{ $labels.instance }} items that do not verify" }
       - alert: BankJournalMended
-        expr: increase(tallyline_bank_mended_files_total[1h]) > 0
+        expr: increase(tallyline_bank_repaired_files_total[1h]) > 0
         labels: { severity: ticket }
-        annotations: { summary: "A disk of {{ $labels.instance }} has damaged its journal, which was mended" }
+        annotations: { summary: "A disk of {{ $labels.instance }} has damaged its journal, which was repaired" }
       - alert: BankJournalLost
         expr: tallyline_bank_lost_files > 0
         labels: { severity: page }

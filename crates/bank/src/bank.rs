@@ -24,7 +24,7 @@ const REPLAY_BATCH: usize = 10_000;
 /// What a scrub made of a pair of the journal's files.
 pub enum Condition {
     Whole,
-    Mended,
+    Repaired,
     /// Neither copy has this record.
     Lost(u64),
 }
@@ -155,17 +155,17 @@ impl Bank {
     }
 
     /// Checks the journal's files that hold record `number`, if any do, and returns the number after them. Writes wait
-    /// only if the files need mending.
+    /// only if the files need repairing.
     pub fn scrub(&self, number: u64) -> Result<Option<(Condition, u64)>, Error> {
         let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
-        let mend = |journal: &mut Journal| match journal.mend(&pair) {
+        let repair = |journal: &mut Journal| match journal.repair(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
-            mended => {
-                mended?;
-                Ok(journal.note_files().map(|()| Condition::Mended)?)
+            repaired => {
+                repaired?;
+                Ok(journal.note_files().map(|()| Condition::Repaired)?)
             }
         };
-        let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(mend)? };
+        let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(repair)? };
         Ok(Some((condition, pair.end())))
     }
 

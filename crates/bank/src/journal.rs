@@ -40,7 +40,7 @@ impl Journal {
         let may_be_behind = !(copy_check::holds(&folders[0])? || copy_check::holds(&folders[1])?);
         let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
         let journal = Self { noted: log.next() - 1, folders, log, may_be_behind };
-        journal.report_mending([0; 2]);
+        journal.report_repairing([0; 2]);
         Ok(journal)
     }
 
@@ -84,9 +84,9 @@ impl Journal {
         self.log.pair_at(number)
     }
 
-    pub fn mend(&mut self, pair: &Pair) -> Result<(), MirrorError> {
-        let before = self.log.mended();
-        self.log.mend(pair).inspect(|()| self.report_mending(before))
+    pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {
+        let before = self.log.repaired();
+        self.log.repair(pair).inspect(|()| self.report_repairing(before))
     }
 
     fn append(&mut self, records: &[Record]) -> Result<(), Error> {
@@ -98,11 +98,11 @@ impl Journal {
         Ok(())
     }
 
-    fn report_mending(&self, before: [u64; 2]) {
-        for ((folder, now), before) in self.folders.iter().zip(self.log.mended()).zip(before) {
+    fn report_repairing(&self, before: [u64; 2]) {
+        for ((folder, now), before) in self.folders.iter().zip(self.log.repaired()).zip(before) {
             if now > before {
                 let (folder, records) = (folder.display(), now - before);
-                tracing::warn!(%folder, records, "mended one copy of the journal from the other");
+                tracing::warn!(%folder, records, "repaired one copy of the journal from the other");
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Reading both copies of the journal, over and over, so that damage to one is mended while the other is still whole.
+//! Reading both copies of the journal, over and over, so that damage to one is repaired while the other is still whole.
 //!
 //! A journal can be far too long to read before the bank answers. So the first round begins with the bank, and runs beside it.
 
@@ -19,8 +19,8 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
 /// Runs until a disk fails.
 pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error> {
-    let mended =
-        monitor.counter("bank_mended_files", "Damaged files of the journal mended from their other copy");
+    let repaired =
+        monitor.counter("bank_repaired_files", "Damaged files of the journal repaired from their other copy");
     let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
     let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
     loop {
@@ -31,7 +31,7 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
             let Some((condition, end)) = found else { break };
             match condition {
                 Condition::Whole => {}
-                Condition::Mended => _ = mended.inc(),
+                Condition::Repaired => _ = repaired.inc(),
                 // The books still show it, and stopping would bring nothing back.
                 Condition::Lost(record) => {
                     tracing::error!(

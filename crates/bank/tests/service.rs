@@ -294,7 +294,7 @@ fn flip(folder: &Path, at: impl Fn(usize) -> usize) {
 }
 
 #[tokio::test]
-async fn damage_to_either_copy_of_the_journal_is_mended_before_the_other_is_lost() {
+async fn damage_to_either_copy_of_the_journal_is_repaired_before_the_other_is_lost() {
     let mut rig = Rig::start().await;
     for number in 0..9 {
         rig.deposit(0, &format!("cash-{number}"), 1, TOKEN).await.unwrap();
@@ -315,7 +315,7 @@ async fn damage_to_either_copy_of_the_journal_is_mended_before_the_other_is_lost
 
 /// A start reads only the newest file, so this fills one, with deposits that have very long names.
 #[tokio::test]
-async fn a_running_bank_finds_and_mends_damage_to_an_old_file_of_its_mirror() {
+async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() {
     let mut rig = Rig::start().await;
     rig.stop().await;
     let disk = Arc::new(RealDisk::open(&rig.config.mirror).unwrap());

@@ -19,40 +19,37 @@ const MAX_DEBT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct SharedRate {
     per_second: u32,
-    account: Arc<Mutex<Account>>,
+    usage: Arc<Mutex<Usage>>,
 }
 
 #[derive(Debug)]
-struct Account {
+struct Usage {
     spent_until: Instant,
     pausing: u32,
 }
 
 /// Counts one link as pausing, until it is dropped.
-struct Pause<'a>(&'a Mutex<Account>);
+struct Pause<'a>(&'a Mutex<Usage>);
 
 impl SharedRate {
     /// Lets through this many a second of whatever the caller counts.
     pub fn new(per_second: u32) -> Self {
-        Self {
-            per_second,
-            account: Arc::new(Mutex::new(Account { spent_until: Instant::now(), pausing: 0 })),
-        }
+        Self { per_second, usage: Arc::new(Mutex::new(Usage { spent_until: Instant::now(), pausing: 0 })) }
     }
 
     /// Counts `count` of them, and pauses if the links are over the rate.
     pub async fn spend(&self, count: usize) {
         let (now, worth) = (Instant::now(), Duration::from_secs(count as u64) / self.per_second);
         let sharers = {
-            let mut account = self.account.lock();
-            account.spent_until = account.spent_until.clamp(now, now + MAX_DEBT) + worth;
-            if account.spent_until <= now + BURST {
+            let mut usage = self.usage.lock();
+            usage.spent_until = usage.spent_until.clamp(now, now + MAX_DEBT) + worth;
+            if usage.spent_until <= now + BURST {
                 return;
             }
-            account.pausing += 1;
-            account.pausing
+            usage.pausing += 1;
+            usage.pausing
         };
-        let _pause = Pause(&self.account);
+        let _pause = Pause(&self.usage);
         sleep(worth * sharers).await;
     }
 }

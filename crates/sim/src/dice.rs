@@ -50,7 +50,7 @@ impl Dice {
     }
 
     /// Like [`Self::up_to`], but short times are as well covered as long ones.
-    pub fn spell(&mut self, longest: Duration) -> Duration {
+    pub fn duration(&mut self, longest: Duration) -> Duration {
         let shrink = self.pick(&[1, 1, 4, 16, 64]);
         self.up_to(longest / shrink)
     }

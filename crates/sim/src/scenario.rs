@@ -136,7 +136,7 @@ impl Setting {
         }
         let others = faulty.split_off(liars);
         let mild = dice.percent(20);
-        let retention = dice.percent(25).then(|| dice.spell(ms(1000)));
+        let retention = dice.percent(25).then(|| dice.duration(ms(1000)));
         // A few runs outlast the 30 s that a reader's horizon takes to mean anything.
         let length = if dice.percent(2) { ms(30_000) + dice.up_to(ms(15_000)) } else { dice.up_to(ms(4000)) };
         Self {

@@ -58,7 +58,7 @@ pub(crate) fn plan(dice: &mut Dice, sample: &Sample, setting: &Setting) -> Vec<P
     for _ in 0..bursts {
         let start = WARM_UP + planner.dice.up_to(setting.heals_at - WARM_UP - ms(50));
         for _ in 0..planner.dice.pick(&[1, 1, 2, 5]) {
-            let due = start + planner.dice.spell(ms(50));
+            let due = start + planner.dice.duration(ms(50));
             match planner.dice.roll(0..=99) {
                 roll if roll < cheating => planner.doubtful(due),
                 95.. => planner.invalid(due),

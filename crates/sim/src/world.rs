@@ -175,7 +175,7 @@ impl World {
         let Some(ends) = self.links.end(link, ends_at) else { return };
         let distance = self.machines.as_ref().map(|it| it.distance(ends[0].address, ends[1].address));
         for end in ends {
-            let noticed = ends_at + distance.unwrap_or_else(|| self.dice.spell(ms(300)));
+            let noticed = ends_at + distance.unwrap_or_else(|| self.dice.duration(ms(300)));
             self.schedule(noticed, Event::Input(end, Input::Closed(link)));
         }
     }
@@ -321,7 +321,7 @@ impl World {
             println!("{:>12.3?} {address:?} exits: {exit:?}", self.now);
         }
         self.judge.exited(address, &exit);
-        let (power_loss, down_for) = (self.dice.percent(60), ms(5) + self.dice.spell(ms(400)));
+        let (power_loss, down_for) = (self.dice.percent(60), ms(5) + self.dice.duration(ms(400)));
         self.crash(address, power_loss, down_for);
     }
 }

@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Shared};
-use crate::mark::Mark;
 use crate::name::SegmentId;
 use crate::record::Header;
 use crate::recovery::{Recovered, recover};
 use crate::segment::{MAX_RECORDS, Segment};
+use crate::watermark::Watermark;
 use crate::{Disk, Error, LogReader, Pruner, Result};
 
 /// Appends are gathered into one write for each sync, unless they come to more than this.
@@ -39,8 +39,8 @@ pub struct Log {
     synced: u64,
     /// The end of the last segment, not yet written.
     buffer: Vec<u8>,
-    owed: Mark,
-    term: Mark,
+    owed: Watermark,
+    term: Watermark,
 }
 
 impl Log {
@@ -50,7 +50,7 @@ impl Log {
         Self::recovered(recover(&*disk, Segment::open)?, disk, options)
     }
 
-    /// [`open`](Self::open), for a log that can be mended from elsewhere. A damaged header in the last file then costs
+    /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header in the last file then costs
     /// only its own record, and not those after it, unless it was among the last to be synced.
     pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         Self::recovered(recover(&*disk, Segment::open_past_damage)?, disk, options)

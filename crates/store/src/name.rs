@@ -1,7 +1,7 @@
 //! File names, which hold all of a log's metadata.
 //!
 //! A name appears whole or not at all, so nothing here can be torn. Starting a log afresh is the creation
-//! of one segment with a higher epoch, and a mark is one empty file. Other names are left alone.
+//! of one segment with a higher epoch, and a watermark is one empty file. Other names are left alone.
 
 /// Which segment a file holds. They sort from oldest to newest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -12,15 +12,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Closed};
-use crate::mark::Mark;
 use crate::name::SegmentId;
 use crate::segment::Segment;
+use crate::watermark::Watermark;
 use crate::{Disk, Result};
 
 pub(crate) struct Recovered {
     pub catalog: Catalog,
-    pub owed: Mark,
-    pub term: Mark,
+    pub owed: Watermark,
+    pub term: Watermark,
 }
 
 /// Everything that this returns is durable.
@@ -47,7 +47,7 @@ pub(crate) fn recover(
             disk.remove(&id.name())?;
         }
     }
-    let (owed, term) = (Mark::recover(disk, &names, "owed")?, Mark::recover(disk, &names, "term")?);
+    let (owed, term) = (Watermark::recover(disk, &names, "owed")?, Watermark::recover(disk, &names, "term")?);
     Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term })
 }
 
@@ -56,7 +56,7 @@ pub(crate) fn recover(
 pub(crate) fn reaches_its_note(disk: &dyn Disk) -> Result<bool> {
     disk.sync()?;
     let names = disk.list()?;
-    let noted = Mark::recover(disk, &names, "owed")?.value;
+    let noted = Watermark::recover(disk, &names, "owed")?.value;
     let Some(id) = names.iter().filter_map(|name| SegmentId::parse(name)).max() else { return Ok(false) };
     let last = Segment::open(disk, id)?;
     (id.first..noted.min(last.next())).try_for_each(|number| last.read(number).map(drop))?;

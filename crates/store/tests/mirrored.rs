@@ -1,4 +1,4 @@
-//! A mirrored log through damage, lost and old folders, and crashes while they are being mended.
+//! A mirrored log through damage, lost and old folders, and crashes while they are being repaired.
 
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ fn scrub(log: &mut MirroredLog) -> Result<(), MirrorError> {
     let mut number = 0;
     while let Some(pair) = log.pair_at(number) {
         if !pair.is_whole()? {
-            log.mend(&pair)?;
+            log.repair(&pair)?;
         }
         number = pair.end();
     }
@@ -61,7 +61,7 @@ fn assert_each_does_alone(disks: &[FaultyDisk; 2], records: u64) {
 }
 
 #[test]
-fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
+fn any_flipped_byte_or_lost_file_is_repaired_whether_the_log_is_open_or_not() {
     for (name, length) in files(&filled().0[0]) {
         for (at, side, is_open) in
             (0..=length).flat_map(|at| [(at, 0, false), (at, 1, false), (at, 0, true), (at, 1, true)])
@@ -76,7 +76,7 @@ fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
                 log = open(&disks).unwrap();
             }
             scrub(&mut log).unwrap();
-            assert!(log.mended()[side] > 0 && log.mended()[1 - side] == 0);
+            assert!(log.repaired()[side] > 0 && log.repaired()[1 - side] == 0);
             extend(&mut log, RECORDS + 2).unwrap();
             assert_each_does_alone(&disks, RECORDS + 2);
         }
@@ -84,7 +84,7 @@ fn any_flipped_byte_or_lost_file_is_mended_whether_the_log_is_open_or_not() {
 }
 
 #[test]
-fn each_copy_mends_the_other_though_both_are_damaged_in_one_file() {
+fn each_copy_repairs_the_other_though_both_are_damaged_in_one_file() {
     let (disks, mut log) = filled();
     let (name, length) = files(&disks[0]).remove(1);
     flip(&disks[0], &name, 49);

@@ -104,7 +104,7 @@ fn a_refusal_is_repeated_at_the_next_start() {
     }
 }
 
-/// A till's numbers cannot be had again, so whatever is left of them must stay for whoever can mend it.
+/// A till's numbers cannot be had again, so whatever is left of them must stay for whoever can repair it.
 #[test]
 fn a_refusal_leaves_the_log_as_it_was() {
     let scratch = scratch();

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire;
-use tallyline_store::{Disk, File, Mark};
+use tallyline_store::{Disk, File, Watermark};
 
 use super::Entry;
 use crate::address::Address;
@@ -35,7 +35,7 @@ pub(crate) struct Journal {
 }
 
 struct Synced {
-    length: Mark,
+    length: Watermark,
     /// After a failed sync the kernel may call the lost pages clean, so a second one must not be believed.
     failed: bool,
 }
@@ -58,7 +58,7 @@ impl Journal {
         let start = |name: &String| u64::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok();
         let names = disk.list()?;
         let starts: BTreeSet<_> = names.iter().filter_map(start).collect();
-        let length = Mark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;
+        let length = Watermark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;
         let is_new = starts.is_empty();
         let files = Mutex::new(Files { starts, open: BTreeMap::new() });
         let journal = Self {

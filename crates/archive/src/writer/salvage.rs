@@ -1,6 +1,6 @@
 //! Copying into a new journal all that can still be read of a damaged one, which is never changed.
 //!
-//! Entries point at one another by address, so a journal cannot be mended in place. But bundles, records, receipts and
+//! Entries point at one another by address, so a journal cannot be repaired in place. But bundles, records, receipts and
 //! evidence stand by themselves, and outcomes follow from them. Every bundle is copied, so that other archives can have
 //! it at once. Each log is copied up to the first thing that it lacks. That is then fetched like any other missing history,
 //! and the next pass goes on from there. A pass skips what is held, so it may be cut short and repeated.

@@ -8,7 +8,7 @@ use tallyline_service::api::archive::{
     Accusation, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
 use tallyline_service::api::text::Base64;
-use tallyline_store::{Disk, Mark, RealDisk};
+use tallyline_store::{Disk, RealDisk, Watermark};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -243,7 +243,7 @@ async fn a_receipt_is_on_disk_before_it_is_acknowledged() {
         drop(archive);
         // The power goes too: all that no sync had covered is lost.
         let disk = RealDisk::open(rig.data(0).join("journal")).unwrap();
-        let synced = Mark::recover(&disk, &disk.list().unwrap(), "synced").unwrap().value;
+        let synced = Watermark::recover(&disk, &disk.list().unwrap(), "synced").unwrap().value;
         disk.open("0000000000000000.journal").unwrap().truncate(synced).unwrap();
         drop(disk);
         archive = rig.start(0).await;

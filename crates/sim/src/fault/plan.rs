@@ -79,7 +79,7 @@ impl Planner<'_> {
     /// A trouble that does not apply to its target becomes a pause.
     fn add(&mut self, trouble: Trouble, target: Address) {
         let at = WARM_UP + self.dice.up_to(self.setting.heals_at - WARM_UP);
-        let lasts = self.dice.spell(ms(2500)).min(self.setting.heals_at - at);
+        let lasts = self.dice.duration(ms(2500)).min(self.setting.heals_at - at);
         let anywhere = self.setting.only_victims.is_none();
         let fault = match (trouble, target.keeper_of()) {
             (Trouble::Kill, _) => Fault::Kill(target, lasts),
@@ -147,7 +147,7 @@ impl Planner<'_> {
         if self.dice.percent(50) {
             return self.faults.push((at, Fault::EmptyDisk(target, lasts)));
         }
-        self.faults.push((at - self.dice.spell(at), Fault::Backup(target)));
+        self.faults.push((at - self.dice.duration(at), Fault::Backup(target)));
         self.faults.push((at, Fault::OldDisk(target, lasts)));
     }
 }

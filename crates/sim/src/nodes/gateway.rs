@@ -57,7 +57,7 @@ fn charge(context: &mut Context, payments: usize, cost: fn(&Costs) -> Duration) 
 }
 
 fn done_at(context: &mut Context, job: &Job) -> Duration {
-    let Some(load) = &context.scenario.load else { return context.now + context.dice().spell(ms(10)) };
+    let Some(load) = &context.scenario.load else { return context.now + context.dice().duration(ms(10)) };
     let (payments, votes) = job.size();
     let (costs, scale) = (load.costs, load.scale);
     context.compute(costs.payment * scale * payments as u32 + costs.vote * votes as u32) + costs.job

@@ -31,12 +31,13 @@ impl Reader {
         if is_archive {
             options.begin = Begin::After(Vec::new());
         } else {
-            let horizon = context.steady() + ms(30_000) - context.dice().spell(ms(40_000));
+            let horizon = context.steady() + ms(30_000) - context.dice().duration(ms(40_000));
             let dice = context.dice();
             options.begin =
                 dice.pick(&[Begin::Oldest, Begin::Oldest, Begin::Newest, Begin::Horizon(horizon)]);
             if dice.percent(25) {
-                (options.retention, options.pending_retention) = (dice.spell(ms(2000)), dice.spell(ms(4000)));
+                (options.retention, options.pending_retention) =
+                    (dice.duration(ms(2000)), dice.duration(ms(4000)));
             }
             if dice.percent(15) {
                 options.memory_bytes = dice.roll(1..=30_000) as usize;

@@ -4,7 +4,7 @@
 //! folder speaks of records that someone may have acted on. If neither copy reaches it, the log is refused.
 //!
 //! Both copies begin new files at the same records, and no file depends on another. So each [`Pair`] of files is
-//! mended alone, and an empty or old folder is only the case in which whole files are missing or short.
+//! repaired alone, and an empty or old folder is only the case in which whole files are missing or short.
 
 mod pair;
 
@@ -12,9 +12,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use self::pair::Pair;
-use crate::mark::Mark;
 use crate::name::SegmentId;
 use crate::segment::Segment;
+use crate::watermark::Watermark;
 use crate::{Disk, Error, Log, Options, Record};
 
 type Result<T> = std::result::Result<T, MirrorError>;
@@ -44,7 +44,7 @@ pub struct MirroredLog {
     disks: [Arc<dyn Disk>; 2],
     logs: [Log; 2],
     options: Options,
-    mended: [u64; 2],
+    repaired: [u64; 2],
 }
 
 impl MirroredLog {
@@ -54,7 +54,7 @@ impl MirroredLog {
         let (one, other) = (survey(&*disks[0], owner)?, survey(&*disks[1], owner)?);
         let files: Vec<_> = one.0.union(&other.0).copied().collect();
         let is_odd = |id: &SegmentId| one.0.contains(id) != other.0.contains(id);
-        let (noted, mut mended) = (one.1.max(other.1), [0; 2]);
+        let (noted, mut repaired) = (one.1.max(other.1), [0; 2]);
         if files.first().map_or(noted > 0, |oldest| oldest.first > 0) {
             return Err(MirrorError::Lost(0));
         }
@@ -62,10 +62,10 @@ impl MirroredLog {
         for (id, next) in files.iter().zip(files.iter().skip(1).map(Some).chain([None])) {
             if is_odd(id) || next.is_none_or(is_odd) {
                 let pair = Pair { disks: disks.clone(), id: *id, end: next.map_or(noted, |next| next.first) };
-                pair.mend(&mut mended)?;
+                pair.repair(&mut repaired)?;
             }
         }
-        let mut log = Self { logs: open_logs(&disks, options)?, disks, options, mended };
+        let mut log = Self { logs: open_logs(&disks, options)?, disks, options, repaired };
         if log.next() == 0 {
             log.append(&[Record { head: owner.to_vec().into(), payload: Default::default() }])?;
         }
@@ -78,8 +78,8 @@ impl MirroredLog {
     }
 
     /// How many records of each copy have been written from the other since they were opened.
-    pub fn mended(&self) -> [u64; 2] {
-        self.mended
+    pub fn repaired(&self) -> [u64; 2] {
+        self.repaired
     }
 
     /// Makes records durable in both copies. A crash part-way keeps a prefix of them.
@@ -114,11 +114,11 @@ impl MirroredLog {
         (number < end).then(|| Pair { disks: self.disks.clone(), id, end })
     }
 
-    /// Mends each of two files from the other.
-    pub fn mend(&mut self, pair: &Pair) -> Result<()> {
+    /// Repairs each of two files from the other.
+    pub fn repair(&mut self, pair: &Pair) -> Result<()> {
         // The files may have grown since they were checked, and the newest are about to be opened again.
         for number in [pair.id.first, self.next() - 1] {
-            self.pair_at(number).expect("the record exists").mend(&mut self.mended)?;
+            self.pair_at(number).expect("the record exists").repair(&mut self.repaired)?;
         }
         self.logs = open_logs(&self.disks, self.options)?;
         Ok(())
@@ -139,10 +139,10 @@ fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
     {
         return Err(MirrorError::Foreign);
     }
-    Ok((files, Mark::recover(disk, &names, "owed")?.value))
+    Ok((files, Watermark::recover(disk, &names, "owed")?.value))
 }
 
-/// Opening drops what follows a damaged header in the newest file, so that file must have been mended first.
+/// Opening drops what follows a damaged header in the newest file, so that file must have been repaired first.
 fn open_logs([one, other]: &[Arc<dyn Disk>; 2], options: Options) -> Result<[Log; 2]> {
     let logs = [Log::open(one.clone(), options)?, Log::open(other.clone(), options)?];
     let (one, other) = (logs[0].next(), logs[1].next());

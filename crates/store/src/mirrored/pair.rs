@@ -1,4 +1,4 @@
-//! The two copies of one file of a log: checking them, and mending each from the other.
+//! The two copies of one file of a log: checking them, and repairing each from the other.
 //!
 //! Nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
 //! is never written over, so a crash part-way loses nothing.
@@ -40,16 +40,16 @@ impl Pair {
     }
 
     /// Leaves both files with every record up to the first that neither has, and counts those written to each.
-    pub(super) fn mend(&self, mended: &mut [u64; 2]) -> Result<()> {
+    pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<()> {
         let halves = self.halves()?;
-        let (mut end, mut rotten) = (self.id.first, Vec::new());
+        let (mut end, mut damaged) = (self.id.first, Vec::new());
         loop {
             match [halves[0].read(end)?, halves[1].read(end)?] {
                 [None, None] => break,
                 [Some(one), Some(other)] if one != other => return Err(MirrorError::Diverged(end)),
                 [Some(_), Some(_)] => {}
-                [Some(record), None] => rotten.extend(halves[1].indexes(end).then_some((1, end, record))),
-                [None, Some(record)] => rotten.extend(halves[0].indexes(end).then_some((0, end, record))),
+                [Some(record), None] => damaged.extend(halves[1].indexes(end).then_some((1, end, record))),
+                [None, Some(record)] => damaged.extend(halves[0].indexes(end).then_some((0, end, record))),
             }
             end += 1;
         }
@@ -58,16 +58,16 @@ impl Pair {
         }
         // A killed predecessor may not have synced what is about to be relied on.
         halves.iter().flat_map(|half| &half.0).try_for_each(|segment| segment.file.sync())?;
-        for (side, number, record) in rotten {
+        for (side, number, record) in damaged {
             halves[side].overwrite(number, &record)?;
-            mended[side] += 1;
+            repaired[side] += 1;
         }
         // Headers are chained, so from a damaged one onward only the other file's bytes will do.
         for side in 0..2 {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
                 self.copy(side, &halves, end)?;
-                mended[side] += end - reached.unwrap_or(self.id.first);
+                repaired[side] += end - reached.unwrap_or(self.id.first);
             }
         }
         Ok(())

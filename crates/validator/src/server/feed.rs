@@ -28,7 +28,7 @@ const STRANGERS_REST: u32 = 3;
 /// A read that took very long was stalled and not costly, so the wait after it is capped.
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
-/// Reads from disk are rationed, so that strangers cannot take the archives' share or the writer's.
+/// Reads from disk are limited, so that strangers cannot take the archives' share or the writer's.
 #[derive(Clone, Copy)]
 pub(super) enum ClientKind {
     Listed,

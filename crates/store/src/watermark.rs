@@ -5,14 +5,14 @@ use std::io;
 use crate::{Disk, Result};
 
 /// It has no contents that could be torn or damaged.
-pub struct Mark {
+pub struct Watermark {
     extension: &'static str,
     /// 0 if it was never raised.
     pub value: u64,
 }
 
-impl Mark {
-    /// Finds the mark among `names`. A crash may have left lower ones beside it.
+impl Watermark {
+    /// Finds the watermark among `names`. A crash may have left lower ones beside it.
     pub fn recover(disk: &dyn Disk, names: &[String], extension: &'static str) -> Result<Self> {
         let mut mark = Self { extension, value: 0 };
         let parse = |name: &String| name.split_once('.')?.0.parse().ok().filter(|&at| mark.name(at) == *name);
@@ -30,7 +30,7 @@ impl Mark {
         self.replace(disk, to, || disk.sync())
     }
 
-    /// Saves a sync. A power cut may take the mark back, even to 0.
+    /// Saves a sync. A power cut may take the watermark back, even to 0.
     pub fn raise_lazily(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
         self.replace(disk, to, || Ok(()))
     }
