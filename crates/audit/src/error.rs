@@ -2,9 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tallyline_protocol::{
-    BundleRoot, Evidence, NetworkId, PaymentId, ProofError, Retry, Sequence, ValidatorIndex,
-};
+use tallyline_protocol::{BundleRoot, Evidence, NetworkId, PaymentId, ProofError, Sequence, ValidatorIndex};
 
 /// What is wrong at one place in one validator's log, as a source gave it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,14 +96,6 @@ impl Flaw {
 }
 
 impl Error {
-    /// Whether asking the same source again may end differently. Another source always may.
-    pub fn retry(&self) -> Retry {
-        match self {
-            Self::TooFewLogs { .. } | Self::Flaw(Flaw { fault: Fault::Unavailable(_), .. }) => Retry::Later,
-            _ => Retry::No,
-        }
-    }
-
     pub(crate) fn file(path: &Path) -> impl Fn(std::io::Error) -> Self {
         move |reason| Self::File { path: path.to_owned(), reason }
     }

@@ -4,19 +4,16 @@
 //! tell which it was. Archives may lie, so only a proof that holds, for this very payment, is passed on.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
-use tallyline_protocol::{Network, Payment, ProofFile, Verdict};
+use tallyline_protocol::{Network, PROMISED, Payment, ProofFile, Verdict};
 use tallyline_service::api::archive::{Lookup, PaymentStatus};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
 use tokio::sync::Semaphore;
 
-/// A lookup is a round trip and a read from disk, so an archive that takes longer is down or lying.
-const PATIENCE: Duration = Duration::from_secs(1);
 /// Anyone can replay old payments, and each costs the archives a lookup and us a quorum of signatures.
 const MAX_INQUIRIES: usize = 32;
 const MAX_ANSWER_BYTES: usize = 4 * MAX_FRAME_BYTES;
@@ -50,7 +47,7 @@ impl Archives {
 
     async fn ask(&self, archive: &str, payment: &Payment) -> Option<ProofFile> {
         let request = self.client.post(format!("{archive}/v1/payments/lookup"));
-        let request = request.json(&Lookup { payment: Base64(wire::encode(payment)) }).timeout(PATIENCE);
+        let request = request.json(&Lookup { payment: Base64(wire::encode(payment)) }).timeout(PROMISED);
         let body = client::body(request.send().await.ok()?, MAX_ANSWER_BYTES).await.ok()?;
         let (network, id) = (self.network.clone(), payment.id(&self.network));
         let check = move || {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+/// About a round trip, since nothing can be learned sooner.
 const SHORTEST: Duration = Duration::from_millis(20);
 
 /// Waits that double from 20 ms to 500 ms, jittered so that a restarted node's clients do not arrive as one.

@@ -17,9 +17,8 @@ use crate::{Error, Receiver, Result, Sender, Slot, sender, tcp, tls};
 
 /// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a peer's machine may stay silent before the link fails.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a peer's machine may stay silent before the link fails, and how long a handshake may take.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 /// rustls reads 4 kB at a time, so without a buffer beneath it a bundle would cost several system calls.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -46,7 +45,7 @@ pub async fn connect(
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = TlsConnector::from(tls::client(expect, identity)).connect(name, prepare(socket)?);
-    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?;
+    let stream = timeout(PATIENCE, handshake).await.map_err(|_| Error::TimedOut)?;
     Ok(Link::new(stream.map_err(explain)?.into(), peer_address, max_frame))
 }
 

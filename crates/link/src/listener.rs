@@ -14,14 +14,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{PublicKey, SecretKey};
+use tallyline_protocol::{HEARTBEAT, PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::link::{HANDSHAKE_TIMEOUT, prepare};
+use crate::link::{PATIENCE, prepare};
 use crate::{Error, Link, Result, Slots, affordable, tcp, tls};
 
 const MAX_STRANGERS: usize = 4096;
@@ -31,7 +31,7 @@ const STRANGER_WINDOW_BYTES: usize = 64 << 10;
 const OPEN_WINDOW_BYTES: usize = 512 << 10;
 /// Three heartbeats, so no link that follows a log is idle. A wallet that finds every slot idle waits this
 /// long for a slot, and must still be paid within its second.
-const STRANGER_IDLE: Duration = Duration::from_millis(300);
+const STRANGER_IDLE: Duration = HEARTBEAT.saturating_mul(3);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
 const LINKS_A_LISTED_KEY: usize = 8;
@@ -71,13 +71,8 @@ struct Acceptor {
 impl Listener {
     /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        Self::bind_for(
-            AccessList { listed: Vec::new(), strangers: MAX_STRANGERS },
-            address,
-            identity,
-            max_frame,
-        )
-        .await
+        let anyone = AccessList { listed: Vec::new(), strangers: MAX_STRANGERS };
+        Self::bind_for(anyone, address, identity, max_frame).await
     }
 
     /// [`Self::bind`], for those that `access_list` lets in.
@@ -168,7 +163,7 @@ impl Acceptor {
             let _home = self.home.enter();
             prepare(TcpStream::from_std(socket.into_std()?)?)?
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket));
+        let handshake = timeout(PATIENCE, self.tls.accept(socket));
         let stream = handshake.await.map_err(|_| Error::TimedOut)??;
         let (socket, session) = stream.get_ref();
         let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+// Periodic work is done at every heartbeat. Nobody is asked about a payment, or a log, before its promised time is up.
+pub(crate) use tallyline_protocol::{HEARTBEAT, PROMISED as CONFIRMATION_DEADLINE};
+
 /// Sockets are read, and turns taken, no more often than this. At the peak a record comes every 30 µs, and waking for
 /// each costs more than reading it. Signatures are also cheaper in batches.
 pub(crate) const BATCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -9,14 +12,8 @@ pub(crate) const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// The granularity of every timer, and the allowance for jitter.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 
-/// How often an idle validator seals, and so how far apart honest logs can be. Periodic work is done at this rate.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
-
 /// Longer than a round trip between any two healthy nodes. By then a bundle's farthest votes have arrived.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(250);
-
-/// An honest payment is promised its quorum within this time, so nobody is asked about a payment, or a log, any sooner.
-pub(crate) const CONFIRMATION_DEADLINE: Duration = Duration::from_secs(1);
 
 /// After this a request is taken to be lost, and a log to have stopped. It outlasts two retransmissions by TCP.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);

@@ -46,7 +46,7 @@ async fn problem(request: RequestBuilder) -> Problem {
 
 #[tokio::test]
 async fn every_error_is_a_problem() {
-    let url = start(HttpConfig { max_body_bytes: 16, ..config() }, &Monitor::new()).await;
+    let url = start(config(), &Monitor::new()).await;
     let get = |path: &str| client().get(format!("{url}{path}"));
     let post = || client().post(format!("{url}/double"));
     assert_eq!(post().json(&21).send().await.unwrap().text().await.unwrap(), "42");
@@ -56,7 +56,7 @@ async fn every_error_is_a_problem() {
         (get("/echo/seven"), 400, "malformed"),
         (post().json("seven"), 422, "malformed"),
         (post().body("7"), 415, "unsupported_media_type"),
-        (post().json(&[1; 20]), 413, "too_large"),
+        (post().json(&vec![1; 128 << 10]), 413, "too_large"),
     ] {
         let problem = problem(request).await;
         assert_eq!((problem.status, problem.code.as_str(), problem.retry), (status, code, false));

@@ -39,8 +39,8 @@ pub fn create_folder_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-/// Makes the names in a folder durable, and those in every folder below it, for a library that leaves some out.
-pub fn sync_folders(path: &Path) -> io::Result<()> {
+/// Makes the names in a folder durable, and those in every folder below it.
+pub(crate) fn sync_folders(path: &Path) -> io::Result<()> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         if entry.file_type().is_ok_and(|kind| kind.is_dir()) {

@@ -50,7 +50,7 @@ mod watermark;
 pub use disk::{Disk, File};
 pub use error::{Error, Result};
 pub use faulty_disk::{FaultyDisk, Snapshot};
-pub use folder::{FolderLock, create_folder_durably, sync_folders};
+pub use folder::{FolderLock, create_folder_durably};
 pub use index::{Direction, Index, Load, TablesError, View};
 pub use log::{Log, Options};
 pub use mirrored::{MirrorError, MirroredLog, Pair};

@@ -36,7 +36,8 @@ pub struct Config {
     pub witness: WitnessAddress,
     /// Where `/metrics` and `/ready` are served.
     pub http: HttpConfig,
-    /// Speed against cost. No setting here affects safety.
+    /// Speed against cost. An operator sets at most `verify_threads`, `stranger_payments_per_s`, `reserve_mib` and
+    /// `witnessed_body_kib`. The others are for tests, which lower them to reach a limit quickly.
     #[serde(default)]
     pub tuning: Tuning,
 }

@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
+pub(crate) use tallyline_protocol::PROMISED;
 use tallyline_protocol::wire::{Attempt, LONGEST_RETRY_AFTER};
 
-/// The time within which a payment is promised a receipt.
-pub(crate) const PROMISED: Duration = Duration::from_secs(1);
 /// Longer than an overloaded gateway takes to answer, and short enough to leave a second gateway time to keep the promise.
 const FIRST_DEADLINE: Duration = Duration::from_millis(600);
 

@@ -9,7 +9,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{Stream, stream};
 use tallyline_protocol::Account;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming};
+use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
 
 use super::{Answer, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
@@ -65,7 +65,7 @@ pub(super) async fn incoming(
         let payment = incoming.next().await?;
         Some((Event::default().event("payment").id(&payment.cursor).json_data(&payment), incoming))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)))
 }
 
 /// A stream reads from the disk at its client's pace, so a slow client makes nothing pile up.

@@ -18,9 +18,6 @@ pub struct HttpConfig {
     /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.
     #[serde(default = "requests_per_second")]
     pub requests_per_second: u32,
-    /// The largest request body.
-    #[serde(default = "max_body_bytes")]
-    pub max_body_bytes: usize,
     /// The most open connections, of which one remote address gets a quarter. It is at most half the limit on open files.
     #[serde(default = "max_connections")]
     pub max_connections: usize,
@@ -46,7 +43,6 @@ impl HttpConfig {
             listen,
             tls: None,
             requests_per_second: requests_per_second(),
-            max_body_bytes: max_body_bytes(),
             max_connections: max_connections(),
             cors_origins: cors_origins(),
         }
@@ -61,10 +57,6 @@ impl HttpConfig {
 /// Generous, because a mobile carrier puts very many wallets behind one address.
 fn requests_per_second() -> u32 {
     5_000
-}
-
-fn max_body_bytes() -> usize {
-    256 << 10
 }
 
 fn max_connections() -> usize {

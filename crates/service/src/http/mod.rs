@@ -17,7 +17,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 pub use config::{HttpConfig, TlsFiles};
 pub use problem::Problem;
-pub use server::{Server, serve};
+pub use server::Server;
 
 /// The route `/openapi.json`, serving `document`.
 pub fn openapi(document: utoipa::openapi::OpenApi) -> Router {

@@ -31,12 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const GRACE: Duration = Duration::from_secs(1);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
-/// Serves `routes` until `shutdown`.
-pub async fn serve(config: HttpConfig, routes: Router, shutdown: Shutdown) -> io::Result<()> {
-    Server::bind(config).await?.serve(routes, shutdown).await
-}
-
-/// A bound port, for a node that wants to fail early or learn which port it got.
+/// A bound port. A node binds before it starts, so that it fails early.
 pub struct Server {
     config: HttpConfig,
     listener: TcpListener,

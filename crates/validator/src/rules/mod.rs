@@ -36,13 +36,10 @@ pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown};
 pub use stamper::{Release, Spread, Stamper};
 use tallyline_chain::MAX_UNSIGNED;
-use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Timestamp, ValidatorIndex};
 
 /// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.
 pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// Past-perfect time lags by up to this when the network is idle.
-const HEARTBEAT: Duration = Duration::from_millis(100);
 
 /// Who the validator is.
 #[derive(Clone, Debug)]

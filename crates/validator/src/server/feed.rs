@@ -16,6 +16,8 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::rules::{Amnesia, Identity, check_shown, held_bodies, loss_notice};
 
+type Result<T> = std::result::Result<T, tallyline_chain::Error>;
+
 const TAIL_BYTES: usize = 48 << 20;
 const TAIL_ENTRIES: usize = 1024;
 
@@ -77,9 +79,7 @@ impl Bodies {
     }
 }
 
-fn unless_pruned<T>(
-    read: Result<Option<T>, tallyline_chain::Error>,
-) -> Result<Option<T>, tallyline_chain::Error> {
+fn unless_pruned<T>(read: Result<Option<T>>) -> Result<Option<T>> {
     read.or_else(|error| if error.is_pruned() { Ok(None) } else { Err(error) })
 }
 
@@ -124,20 +124,12 @@ impl Feed {
     }
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
-    pub(super) async fn check_shown(
-        &self,
-        shown: SealOrVote,
-        kind: ClientKind,
-    ) -> Result<Option<Amnesia>, tallyline_chain::Error> {
+    pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
         let (identity, released) = (self.identity.clone(), self.released());
         self.read(kind, move |history| check_shown(&identity, history, released, &shown)).await
     }
 
-    pub(super) async fn find(
-        &self,
-        start: Start,
-        kind: ClientKind,
-    ) -> Result<Sequence, tallyline_chain::Error> {
+    pub(super) async fn find(&self, start: Start, kind: ClientKind) -> Result<Sequence> {
         let released = self.released();
         match start {
             Start::At(sequence) => Ok(sequence),
@@ -147,11 +139,7 @@ impl Feed {
     }
 
     /// Waits until `from` is released, and returns the frames of one or more records starting there.
-    pub(super) async fn records(
-        &self,
-        from: Sequence,
-        kind: ClientKind,
-    ) -> Result<Vec<Bytes>, tallyline_chain::Error> {
+    pub(super) async fn records(&self, from: Sequence, kind: ClientKind) -> Result<Vec<Bytes>> {
         let released =
             *self.released.subscribe().wait_for(|&next| from < next).await.expect("the feed has the sender");
         if let Some(entries) = self.tail.read().from(from) {
@@ -168,11 +156,7 @@ impl Feed {
     }
 
     /// An entry's bodies, if it is released and retained.
-    pub(super) async fn bodies(
-        &self,
-        sequence: Sequence,
-        kind: ClientKind,
-    ) -> Result<Option<Arc<Bodies>>, tallyline_chain::Error> {
+    pub(super) async fn bodies(&self, sequence: Sequence, kind: ClientKind) -> Result<Option<Arc<Bodies>>> {
         if sequence >= self.released() {
             return Ok(None);
         }
@@ -192,7 +176,7 @@ impl Feed {
         sequence: Sequence,
         root: BundleRoot,
         kind: ClientKind,
-    ) -> Result<Option<LossNotice>, tallyline_chain::Error> {
+    ) -> Result<Option<LossNotice>> {
         let identity = self.identity.clone();
         unless_pruned(self.read(kind, move |history| loss_notice(&identity, history, sequence, root)).await)
     }

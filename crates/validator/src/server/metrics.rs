@@ -3,6 +3,8 @@
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
 use tallyline_service::Monitor;
 
+use crate::rules::Stamper;
+
 pub(super) struct Metrics {
     pub(super) monitor: Monitor,
     pub(super) payments: Counter,
@@ -53,5 +55,16 @@ impl Metrics {
             witness_seconds: monitor
                 .histogram("validator_witness_seconds", "From making an entry to its witness's"),
         }
+    }
+
+    pub(super) fn show(&self, stamper: &Stamper) {
+        if self.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
+            tracing::error!(
+                "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
+            );
+        }
+        self.next_sequence.set(stamper.released().0 as i64);
+        self.accounts.set(stamper.memory().accounts() as i64);
+        self.busy_holes.set(stamper.memory().busy_holes() as i64);
     }
 }

@@ -70,7 +70,11 @@ struct Clocks {
 
 impl Clocks {
     fn now(&self) -> Moment {
-        Moment { wall: self.wall.now(), uptime: self.started.elapsed() }
+        Moment { wall: self.wall.now(), uptime: self.uptime() }
+    }
+
+    fn uptime(&self) -> Duration {
+        self.started.elapsed()
     }
 }
 

@@ -136,7 +136,7 @@ impl Node {
     fn deadline(&self) -> Duration {
         let batch = self.parts.intake.deadline().filter(|_| self.can_check());
         let next = batch.into_iter().chain(self.parts.stamper.deadline()).min();
-        next.unwrap_or_else(|| self.parts.clocks.started.elapsed() + HOUSEKEEPING)
+        next.unwrap_or_else(|| self.parts.clocks.uptime() + HOUSEKEEPING)
     }
 
     fn can_check(&self) -> bool {
@@ -215,11 +215,7 @@ impl Node {
             Finished::Reconciled(link) => {
                 let link = *link?;
                 tracing::info!(next = link.next.0, "the witness is in step again");
-                self.parts.stamper.handle_witnessed(
-                    link.next,
-                    link.status,
-                    self.parts.clocks.started.elapsed(),
-                );
+                self.parts.stamper.handle_witnessed(link.next, link.status, self.parts.clocks.uptime());
                 self.witness = Some(link);
                 self.report_readiness();
             }
@@ -258,11 +254,7 @@ impl Node {
                 Err(error) => {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();
-                    self.parts.intake.handle_bad_bundle(
-                        sent.sender,
-                        batch,
-                        self.parts.clocks.started.elapsed(),
-                    );
+                    self.parts.intake.handle_bad_bundle(sent.sender, batch, self.parts.clocks.uptime());
                     self.send(sent.client, FromValidator::Rejected(sent.root, error));
                 }
             }
@@ -280,7 +272,7 @@ impl Node {
                 self.witness_short_of_room = status.short_of_room;
                 if let Some(next) = through {
                     self.observe(&self.parts.metrics.witness_seconds, next);
-                    self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.started.elapsed());
+                    self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.uptime());
                 }
             }
             Ok(FromWitness::Copy(copies)) => {
@@ -321,15 +313,8 @@ impl Node {
         self.note_receiving();
         self.report_readiness();
         let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;
-        if metrics.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
-            tracing::error!(
-                "the wall clock has leapt and the witness's has not; seals ignore it until they agree"
-            );
-        }
-        metrics.next_sequence.set(stamper.released().0 as i64);
+        metrics.show(stamper);
         metrics.first_sequence.set(feed.first().0 as i64);
-        metrics.accounts.set(stamper.memory().accounts() as i64);
-        metrics.busy_holes.set(stamper.memory().busy_holes() as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
         if !std::mem::replace(&mut self.is_pruning, true) {
@@ -342,15 +327,13 @@ impl Node {
     fn report_readiness(&self) {
         let monitor = &self.parts.metrics.monitor;
         let stalled = self.made_at.front().is_some_and(|(_, made_at)| made_at.elapsed() > 2 * HOUSEKEEPING);
-        match (&self.witness, self.has_room()) {
-            (None, _) => {}
-            (Some(_), false) => {
+        match &self.witness {
+            None => {}
+            _ if !self.has_room() => {
                 monitor.set_not_ready("the disk, or the witness's, is nearly full; not stamping")
             }
-            (Some(_), true) if stalled => {
-                monitor.set_not_ready("the disk or the witness has not saved the last seal")
-            }
-            (Some(_), true) => monitor.set_ready(),
+            _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
+            _ => monitor.set_ready(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tallyline_chain::{History, Pruner, Scrubber};
+use tallyline_chain::{Chain, History, Pruner, Scrubber};
 use tallyline_protocol::{PublicKey, Sequence};
 use tallyline_store::Disk;
 
@@ -33,18 +33,11 @@ pub(super) struct Pruned {
 }
 
 impl Pruning {
-    pub(super) fn new(
-        config: &Config,
-        archives: &[PublicKey],
-        history: History,
-        scrubber: Arc<Scrubber>,
-        pruner: Pruner,
-        disk: Arc<dyn Disk>,
-    ) -> Self {
+    pub(super) fn new(config: &Config, archives: &[PublicKey], chain: &Chain, disk: Arc<dyn Disk>) -> Self {
         Self {
-            history,
-            scrubber,
-            pruner,
+            history: chain.history().clone(),
+            scrubber: chain.scrubber().clone(),
+            pruner: chain.pruner(),
             disk,
             retention: Duration::from_secs(config.retention_s),
             reserve_bytes: config.tuning.reserve_mib << 20,

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_chain::{Chain, History, Pruner, Scrubber};
+use tallyline_chain::Chain;
 use tallyline_link::{Backoff, Listener, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Network, PublicKey, SealOrVote, SecretKey, ServiceInfo};
@@ -23,7 +23,7 @@ use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
-use super::witness::{WitnessDialer, WitnessLink};
+use super::witness::WitnessDialer;
 use super::{Clocks, Environment, Error, blocking, repairing};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper};
@@ -72,16 +72,6 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
     outcome
 }
 
-/// The log, once it is equal to the witness's.
-struct Reconciled {
-    history: History,
-    pruner: Pruner,
-    scrubber: Arc<Scrubber>,
-    writer: Writer,
-    dialer: WitnessDialer,
-    witness: WitnessLink,
-}
-
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
     let (identity, link_key) = identify(config)?;
     let archives = config.awaited_archives(&identity.network)?;
@@ -90,22 +80,27 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
     let amendments = Amendments::open(&identity.network, &config.data);
     let witnessed = Witnessed::new(amendments.clone(), config, link_key.clone());
-    let Reconciled { history, pruner, scrubber, writer, dialer, mut witness } =
-        reconcile(config, &identity, &link_key, witnessed.clone(), environment.disk.clone(), &health).await?;
+
+    monitor.set_not_ready("opening the log");
+    let (disk, layout, opener) = (environment.disk.clone(), config.tuning.layout(), identity.clone());
+    let chain = blocking(move || open(disk, layout, &opener)).await?;
+    let pruning = Arc::new(Pruning::new(config, &archives, &chain, environment.disk));
+    let (history, scrubber) = (chain.history().clone(), chain.scrubber().clone());
+    let writer = Writer::start(chain)?;
+    let dialer = WitnessDialer {
+        witness: config.witness.clone(),
+        link_key: link_key.clone(),
+        amendments: witnessed.clone(),
+        writer: writer.handle(),
+        health: health.clone(),
+    };
+    let mut witness = dialer.reconcile(Phase::Starting).await?;
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let (events, inbox) = mpsc::channel(Node::INBOX);
     let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
-    let pruning = Arc::new(Pruning::new(
-        config,
-        &archives,
-        history.clone(),
-        scrubber.clone(),
-        pruner,
-        environment.disk,
-    ));
     let access_list = Acceptor::access_list(&identity.network);
     let listener = Listener::bind_for(access_list, config.listen, &link_key, MAX_FRAME_BYTES).await?;
     let acceptor =
@@ -139,30 +134,6 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let mut following = JoinSet::new();
     following.spawn(async move { amendments.follow().await });
     Node::new(parts, witness, inbox).run().await
-}
-
-async fn reconcile(
-    config: &Config,
-    identity: &Identity,
-    link_key: &SecretKey,
-    amendments: Witnessed,
-    disk: Arc<dyn Disk>,
-    health: &Health,
-) -> Result<Reconciled, Error> {
-    health.monitor.set_not_ready("opening the log");
-    let (opener, layout) = (identity.clone(), config.tuning.layout());
-    let chain = blocking(move || open(disk, layout, &opener)).await?;
-    let (history, pruner, scrubber) = (chain.history().clone(), chain.pruner(), chain.scrubber().clone());
-    let writer = Writer::start(chain)?;
-    let dialer = WitnessDialer::new(
-        config.witness.clone(),
-        link_key.clone(),
-        amendments,
-        writer.handle(),
-        health.clone(),
-    );
-    let witness = dialer.reconcile(Phase::Starting).await?;
-    Ok(Reconciled { history, pruner, scrubber, writer, dialer, witness })
 }
 
 /// A mistyped key would hold up pruning until the disk was full.

@@ -15,11 +15,11 @@ use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
 /// Connects to the witness and compares logs.
 #[derive(Clone)]
 pub(super) struct WitnessDialer {
-    witness: WitnessAddress,
-    link_key: SecretKey,
-    amendments: Witnessed,
-    writer: WriterHandle,
-    health: Health,
+    pub(super) witness: WitnessAddress,
+    pub(super) link_key: SecretKey,
+    pub(super) amendments: Witnessed,
+    pub(super) writer: WriterHandle,
+    pub(super) health: Health,
 }
 
 /// A link on which the two logs were equal.
@@ -38,16 +38,6 @@ enum Failure {
 }
 
 impl WitnessDialer {
-    pub(super) fn new(
-        witness: WitnessAddress,
-        link_key: SecretKey,
-        amendments: Witnessed,
-        writer: WriterHandle,
-        health: Health,
-    ) -> Self {
-        Self { witness, link_key, amendments, writer, health }
-    }
-
     /// Tries until the logs are equal, or never can be. Meanwhile the validator is not ready, and says why.
     pub(super) async fn reconcile(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
         let (mut backoff, mut reported) = (Backoff::new(), String::new());

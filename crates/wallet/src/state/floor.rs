@@ -1,12 +1,9 @@
 //! The floor: how much of the line has been over and done with for an hour.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use tallyline_protocol::{Offset, Timestamp};
+use tallyline_protocol::{FLOOR_AGE, Offset, Timestamp};
 
-/// The protocol's rule: this leaves readers time to bring a payment to the validators that missed it.
-const AGE: Duration = Duration::from_secs(3600);
 const MINUTE_US: u64 = 60_000_000;
 
 /// One mark for each minute of the last hour, so its size does not depend on how much is paid.
@@ -26,7 +23,7 @@ impl Floor {
         // A contested payment that turns out to be dead can leave money to reclaim below an earlier mark.
         self.marks.retain(|&(time, marked)| time < minute && marked <= offset);
         self.reached = self.at(now).min(offset);
-        self.marks.retain(|&(time, _)| now.since(time) <= AGE);
+        self.marks.retain(|&(time, _)| now.since(time) <= FLOOR_AGE);
         self.marks.push_back((minute, offset));
     }
 
@@ -42,7 +39,7 @@ impl Floor {
 
     /// The floor for a payment made at `now`.
     pub fn at(&self, now: Timestamp) -> Offset {
-        let old = self.marks.iter().take_while(|&&(time, _)| now.since(time) > AGE);
+        let old = self.marks.iter().take_while(|&&(time, _)| now.since(time) > FLOOR_AGE);
         old.map(|&(_, offset)| offset).fold(self.reached, Offset::max)
     }
 }

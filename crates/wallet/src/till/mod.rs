@@ -168,11 +168,6 @@ impl Till {
             }));
     }
 
-    /// The till's payment requests.
-    pub fn requests(&self) -> Requests {
-        self.requests.clone()
-    }
-
     /// How many archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.
     pub fn reachable_archives(&self) -> watch::Receiver<usize> {
         self.reachable.clone()

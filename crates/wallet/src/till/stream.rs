@@ -1,11 +1,10 @@
 //! Following one archive's stream of an account's incoming payments.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_link::Backoff;
 use tallyline_protocol::{Account, Network};
-use tallyline_service::api::archive::CursorQuery;
+use tallyline_service::api::archive::{CursorQuery, KEEP_ALIVE};
 use tallyline_service::api::client::{self, CallError};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -13,9 +12,6 @@ use tokio::time::timeout;
 use super::Events;
 use crate::Paid;
 use crate::inquiry::PATIENCE;
-
-/// An archive sends a comment more often than this, so a longer silence is a dead connection.
-const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 
 /// A verified payment to the account, and where its archive's stream resumes after it.
 #[derive(Debug)]
@@ -70,7 +66,7 @@ impl Stream {
         let Ok(opened) = timeout(PATIENCE, client::open(request)).await else { return Ok(()) };
         let (mut response, mut events) = (opened?, Events::new(self.network.clone(), self.account));
         self.set_reachable(true);
-        while let Some(chunk) = timeout(LONGEST_SILENCE, response.chunk()).await.unwrap_or(Ok(None))? {
+        while let Some(chunk) = timeout(KEEP_ALIVE + PATIENCE, response.chunk()).await.unwrap_or(Ok(None))? {
             for event in events.handle_bytes(&chunk) {
                 let (cursor, paid) = event?;
                 self.cursor = Some(cursor.clone());

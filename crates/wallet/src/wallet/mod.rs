@@ -39,7 +39,7 @@ pub struct Wallet {
     log: LogReader,
     saved: watch::Receiver<u64>,
     check: Arc<Check>,
-    forwarding: Arc<Vec<WorkQueue>>,
+    _forwarding: Arc<Vec<WorkQueue>>,
     /// Held while asking the bank or the archives, so that many payments wait for one answer.
     asking: Arc<tokio::sync::Mutex<()>>,
     _driver: Arc<AbortOnDropHandle<()>>,
@@ -113,7 +113,7 @@ impl Wallet {
             WorkQueue::forwarding(&shared.folder, &shared.inquirer, &saved, receipt)
         });
         Ok(Self {
-            forwarding: Arc::new(forwarding.unwrap_or_default()),
+            _forwarding: Arc::new(forwarding.unwrap_or_default()),
             log: log.reader(),
             saved,
             check: Arc::new(Check::new(options.check_archives)),
@@ -254,11 +254,6 @@ impl Wallet {
     pub async fn reclaim(&self) -> Result<Vec<PaymentId>, Error> {
         let cancels = self.shared.state.lock().reclaim(SystemClock.now())?;
         self.save().await.map(|()| cancels)
-    }
-
-    /// Waits until the archives have every receipt that the wallet has. It hands them over by itself while it is open.
-    pub async fn forwarded(&self) {
-        WorkQueue::finish_one(&self.forwarding).await;
     }
 
     /// Asks the bank for the allowance, restores the wallet if it has to, and returns the balance.

@@ -38,5 +38,8 @@ pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry,
 pub use positions::{Position, Positions};
 pub use status::{Gap, Status, ValidatorStatus};
 
+/// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
+pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);
+
 /// Clients save cursors, so they take a longer one for a lie.
 pub const MAX_CURSOR_BYTES: usize = 64 << 10;

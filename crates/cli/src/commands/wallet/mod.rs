@@ -1,23 +1,22 @@
 //! `tallyline wallet`: all that a wallet does besides paying.
 
+mod common;
+mod till;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use serde_json::{Value, json};
-use tallyline_protocol::{
-    BankIndex, Currency, Network, PayBack, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms,
-};
+use common::CommonArgs;
+use serde_json::json;
+use tallyline_protocol::{BankIndex, PaymentId, ProofFile, ReleaseProof, SecretKey, Terms};
 use tallyline_service::write_atomic;
-use tallyline_wallet::{
-    Declined, Disposition, Error, Fate, Inbox, Mark, OutgoingPayment, POLL, RequestState, Till, Wallet,
-    WalletOptions,
-};
+use tallyline_wallet::{Declined, Fate, Mark, Wallet, WalletOptions};
 
 use super::pay::explain;
 use crate::exit::Usage;
 use crate::tills;
-use crate::wallets::{DEFAULT_TIMEOUT_S, LOCK_WAIT, RouteArgs, WalletLocation};
+use crate::wallets::{DEFAULT_TIMEOUT_S, RouteArgs};
 
 pub const EXAMPLES: &str = "Examples:
   tallyline wallet balance --dir net --name bob
@@ -92,15 +91,6 @@ pub enum Args {
     },
 }
 
-#[derive(clap::Args)]
-pub struct CommonArgs {
-    #[command(flatten)]
-    location: WalletLocation,
-    /// Print the result as JSON, one line for each payment
-    #[arg(long)]
-    json: bool,
-}
-
 /// The options of a command that sends payments.
 #[derive(clap::Args)]
 pub struct SendArgs {
@@ -138,22 +128,17 @@ pub async fn run(args: Args) -> Result<()> {
             balance(&send_args.common, &wallet).await
         }
         Args::Accept { common, file, timeout_s } => {
-            accept(&common, &file, Duration::from_secs(timeout_s)).await
+            till::accept(&common, &file, Duration::from_secs(timeout_s)).await
         }
-        Args::Watch { common, start, count } => watch(&common, start, count).await,
+        Args::Watch { common, start, count } => till::watch(&common, start, count).await,
     }
 }
 
 fn create(common: &CommonArgs, bank: BankIndex) -> Result<()> {
     let network = common.location.network()?;
-    let name = &network
-        .bank(bank)
-        .ok_or_else(|| {
-            Usage(format!(
-                "the network file has no bank {bank}; if it was added, run `tallyline amendment fetch`"
-            ))
-        })?
-        .name;
+    let advice = "if it was added, run `tallyline amendment fetch`";
+    let name =
+        &network.bank(bank).ok_or(Usage(format!("the network file has no bank {bank}; {advice}")))?.name;
     let account = Wallet::create(common.location.folder(), bank, &SecretKey::generate())?.to_string();
     common.print(json!({"account": account}), format!("{account}\nAsk {name} to open this account."));
     Ok(())
@@ -182,24 +167,18 @@ async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, relea
     if outgoing.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", outgoing.state);
     }
-    wallet
-        .fate_within(id, Duration::from_secs(DEFAULT_TIMEOUT_S))
-        .await
-        .map_err(|error| explain(wallet.network(), error))?;
+    let (network, patience) = (wallet.network(), Duration::from_secs(DEFAULT_TIMEOUT_S));
+    let fate = wallet.fate_within(id, patience).await.map_err(|error| explain(network, error))?;
     let outgoing = wallet.payment(id).unwrap_or(outgoing);
-    let network = common.location.network()?;
-    let proof = match release {
-        true => release_proof(&network, &wallet, &outgoing.payment.terms).await?,
-        false => wallet.fate(id).await?.proof(),
-    };
-    write_atomic(file, proof.encode(&network)).with_context(|| format!("cannot write {}", file.display()))?;
+    let proof = if release { release_proof(&wallet, &outgoing.payment.terms).await? } else { fate.proof() };
+    write_atomic(file, proof.encode(network)).with_context(|| format!("cannot write {}", file.display()))?;
     common.show(&wallet, &outgoing);
     Ok(())
 }
 
 /// The votes in the proofs of every settled payment that claims some of the same money.
-async fn release_proof(network: &Network, wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
-    let mut payments = Vec::new();
+async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
+    let (network, mut payments) = (wallet.network(), Vec::new());
     for outgoing in
         wallet.payments().iter().filter(|it| it.state.is_settled() && it.payment.terms.overlaps(terms))
     {
@@ -224,127 +203,8 @@ async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     }
 }
 
-async fn accept(common: &CommonArgs, file: &std::path::Path, patience: Duration) -> Result<()> {
-    let (folder, network) = (common.location.folder(), common.location.network()?);
-    let (account, folder) = (Wallet::account_in(&folder)?, common.location.till());
-    let receipt =
-        std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
-    let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
-        // The till that is running takes it from here.
-        Err(Error::InUse(_)) => Inbox::new(&folder, network.clone(), account).put(&receipt)?,
-        till => {
-            let mut till = till?;
-            let paid = till.accept(&receipt).await?;
-            if tokio::time::timeout(patience, till.forwarded()).await.is_err() {
-                eprintln!(
-                    "No archive has taken this till's receipts yet, so the bank may not credit them. They are saved, and `tallyline wallet watch` hands them over."
-                );
-            }
-            paid
-        }
-    };
-    let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
-    let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
-    // A till that is running elsewhere looks in its inbox many times in this while.
-    let _still_open = tokio::time::timeout(10 * POLL, requests.outcome(terms.reference)).await;
-    let (pays_request, remark) = match requests.state(terms.reference).await {
-        Err(Error::UnknownRequest) => (None, ""),
-        Ok(RequestState::Paid(by)) if by == id => (Some(true), "\n  It pays that request."),
-        _ => (
-            Some(false),
-            "\n  It has not paid that request. `tallyline wallet watch` says why, and pays back what it must.",
-        ),
-    };
-    json["pays_request"] = json!(pays_request);
-    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms)));
-    Ok(())
-}
-
-async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) -> Result<()> {
-    let network = common.location.network()?;
-    // Another command may have the till open for a moment.
-    let deadline = Instant::now() + LOCK_WAIT;
-    let mut till = tills::open(&common.location, &network, start, Some(deadline)).await?;
-    let mut report = std::pin::pin!(tills::report_archives(&till));
-    for _ in 0..count.unwrap_or(u64::MAX) {
-        let taking = tokio::select! {
-            taking = till.next() => taking?,
-            never = &mut report => match never {},
-        };
-        let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
-        let mut json = describe(id, terms);
-        json["number"] = taking.number.into();
-        json["mark"] = taking.mark.to_string().into();
-        json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
-        json["disposition"] = json!(taking.disposition);
-        let remark = match taking.disposition {
-            Disposition::Unrequested => "",
-            Disposition::Paid => "\n  It pays that request.",
-            Disposition::Late => "\n  That request had expired, so the till pays it back.",
-            Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
-            Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",
-        };
-        common.print(
-            json,
-            format!("{id}\n  #{}: {}{remark}", taking.number, received(network.currency(), terms)),
-        );
-    }
-    tills::close(till).await;
-    Ok(())
-}
-
-fn received(currency: &Currency, terms: &Terms) -> String {
-    format!(
-        "received {} from {}{}, and it is final",
-        currency.format(terms.amount),
-        terms.payer,
-        purpose(terms)
-    )
-}
-
 fn unsettled(wallet: &Wallet) -> Vec<PaymentId> {
     wallet.payments().iter().filter(|outgoing| outgoing.state.is_open()).map(|outgoing| outgoing.id).collect()
-}
-
-fn describe(id: PaymentId, terms: &Terms) -> Value {
-    json!({
-        "id": id, "payer": terms.payer.to_string(), "payee": terms.payee.to_string(), "offset": terms.offset,
-        "amount": terms.amount, "reference": terms.reference, "issued_at": terms.issued_at,
-        "pays_back": PayBack::from_reference(&terms.reference).map(|pay_back| pay_back.original),
-    })
-}
-
-fn purpose(terms: &Terms) -> String {
-    match PayBack::from_reference(&terms.reference) {
-        Some(pay_back) => format!(", which claims to pay back {}", pay_back.original),
-        None if terms.reference.as_bytes().is_empty() => String::new(),
-        None => format!(" for {:?}", terms.reference),
-    }
-}
-
-impl CommonArgs {
-    /// Opens the wallet without sending anything.
-    async fn look(&self) -> Result<Wallet> {
-        self.location
-            .open(&self.location.network()?, WalletOptions { resume: false, ..WalletOptions::default() })
-            .await
-    }
-
-    fn show(&self, wallet: &Wallet, outgoing: &OutgoingPayment) {
-        let (id, terms, state) = (outgoing.id, &outgoing.payment.terms, outgoing.state);
-        let mut json = describe(id, terms);
-        json["state"] = json!(state);
-        let amount = wallet.network().currency().format(terms.amount);
-        let what = match terms.is_self_payment() {
-            true => format!("a cancel of {amount}: {}", json["state"].as_str().unwrap_or_default()),
-            false => format!("{amount} to {}{}: {state}", terms.payee, purpose(terms)),
-        };
-        self.print(json, format!("{id}\n  {what}"));
-    }
-
-    fn print(&self, json: Value, text: String) {
-        println!("{}", if self.json { json.to_string() } else { text });
-    }
 }
 
 impl SendArgs {
@@ -359,13 +219,8 @@ impl SendArgs {
         for id in ids {
             let patience = self.sending.patience().saturating_sub(started.elapsed());
             if wallet.payment(id).is_some_and(|outgoing| !outgoing.state.is_settled()) {
-                outcome = outcome.and(
-                    wallet
-                        .fate_within(id, patience)
-                        .await
-                        .map(drop)
-                        .map_err(|error| explain(wallet.network(), error)),
-                );
+                let fate = wallet.fate_within(id, patience).await;
+                outcome = outcome.and(fate.map(drop).map_err(|error| explain(wallet.network(), error)));
             }
             wallet.payment(id).inspect(|outgoing| self.common.show(wallet, outgoing));
         }

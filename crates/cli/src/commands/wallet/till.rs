@@ -1,0 +1,92 @@
+//! `tallyline wallet accept` and `watch`: being paid.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde_json::json;
+use tallyline_protocol::{Currency, Terms};
+use tallyline_wallet::{Disposition, Error, Inbox, Mark, POLL, RequestState, Till, Wallet};
+
+use super::common::{CommonArgs, describe, purpose};
+use crate::exit::Usage;
+use crate::tills;
+use crate::wallets::LOCK_WAIT;
+
+pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
+    let (folder, network) = (common.location.till(), common.location.network()?);
+    let account = Wallet::account_in(common.location.folder())?;
+    let receipt =
+        std::fs::read(file).map_err(|error| Usage(format!("cannot read {}: {error}", file.display())))?;
+    let paid = match Till::open(&folder, network.clone(), account, Mark::START) {
+        // The till that is running takes it from here.
+        Err(Error::InUse(_)) => Inbox::new(&folder, network.clone(), account).put(&receipt)?,
+        till => {
+            let mut till = till?;
+            let paid = till.accept(&receipt).await?;
+            if tokio::time::timeout(patience, till.forwarded()).await.is_err() {
+                eprintln!(
+                    "No archive has taken this till's receipts yet, so the bank may not credit them. They are saved, and `tallyline wallet watch` hands them over."
+                );
+            }
+            paid
+        }
+    };
+    let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
+    let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
+    // A till that is running elsewhere looks in its inbox many times in this while.
+    let _still_open = tokio::time::timeout(10 * POLL, requests.outcome(terms.reference)).await;
+    let (pays_request, remark) = match requests.state(terms.reference).await {
+        Err(Error::UnknownRequest) => (None, ""),
+        Ok(RequestState::Paid(by)) if by == id => (Some(true), "\n  It pays that request."),
+        _ => (
+            Some(false),
+            "\n  It has not paid that request. `tallyline wallet watch` says why, and pays back what it must.",
+        ),
+    };
+    json["pays_request"] = json!(pays_request);
+    common.print(json, format!("{id}\n  {}{remark}", received(network.currency(), terms)));
+    Ok(())
+}
+
+pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) -> Result<()> {
+    let network = common.location.network()?;
+    // Another command may have the till open for a moment.
+    let deadline = Instant::now() + LOCK_WAIT;
+    let mut till = tills::open(&common.location, &network, start, Some(deadline)).await?;
+    let mut report = std::pin::pin!(tills::report_archives(&till));
+    for _ in 0..count.unwrap_or(u64::MAX) {
+        let taking = tokio::select! {
+            taking = till.next() => taking?,
+            never = &mut report => match never {},
+        };
+        let (id, terms) = (taking.paid.confirmation.id(), &taking.paid.receipt.payment().terms);
+        let mut json = describe(id, terms);
+        json["number"] = taking.number.into();
+        json["mark"] = taking.mark.to_string().into();
+        json["timestamp"] = taking.paid.confirmation.timestamp().0.into();
+        json["disposition"] = json!(taking.disposition);
+        let remark = match taking.disposition {
+            Disposition::Unrequested => "",
+            Disposition::Paid => "\n  It pays that request.",
+            Disposition::Late => "\n  That request had expired, so the till pays it back.",
+            Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
+            Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",
+        };
+        common.print(
+            json,
+            format!("{id}\n  #{}: {}{remark}", taking.number, received(network.currency(), terms)),
+        );
+    }
+    tills::close(till).await;
+    Ok(())
+}
+
+fn received(currency: &Currency, terms: &Terms) -> String {
+    format!(
+        "received {} from {}{}, and it is final",
+        currency.format(terms.amount),
+        terms.payer,
+        purpose(terms)
+    )
+}
