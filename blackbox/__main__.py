@@ -8,11 +8,13 @@ import signal
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+import traceback
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from . import local
-from .check import judge
+from .check import judge, sum_up
+from .journal import Journal
 from .local.scenarios import SCENARIOS
 from .record import EXTRAS, Recording, beside, new_session
 from .watch import watch
@@ -21,6 +23,7 @@ from .watch import watch
 def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
+    session.suspects = set(options.suspect)
     asyncio.run(Recording(session, options.also).run(options.seconds, options.rate))
     return True
 
@@ -31,7 +34,7 @@ def _beside(options) -> bool:
     # So that a recording that is cut short still stops its reader.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
-        asyncio.run(beside.reader(session, options.reader, options.log))
+        asyncio.run(beside.reader(session, options.reader, options.log, options.audit_at_s))
     else:
         faults = json.loads(options.faults.read_text()) if options.faults else []
         asyncio.run(beside.customers(session, faults, options.seconds, options.rate, options.patience_s))
@@ -44,7 +47,11 @@ def _watch(options) -> bool:
 
 
 def _check(options) -> bool:
-    return all([judge(folder) for folder in options.folders])
+    with ProcessPoolExecutor(min(4, len(options.folders))) as pool:
+        passed = list(pool.map(judge, options.folders))
+    if len(passed) > 1:
+        sum_up(options.folders)
+    return all(passed)
 
 
 def _local(options) -> bool:
@@ -52,7 +59,11 @@ def _local(options) -> bool:
     print(f"Records go in {out}", flush=True)
 
     def record(name: str) -> None:
-        local.run(SCENARIOS[name], out / name, options.bin, options.seed, options.older)
+        try:
+            local.run(SCENARIOS[name], out / name, options.bin, options.seed, options.older)
+        except Exception:  # Its record is unfinished and will fail, and the others go on.
+            traceback.print_exc()
+            Journal(out / name / "faults.jsonl").write("out of patience")
 
     def run(name: str) -> bool:
         if not SCENARIOS[name].alone:
@@ -67,7 +78,9 @@ def _local(options) -> bool:
         if SCENARIOS[name].alone:
             record(name)
     with ThreadPoolExecutor(options.at_once) as pool:
-        return all(list(pool.map(run, names)))
+        passed = list(pool.map(run, names))
+    sum_up([out / name for name in names])
+    return all(passed)
 
 
 def main() -> int:
@@ -98,6 +111,7 @@ def main() -> int:
     command.add_argument("--out", type=path, required=True)
     command.add_argument("--seconds", type=float, required=True)
     command.add_argument("--rate", type=float, default=20, help="plain payments a second, besides all the mischief")
+    command.add_argument("--suspect", type=int, action="append", default=[], help="a validator that may hide votes")
     extras = "; ".join(f"{name}: {what}" for name, what in EXTRAS.items())
     command.add_argument("--also", action="append", default=[], choices=EXTRAS, help=extras)
 
@@ -108,6 +122,7 @@ def main() -> int:
     command.add_argument("--out", type=path, required=True)
     command.add_argument("--reader", metavar="NAME", help="run a full reader, instead of the customers")
     command.add_argument("--log", type=int, action="append", default=[], help="a reader copies this validator's log")
+    command.add_argument("--audit-at-s", type=float, help="a reader audits the log as it is then, from two sources")
     command.add_argument("--faults", type=path, help="what `tallyline-lab host` was given")
     command.add_argument("--seconds", type=float, default=30)
     command.add_argument("--rate", type=float, default=12, help="plain payments a second, besides all the mischief")

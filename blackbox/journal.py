@@ -6,10 +6,15 @@ import weakref
 from pathlib import Path
 
 SECOND = 1_000_000
+LIES = {"backdate", "postdate", "equivocate", "withhold"}
 
 
 def now() -> int:
     return time.time_ns() // 1000
+
+
+def liars(schedule: list[dict]) -> set[int]:
+    return {validator for fault in schedule if fault["kind"] in LIES for validator in fault["validators"]}
 
 
 class Journal:

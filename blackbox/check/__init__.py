@@ -1,9 +1,11 @@
 """Judges a record against each promise."""
 
 import json
+from collections import Counter
 from pathlib import Path
 
 from . import (  # noqa: F401 (their checks)
+    amendments,
     auditing,
     backups,
     beside,
@@ -17,10 +19,12 @@ from . import (  # noqa: F401 (their checks)
     manners,
     money,
     overload,
+    paybacks,
     receipts,
     validators,
     wallets,
 )
+from .exemptions import EXEMPTIONS
 from .history import History
 from .registry import CHECKS, SLOW, STUCK, WRONG
 
@@ -35,15 +39,30 @@ def judge(folder: Path) -> bool:
     figures = (_figures if is_whole else beside.figures)(history)
     for failure in (WRONG, STUCK, SLOW):
         figures[failure] = sum(len(found) for name, found in findings.items() if checks[name].failure == failure)
-    (folder / "verdict.json").write_text(json.dumps(figures | {"findings": findings}, indent=1))
+    excused = {name: list(cases(history)) for name, cases in EXEMPTIONS.items()}
+    (folder / "verdict.json").write_text(json.dumps(figures | {"findings": findings, "excused": excused}, indent=1))
     lines = [f"{folder.name}: {sum(not found for found in findings.values())} of {len(checks)} checks pass"]
     lines.append("  " + ", ".join(f"{name} {value}" for name, value in figures.items()))
     for name, found in findings.items():
         if found:
             lines.append(f"  {checks[name].failure.upper()} {checks[name].promise} {name}: {len(found)}")
             lines += [f"      {finding}" for finding in found[:EXAMPLES]]
+    lines += [f"  excused {name}: {len(cases)}, such as: {cases[0]}" for name, cases in excused.items() if cases]
     print("\n".join(lines), flush=True)
     return not any(findings.values())
+
+
+def sum_up(folders: list[Path]) -> None:
+    """Prints the totals of these records' verdicts."""
+    files = [folder / "verdict.json" for folder in folders]
+    verdicts = {file.parent.name: json.loads(file.read_text()) for file in files if file.exists()}
+    failed = [f.name for f in folders if f.name not in verdicts or any(verdicts[f.name]["findings"].values())]
+    print(f"{len(folders) - len(failed)} of {len(folders)} records pass every check. Failed: {failed}")
+    totals = ("sent", "proofs", "timed", WRONG, STUCK, SLOW)
+    print("  " + ", ".join(f"{name} {sum(verdict[name] for verdict in verdicts.values())}" for name in totals))
+    for name in EXEMPTIONS:
+        counts = +Counter({record: len(verdict["excused"][name]) for record, verdict in verdicts.items()})
+        print(f"  excused {name}: {counts.total()}", *(f"{record}={n}" for record, n in counts.most_common(4)))
 
 
 def _figures(h: History) -> dict:
@@ -62,6 +81,7 @@ def _figures(h: History) -> dict:
         "seals": sum(map(len, h.export.logs)),
         "statements": len(h.statements),
         "accused": sorted(validators.accused(h)),
+        "handed_in_needlessly": sum(map(h.honest_logs_suffice, {event["id"] for event in h.events["handed in"]})),
         "shed": sum(answer["body"].get("code") == "busy" for answer in h.events["answer"]),
         "timed": len(timed),
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,

@@ -5,19 +5,21 @@ They hold the system to the promises as worded: there is no time to recover, and
 
 import base64
 import itertools
+import json
 import math
 from collections import defaultdict
 from functools import cached_property
 from pathlib import Path
 
 from .. import journal
-from ..journal import SECOND
-from ..protocol.log import Export, Record
+from ..journal import LIES, SECOND
+from ..protocol.log import Export, Record, cut_lengths
 from ..protocol.proof import Death, Endorsement, Vote
 from ..protocol.wire import decode
+from ..record.beside import PREFIX
 from ..watch import CLOCKS_DIFFER
-from . import finality, liveness, money, validators  # noqa: F401 (their checks)
-from .history import LIES, History, indexes
+from . import finality, liveness, money, validators, wallets  # noqa: F401 (their checks)
+from .history import History, indexes
 from .ledger import rival_pairs
 from .registry import CHECKS, SLOW, STUCK, WRONG, Check
 
@@ -25,7 +27,8 @@ SHARED = """every_proof_holds_and_answers_the_question every_timestamp_lies_in_e
 an_archive_takes_nothing_back no_two_observers_order_payments_differently nothing_appears_below_past_perfect
 past_perfect_keeps_up an_archive_knows_all_below_its_past_perfect every_honest_payment_confirms
 evidence_verifies_and_names_only_liars whoever_forks_is_caught nothing_is_stamped_into_a_gap no_money_is_confirmed_twice
-nothing_hopeless_is_confirmed nothing_is_both_dead_and_confirmed refusals_are_true_and_say_whether_to_retry""".split()
+nothing_hopeless_is_confirmed nothing_is_both_dead_and_confirmed refusals_are_true_and_say_whether_to_retry
+a_wallet_pays_each_bill_once a_till_shows_only_real_payments_and_each_once""".split()
 BESIDE: dict[str, Check] = {name: CHECKS[name] for name in SHARED}
 STOPS = {"kill", "pause", "power_loss", "old_disk", "empty_disk"}
 
@@ -46,7 +49,12 @@ class Sample(History):
         readers = [part for part in parts if any(part.glob("reader-*.jsonl"))]
         [customers] = [part for part in parts if part not in readers]
         super().__init__(customers)
+        self.cuts: dict[str, tuple[dict, list[dict]]] = {}
         for part in readers:
+            self.evidence |= {str(f.relative_to(folder)): f.read_bytes() for f in part.glob("evidence/**/*.evidence")}
+            if rows := journal.read(part / "audit.jsonl"):
+                self.cuts[part.name] = json.loads((part / "cut.json").read_text()), rows
+                self.audit += rows
             self.readers |= {file.stem: journal.read(file) for file in part.glob("reader-*.jsonl")}
             for event in journal.read(part / "clients.jsonl"):
                 self.events[event["event"]].append(event)
@@ -65,6 +73,14 @@ class Sample(History):
         return [(validator, polls) for (validator, _), polls in runs.items()]
 
     @cached_property
+    def timings(self) -> dict:
+        """Without those of the wallet's payments that readers' outputs were sifted of."""
+        return {id: reports for id, reports in History.timings.func(self).items() if id.startswith(PREFIX.hex())}
+
+    def must_converge(self, id: str) -> bool:
+        return True
+
+    @cached_property
     def given(self) -> list[tuple[dict, Endorsement]]:
         """All the signed votes that were handed out, with the answer that they came in."""
         proofs = [(answer, answer["proof"]) for answer in self.answers if "proof" in answer]
@@ -79,16 +95,16 @@ class Sample(History):
                 seen[validator].setdefault((vote, endorsement.payment.id), answer["at"])
         return {v: [(*key, at) for key, at in seen[v].items()] for v in self.honest}
 
-    @cached_property
-    def outages(self) -> list[tuple[int, float]]:
-        """When more than f were lying, or not ready: from a validator's last good answer to its next."""
+    def outages(self, *_excuses: str) -> list[tuple[int, float]]:
+        """When more than f were lying, cut off, or not ready: from a validator's last good answer to its next."""
         struck = {v for fault in self.faults for v in indexes(fault.nodes, "validator")}
         spans = [
             (v, polls[0]["last_good"], polls[-1]["at"] if polls[-1]["state"] == "ready" else math.inf)
             for v, polls in self.lapses
             if v in struck or not self.faults
         ]
-        spans += [(v, f.start, f.end) for f in self.faults if f.kind in LIES for v in indexes(f.nodes, "validator")]
+        unseen = [fault for fault in self.faults if fault.kind in {*LIES, "cut"}]
+        spans += [(v, fault.start, fault.end) for fault in unseen for v in indexes(fault.nodes, "validator")]
         found = []
         for start, end in itertools.pairwise(sorted({edge for span in spans for edge in span[1:]})):
             if len({v for v, low, high in spans if low <= start < high}) > self.quorum.beta:
@@ -96,11 +112,12 @@ class Sample(History):
         return found
 
     @cached_property
-    def timed(self) -> list[tuple[dict, float]]:
-        def met_an_outage(due: int) -> bool:
-            return any(start - liveness.LIMIT <= due <= end for start, end in self.outages)
-
-        return [(sent, latency) for sent, latency in liveness.latencies(self) if not met_an_outage(sent["due"])]
+    def timed(self) -> list[tuple[str, int, float]]:
+        """What met no outage, when it was due, and how long it took."""
+        waits = [(sent["payment"].id[:12], sent["due"], took) for sent, took in liveness.latencies(self)]
+        waits += [(" ".join(c["arguments"][:1] + c["arguments"][8:]), c["asked"], t) for c, t in wallets.timed(self)]
+        outages = self.outages()
+        return [wait for wait in waits if not any(start - liveness.LIMIT <= wait[1] <= end for start, end in outages)]
 
 
 def _certainly_away(polls: list[dict]):
@@ -150,9 +167,9 @@ def nobody_elses_payment_appears_below_past_perfect(h: Sample):
 
 @check("P4", SLOW)
 def with_at_most_f_down_a_payment_takes_a_second_at_most(h: Sample):
-    for sent, latency in h.timed:
+    for what, due, latency in h.timed:
         if liveness.LIMIT < latency < math.inf:
-            yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {liveness.circumstances(h, sent['due'])}"
+            yield f"{what} took {latency // 1000} ms {liveness.circumstances(h, due)}"
 
 
 @check("P4", STUCK)
@@ -164,8 +181,20 @@ def the_recording_is_whole(h: Sample):
     yield from (f"validator {v} was not ready at the end" for v, polls in h.lapses if polls[-1]["state"] != "ready")
     away = {validator for validator, _, _ in validators.absences(h)}
     yield from (f"validator {v} was not seen away" for v in h.validators_in(*STOPS) - away)
+    for cut in (fault for fault in h.faults if fault.kind == "cut"):
+        during = [(v, vote) for v in indexes(cut.nodes, "validator") for vote, _, _ in h.votes.get(v, [])]
+        voters = {v for v, vote in during if cut.start + SECOND < vote.timestamp < cut.end - SECOND}
+        yield from (f"validator {v} voted while it should have been cut off" for v in voters)
+    yield from (f"{event['what']} broke or overran: {event['error']}" for event in h.events["broken"])
     if not (away or h.faults):
         yield "nothing went wrong, so the record shows little"
+
+
+@check("wallet", STUCK)
+def the_wallet_pays_and_the_till_shows_every_bill(h: Sample):
+    bills = {command["bill"] for command in h.events["command"] if "bill" in command}
+    shown = {bytes.fromhex(line["reference"]).decode() for line in h.till}
+    yield from (f"the till lacks {bill}" for bill in bills - shown or ["every bill"] * (not bills))
 
 
 @check("P5")
@@ -180,7 +209,7 @@ def no_validator_signs_a_lower_number_or_time(h: Sample):
                 yield f"validator {validator} signed {one[:2]} and {later[:2]}"
         highest = -1
         seen = [(at, True, vote.sequence) for vote, _, at in votes]
-        for _, in_hand, sequence in sorted(seen + [(signed[id], False, vote.sequence) for vote, id, _ in votes]):
+        for _, in_hand, sequence in sorted(seen + [(signed.get(id, 0), False, vote.sequence) for vote, id, _ in votes]):
             if in_hand:
                 highest = max(highest, sequence)
             elif sequence <= highest:
@@ -225,6 +254,28 @@ def each_copied_log_is_one_signed_chain_with_every_vote_given_out(h: Sample):
                 yield f"validator {validator}'s log lacks its vote at {vote.sequence} for {id}"
 
 
+@check("P7", STUCK)
+def every_reader_audited_a_cut_from_two_sources(h: Sample):
+    yield from (f"{' '.join(c['arguments'])}: {c['error']}" for c in h.commands("cut") if c["code"])
+    yield from (f"{name} made no audit" for name in h.readers if name.removeprefix("reader-") not in h.cuts)
+
+
+@check("P7")
+def a_cut_has_one_digest_and_every_vote_under_it(h: Sample):
+    for name, (cut, rows) in h.cuts.items():
+        if len({line["digest"] for c in h.commands("cut") if c["auditor"] == name for line in c["lines"]}) > 1:
+            yield f"{name}'s two sources gave two digests"
+        lengths, counted, known = cut_lengths(cut), {row["id"]: row["votes"] for row in rows}, defaultdict(set)
+        for validator, votes in h.votes.items():
+            for vote, id, _ in votes:
+                if vote.sequence < lengths[validator] and id.startswith(PREFIX.hex()):
+                    known[id].add(validator)
+        for id in (id for id, voters in known.items() if len(voters) > counted.get(id, 0)):
+            yield f"{name}'s audit has {counted.get(id, 0)} votes for {id}, and its cut at least {len(known[id])}"
+        for row in (row for row in rows if (row["state"] == "confirmed") != (row["votes"] >= h.quorum.alpha)):
+            yield f"{name}'s audit calls {row['id']} {row['state']} with {row['votes']} votes"
+
+
 @check("P6")
 def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
     shown = {name: defaultdict(list) for name in h.readers}
@@ -246,7 +297,7 @@ def every_absence_is_shown_as_a_gap_and_has_no_vote_in_it(h: Sample):
 
 
 def figures(h: Sample) -> dict:
-    zero, timed = h.events["started"][0]["at"], sorted(latency for _, latency in h.timed)
+    zero, timed = h.events["started"][0]["at"], sorted(latency for *_, latency in h.timed)
     absences = validators.absences(h)
     gone, back = min((a[1] for a in absences), default=0), max((a[2] for a in absences), default=math.inf)
     held = [(answer["at"], answer["proof"]) for answer in h.answers if isinstance(answer.get("proof"), Endorsement)]
@@ -260,9 +311,15 @@ def figures(h: Sample) -> dict:
         "votes": sum(map(len, h.votes.values())),
         "seals_copied": sum(map(len, h.export.logs)),
         "seen_away": len({validator for validator, _, _ in absences}),
-        "more_than_f_s": [[round((edge - zero) / SECOND, 1) for edge in outage] for outage in h.outages],
+        "more_than_f_s": [[round((edge - zero) / SECOND, 1) for edge in outage] for outage in h.outages()],
         "rivals_after_return": sum(any(map(payment.is_rival, before)) for payment in after),
         "accused": len(validators.accused(h)),
+        "evidence_files": len(h.evidence),
+        "audited": [line["confirmed"] for command in h.commands("cut") for line in command["lines"]],
+        "audits_s": [round((command["at"] - command["asked"]) / SECOND, 1) for command in h.commands("cut")],
+        "bills": len(h.till),
+        "wallets_slowest_ms": max((took for what, _, took in h.timed if what.startswith("pay")), default=0) // 1000,
+        "readers_ended_s": [round(event.get("took", 0) / SECOND, 1) for event in h.events["read"]],
         "timed": len(timed),
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
         "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import itertools
 import json
 import math
 from collections import defaultdict
@@ -10,8 +11,8 @@ from functools import cached_property
 from pathlib import Path
 
 from .. import journal
-from ..journal import SECOND
-from ..protocol import proof
+from ..journal import LIES, SECOND
+from ..protocol import evidence, proof
 from ..protocol.bounds import Timing
 from ..protocol.log import Export
 from ..protocol.network import Network
@@ -19,10 +20,11 @@ from ..protocol.payment import Payment
 from ..protocol.wire import Refused, decode
 from .ledger import Ledger
 
-LIES = {"backdate", "postdate", "equivocate", "withhold"}
 # The host's validators restart for these, and it does not say when they are back.
 RESTARTS = {"kill", "power_loss", "old_disk", "empty_disk"}
 RESTART_S = 2
+# What the documents add to P4: a witness counts for its validator, a gateway must work, and the load must fit.
+EXCUSES = ("witness", "gateway", "overload")
 
 
 @dataclass
@@ -47,12 +49,17 @@ class History:
             if "payment" in event:
                 event["payment"] = decode(base64.b64decode(event["payment"]), lambda d: Payment.decode(self.network, d))
             self.events[event["event"]].append(event)
+        for event in self.events["newcomer"]:
+            self.network.add_bank(bytes.fromhex(event["key"]))
         self.readers = {file.stem: journal.read(file) for file in sorted(folder.glob("reader-*.jsonl"))}
         self.till = journal.read(folder / "till.jsonl")
         self.stall = journal.read(folder / "stall.jsonl")
         self.blinkered = journal.read(folder / "blinkered.jsonl")
         self.markets = {e["account"]: journal.read(folder / f"{e['name']}.jsonl") for e in self.events["market"]}
         self.audit = journal.read(folder / "audit.jsonl")
+        self.evidence = {
+            str(file.relative_to(folder)): file.read_bytes() for file in folder.glob("evidence/**/*.evidence")
+        }
         self.background = [r for file in sorted(folder.glob("background*.json")) for r in journal.read(file) or [None]]
         self.statements = [json.loads(file.read_text()) for file in sorted(folder.glob("books/statement-*.json"))]
         self.export = Export([[] for _ in range(self.quorum.n)], {})
@@ -69,6 +76,10 @@ class History:
         """What a proof file in base64 proves, if anything."""
         with contextlib.suppress(Refused):
             return proof.verify(self.network, base64.b64decode(file or ""))
+
+    def convicted(self, file: bytes) -> int | None:
+        with contextlib.suppress(Refused):
+            return evidence.convicted(self.network, file)
 
     @cached_property
     def ledger(self) -> Ledger:
@@ -93,6 +104,14 @@ class History:
     def confirmed(self) -> dict[str, Payment]:
         """Every payment for which the checker has itself seen a quorum of votes."""
         return self.ledger.confirmed | {r.payment.id: r.payment for r in self.proofs(proof.Endorsement)}
+
+    @cached_property
+    def pay_backs(self) -> dict[str, list[Payment]]:
+        """The confirmed ones, by the id of the original."""
+        found = defaultdict(list)
+        for payment in (payment for payment in self.confirmed.values() if payment.pays_back):
+            found[payment.pays_back.id].append(payment)
+        return found
 
     @cached_property
     def timings(self) -> dict[str, list[tuple[str, Timing]]]:
@@ -127,6 +146,16 @@ class History:
                 )
         return faults
 
+    def outages(self, *excuses: str) -> list[tuple[int, float]]:
+        """The times with more than f validators faulty, and with whichever of `EXCUSES` are asked for."""
+        found = [(f.start, f.end) for f in self.faults if f.kind == "overload" and "overload" in excuses]
+        for start, end in itertools.pairwise(sorted({edge for f in self.faults for edge in (f.start, f.end)})):
+            nodes = [node for fault in self.faults if fault.start <= start < fault.end for node in fault.nodes]
+            too_many = len(indexes(nodes, "validator", *{"witness"} & {*excuses})) > self.quorum.beta
+            if too_many or ("gateway" in excuses and len(indexes(nodes, "gateway")) == len(self.network.gateways)):
+                found.append((start, end))
+        return sorted(found)
+
     def validators_in(self, *kinds: str) -> set[int]:
         return {v for fault in self.faults if fault.kind in kinds for v in indexes(fault.nodes, "validator")}
 
@@ -144,8 +173,12 @@ class History:
         return self.liars | self.validators_in("both disks rolled back")
 
     def must_converge(self, id: str) -> bool:
-        """Whether every reader can confirm this payment: from honest logs, or since the archives got its receipt."""
-        return self.honest_logs_suffice(id) or any(event["id"] == id for event in self.events["handed in"])
+        """Whether every reader can confirm this payment: from honest logs, or since an archive has its receipt."""
+        return self.honest_logs_suffice(id) or id in self._archived
+
+    @cached_property
+    def _archived(self) -> set[str]:
+        return {event["id"] for event in self.events["handed in"] + self.events["archived"]}
 
     def honest_logs_suffice(self, id: str) -> bool:
         return self.quorum.n - len(self.unreliable | self.ledger.against[id]) >= self.quorum.alpha

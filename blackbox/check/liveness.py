@@ -1,10 +1,11 @@
 """P4, and the other promises about time."""
 
 import math
+from collections.abc import Iterator
 
 from ..journal import SECOND
 from ..protocol.proof import Endorsement
-from .history import History, indexes
+from .history import EXCUSES, History, indexes
 from .registry import SLOW, STUCK, check
 
 LIMIT = SECOND
@@ -13,15 +14,7 @@ VOTES_AGAIN = 10 * SECOND
 
 
 def outages(h: History) -> list[tuple[int, float]]:
-    """The times with more than f validators faulty, no sound gateway or too much load."""
-    edges = sorted({edge for fault in h.faults for edge in (fault.start, fault.end)})
-    found = []
-    for start, end in zip(edges, edges[1:]):
-        nodes = [node for fault in h.faults if fault.start <= start < fault.end for node in fault.nodes]
-        too_many = len(indexes(nodes, "validator", "witness")) > h.quorum.beta
-        if too_many or len(indexes(nodes, "gateway")) == len(h.network.gateways):
-            found.append((start, end))
-    return sorted(found + [(fault.start, fault.end) for fault in h.faults if fault.kind == "overload"])
+    return h.outages(*EXCUSES)
 
 
 def deadline_for(due: int, excused: list[tuple[int, float]]) -> float:
@@ -43,6 +36,15 @@ def latencies(h: History, kind: str = "honest") -> list[tuple[dict, float]]:
     return [(sent, first.get(sent["payment"].id, math.inf) - sent["due"]) for sent in honest]
 
 
+def slowest_each_second(h: History, excused: list[tuple[int, float]]) -> Iterator[tuple[int, int]]:
+    """Of the lab's loads. When in its second the slowest was due is not known, so it gets the kinder end."""
+    for report in filter(None, h.background):
+        for second in (second for second in report["seconds"] if second["max_ms"]):
+            start = report["start"] + second["at_s"] * SECOND
+            due = max(start, start + SECOND, key=lambda due: deadline_for(due, excused) - due)
+            yield due, int(second["max_ms"] * 1000)
+
+
 def circumstances(h: History, time: int) -> str:
     floods = [e["kind"] for e in h.events["flood"] if e["start"] - LIMIT <= time <= e["end"] + LIMIT]
     near = [load for load in h.events["load"] if abs(load["due"] - time) < 2 * SECOND]
@@ -56,7 +58,7 @@ def circumstances(h: History, time: int) -> str:
 
 @check("P4", STUCK)
 def every_honest_payment_confirms(h: History):
-    for sent, latency in latencies(h) + latencies(h, "early"):
+    for sent, latency in latencies(h) + latencies(h, "early") + latencies(h, "amended"):
         if latency == math.inf:
             yield f"{sent['payment'].id} has no receipt"
     for report in h.background:
@@ -83,6 +85,14 @@ def honest_payments_take_a_second_at_most(h: History):
     for sent, latency in latencies(h):
         if deadline_for(sent["due"], excused) < sent["due"] + latency < math.inf:
             yield f"{sent['payment'].id[:12]} took {latency // 1000} ms {circumstances(h, sent['due'])}"
+
+
+@check("P4", SLOW)
+def the_background_loads_payments_take_a_second_at_most(h: History):
+    excused = outages(h)
+    for due, took in slowest_each_second(h, excused):
+        if deadline_for(due, excused) < due + took:
+            yield f"one took {took // 1000} ms {circumstances(h, due)}"
 
 
 @check("P4", SLOW)

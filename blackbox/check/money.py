@@ -74,7 +74,8 @@ def _entitlements(h: History) -> dict[str, dict[str, tuple[int, int]]]:
     paid, received = defaultdict(list), defaultdict(list)
     for payment in (h.ledger.payments | h.confirmed).values():
         paid[str(payment.payer)].append(payment)
-        if payment.id in h.confirmed and payment.payer != payment.payee:
+        returned_by_bank = any(back.payer != payment.payee for back in h.pay_backs.get(payment.id, []))
+        if payment.id in h.confirmed and payment.payer != payment.payee and not returned_by_bank:
             received[str(payment.payee)].append(payment)
     deposits = {(e["account"], e["name"]): e["amount"] for e in h.events["deposit"]}
     entitlements = {}

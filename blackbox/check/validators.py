@@ -77,6 +77,7 @@ def nothing_is_stamped_below_a_floor(h: History):
 
 def accused(h: History) -> set[int]:
     found = {e["validator"] for events in h.readers.values() for e in events if e["event"] == "evidence"}
+    found |= set(map(h.convicted, h.evidence.values())) - {None}
     return found | {line["validator"] for c in h.commands("evidence") if c["code"] == 0 for line in c["lines"]}
 
 
@@ -84,11 +85,14 @@ def accused(h: History) -> set[int]:
 def evidence_verifies_and_names_only_liars(h: History):
     yield from (f"honest validator {validator} is accused" for validator in accused(h) - h.liars)
     yield from (f"{c['arguments'][1]} does not verify: {c['error']}" for c in h.commands("evidence") if c["code"])
+    yield from (f"{name} proves nothing" for name, file in h.evidence.items() if h.convicted(file) is None)
 
 
 @check("P5", STUCK)
 def whoever_forks_is_caught(h: History):
-    yield from (f"no evidence against validator {v}" for v in h.validators_in("equivocate") - accused(h))
+    """By a file that the checker has verified itself, as is whoever else a reader accuses."""
+    proven = set(map(h.convicted, h.evidence.values()))
+    yield from (f"no evidence against validator {v}" for v in (h.validators_in("equivocate") | accused(h)) - proven)
 
 
 @check("P5")

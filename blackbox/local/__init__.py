@@ -22,6 +22,7 @@ def run(scenario: Scenario, folder: Path, programs: Path, seed: int, older: Path
         shared = ["--network", rig.network, "--seconds", scenario.seconds, "--seed", seed]
         record = [sys.executable, "-m", "blackbox", "record", *shared, "--out", folder, "--bin", programs]
         record += [f"--also={extra}" for extra in scenario.extras]
+        record += [f"--suspect={validator}" for validator in scenario.suspects]
         recorder = rig.spawn("record", record, stdout=subprocess.PIPE)
         if not recorder.stdout.readline():
             raise RuntimeError(f"the recording did not start: see {rig.folder}/logs/record.log")

@@ -7,9 +7,10 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ..journal import SECOND
+from ..journal import SECOND, liars
+from . import amendments, faults, mirrors, privacy, pruning, refills
 from . import disks as bad
-from . import faults, hole_fills, mirrors, privacy, pruning
+from . import amendments, faults, hole_fills, mirrors, privacy, pruning
 from .rig import Rig, free_ports
 
 VALIDATORS = 11
@@ -34,6 +35,8 @@ class Scenario:
     afterwards: Callable[[Rig], None] = lambda rig: None
     # It takes all the cores that it can get, so no other scenario runs beside it.
     alone: bool = False
+    # Validators that may give a vote which is in no log.
+    suspects: tuple[int, ...] = ()
 
 
 def crashes(rig: Rig) -> None:
@@ -242,6 +245,23 @@ def old_copies(rig: Rig) -> None:
         faults.kill(rig, rig.named("gateway", index) + rig.named("validator", index), 3)
 
 
+def start_with_a_newcomer(rig: Rig) -> None:
+    rig.start_devnet(VALIDATORS)
+    amendments.prepare(rig)
+
+
+def busy_day(rig: Rig) -> None:
+    named = rig.named
+    time.sleep(3)
+    faults.kill(rig, named("gateway", 0) + named("validator", 0) + named("archive", 0), 2)
+    time.sleep(2)
+    faults.wipe(rig, named("validator", 1) + named("archive", 1) + named("bank"))
+    time.sleep(4)
+    faults.kill(rig, list(rig.nodes.values()), 1, "kill everything")
+    time.sleep(RECOVER_S)
+    faults.wipe(rig, named("witness", 2) + named("archive", 0))
+
+
 def floods(rig: Rig) -> None:
     faults.flood(rig, FLOODS, 500, 3)
 
@@ -267,7 +287,7 @@ def hosted(seconds: int, *schedule: dict, validators: int = VALIDATORS) -> Scena
         rig.journal.write("schedule", zero=zero * SECOND, faults=schedule)
         time.sleep(max(0, zero - time.time()))
 
-    return Scenario(seconds, lambda rig: faults.watch_for_absences(rig, seconds), start)
+    return Scenario(seconds, lambda rig: faults.watch_for_absences(rig, seconds), start, suspects=(*liars(schedule),))
 
 
 def _at(at_s: int, for_s: int, kind: str, *validators: int, **details) -> dict:
@@ -275,9 +295,11 @@ def _at(at_s: int, for_s: int, kind: str, *validators: int, **details) -> dict:
 
 
 SCENARIOS = {
-    "disks": Scenario(64, disks),
+    "disks": Scenario(64, disks, suspects=(10,)),
     "overload": Scenario(96, overload, start_rationed, background_rate=30),
     "crashes": Scenario(56, crashes),
+    "amendments": Scenario(60, lambda rig: amendments.run(rig, RECOVER_S), start_with_a_newcomer, extras=("newcomer",)),
+    "checkouts": Scenario(32, busy_day, start_few, extras=("checkouts",)),
     "clocks-and-cuts": hosted(
         50,
         _at(2, 4, "skew", 0, offset_ms=2000),

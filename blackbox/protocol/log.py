@@ -41,6 +41,10 @@ class Seal(NamedTuple):
     gap: tuple[int, int] | None
     signature: bytes
 
+    @staticmethod
+    def decode(d: Decoder) -> "Seal":
+        return Seal(d.integer(16), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
+
     def hash(self, network: Network) -> bytes:
         numbers = b"".join(map(integer, (self.validator, self.sequence, self.timestamp)))
         gap = b"\1" + b"".join(map(integer, self.gap)) if self.gap else b"\0"
@@ -56,8 +60,7 @@ class Record(NamedTuple):
 
     @staticmethod
     def decode(d: Decoder) -> "Record":
-        seal = Seal(d.integer(16), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
-        return Record(seal, d.list(lambda d: Stamp(d.raw(32), decode_exclusions(d))))
+        return Record(Seal.decode(d), d.list(lambda d: Stamp(d.raw(32), decode_exclusions(d))))
 
     def holds(self, network: Network) -> bool:
         return self.seal.stamps == merkle_root([stamp.leaf() for stamp in self.stamps]) and self.seal.holds(network)

@@ -20,6 +20,11 @@ class Network:
     banks: list[str | None]
     gateways: list[str]
     archives: list[str]
+    founders: int
+
+    def add_bank(self, key: bytes) -> int:
+        self.bank_keys.append(key)
+        return len(self.bank_keys) - 1
 
     @staticmethod
     def load(path: Path) -> "Network":
@@ -30,4 +35,4 @@ class Network:
         quorum = Quorum(len(keys[0]), file["byzantine"], file["omission"])
         content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
-        return Network(digest(b"tl/network", content), quorum, *keys, *urls)
+        return Network(digest(b"tl/network", content), quorum, *keys, *urls, len(keys[1]))

@@ -3,11 +3,21 @@
 import os
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import NamedTuple
 
 from .account import Account
 from .network import Network
 from .signatures import SecretKey, digest, holds, is_weak
 from .wire import Decoder, integer, sized
+
+
+class PayBack(NamedTuple):
+    id: str
+    number: int
+
+
+def pay_back_reference(id: str, number: int) -> bytes:
+    return b"\xff" + bytes.fromhex(id) + number.to_bytes(2)
 
 
 @dataclass(frozen=True)
@@ -69,6 +79,11 @@ class Payment:
     def end(self) -> int:
         return self.offset + self.amount
 
+    @property
+    def pays_back(self) -> PayBack | None:
+        if len(self.reference) == 35 and self.reference[0] == 0xFF:
+            return PayBack(self.reference[1:33].hex(), int.from_bytes(self.reference[33:]))
+
     def leaf(self, signature: bytes) -> bytes:
         return digest(b"tl/leaf/pay", bytes.fromhex(self.id) + signature)
 
@@ -83,8 +98,7 @@ class Payment:
             and self.floor <= self.offset < self.end <= self.limit < 2**64
             and holds(self.payer.key, b"tl/payment", bytes.fromhex(self.id), self.signature)
             and (
-                self.payer.bank >= len(network.bank_keys)
-                or allowance_holds(network, self.payer, self.limit, self.allowance)
+                self.payer.bank >= network.founders or allowance_holds(network, self.payer, self.limit, self.allowance)
             )
         )
 

@@ -118,22 +118,23 @@ def _parts(network: Network, payment: Payment, d: Decoder, next_vote: Callable) 
         require(count, "no_votes")
         bundle = path.root(payment.leaf(signature))
         for _ in range(count):
-            validator, vote = next_vote(network, bundle, d)
+            validator, vote, *_ = next_vote(network, bundle, d)
             require(validator not in votes, "repeated_validator")
             require(vote.stamp.covers(path.index), "excluded")
             votes[validator] = vote
     return Endorsement(payment, votes)
 
 
-def decode_vote(network: Network, bundle: bytes, d: Decoder) -> tuple[int, Vote]:
+def decode_vote(network: Network, bundle: bytes, d: Decoder) -> tuple[int, Vote, Seal | None]:
     numbers = validator, sequence, timestamp = d.integer(16), d.integer(), d.integer()
     require(validator < network.quorum.n, "unknown_validator")
-    stamp, sealed = Stamp(bundle, decode_exclusions(d)), d.integer(1)
-    if sealed:
+    stamp, seal = Stamp(bundle, decode_exclusions(d)), None
+    if d.integer(1):
         previous, gap, path = d.raw(32), decode_gap(d), MerklePath.decode(d)
-        good = Seal(*numbers, previous, path.root(stamp.leaf()), gap, d.raw(64)).holds(network)
+        seal = Seal(*numbers, previous, path.root(stamp.leaf()), gap, d.raw(64))
+        good = seal.holds(network)
     else:
         hashed = digest(b"tl/vote", network.id + b"".join(map(integer, numbers)) + stamp.leaf())
         good = holds(network.validator_keys[validator], b"tl/vote", hashed, d.raw(64))
     require(good, "bad_signature")
-    return validator, Vote(sequence, timestamp, stamp)
+    return validator, Vote(sequence, timestamp, stamp), seal

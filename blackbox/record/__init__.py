@@ -8,11 +8,13 @@ from ..journal import SECOND, now
 from . import books, holes, probes
 from .afar import Afar
 from .blinkered import Blinkered
+from .checkouts import Checkouts
 from .customer import ask_bank
 from .deceived import Deceived
 from .gibberish import Gibberish
 from .latecomers import Latecomers
 from .misled import Misled
+from .newcomer import Newcomer
 from .observers import Observers
 from .second_thoughts import SecondThoughts
 from .session import Session
@@ -32,6 +34,8 @@ EXTRAS = {
     "frames": "malformed frames go to validators, gateways and archives, and a wallet pins other keys",
     "blinkered": "one more reader is shown nothing of validator 0",
     "afar": "a wallet pays directly from another loopback address, so only for a network on this machine",
+    "checkouts": "shops ask for payments, pay back and refund, while their tills are killed and go back to backups",
+    "newcomer": "customers use a bank that is added and suspended meanwhile, so only for a network on this machine",
     "holes": "at the end, one account makes holes until it is refused",
 }
 
@@ -40,7 +44,7 @@ def new_session(network: Path, keys: Path, folder: Path, tallyline: str, seed: i
     folder.mkdir(parents=True, exist_ok=True)
     shutil.copy(network, folder / "network.toml")
     tokens = {int(file.stem.split("-")[1]): file.read_text().strip() for file in keys.glob("bank-*.token")}
-    return Session(folder.resolve(), tallyline, tokens, seed)
+    return Session(folder.resolve(), keys, tallyline, tokens, seed)
 
 
 class Recording:
@@ -54,6 +58,8 @@ class Recording:
         ]
         self.users += [Afar(session)] if "afar" in extras else []
         self.users += [Misled(session, False), Misled(session, True), Tills(session)] if "backups" in extras else []
+        self.users += [Checkouts(session)] if "checkouts" in extras else []
+        self.users += [Newcomer(session)] if "newcomer" in extras else []
         self.users += [Gibberish(session)] if "frames" in extras else []
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
 

@@ -5,25 +5,34 @@ of everybody else's that happen to begin so too, and every event that is not abo
 """
 
 import asyncio
+import base64
 import contextlib
 import json
 import os
 import shutil
 import sys
+import tempfile
 import tomllib
+import traceback
 from pathlib import Path
 
-from ..journal import SECOND, now
-from ..protocol.payment import Payment
+from ..journal import SECOND, json_lines, liars, now, read
+from ..protocol.account import Account
+from ..protocol.payment import Payment, allowance_hash
 from ..protocol.signatures import SecretKey
+from ..protocol.wire import decode
 from ..watch import state_of
+from .books import save_evidence
 from .http import call
+from .impostors import server
 from .observers import Observers
 from .session import Session, encoded
 from .stories import Stories
+from .wallets import FUNDS, Wallets
 
 PREFIX = b"\0"
-OTHER_IDS = '"id":"(?!00)'
+SIEVE = ["grep", "--line-buffered", "-vP", '"id":"(?!00)']
+BYTEWISE = os.environ | {"LC_ALL": "C"}
 # Cheating ends this long before the load does, so that what it leaves half done is over by then.
 QUIET_S = 4
 POLL_S = 0.5
@@ -31,6 +40,10 @@ POLL_S = 0.5
 AT_RISK = 30
 LOOKUPS_AT_ONCE = 32
 PAGE = 300
+# How long after the load the wallet, its till and the audits may hold up the end.
+GRACE_S = 3
+# No fault strikes this early, so the validators alone can give a cut.
+NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
 FIRST_WAIT_S, LONGEST_WAIT_S, LEAST_AGE_S = 0.6, 4, 0.075
 
@@ -41,7 +54,7 @@ class LargeSession(Session):
     def __init__(self, network: Path, keys: Path, folder: Path, tallyline: str, seed: int):
         folder.mkdir(parents=True, exist_ok=True)
         shutil.copy(network, folder / "network.toml")
-        super().__init__(folder, tallyline, {}, seed)
+        super().__init__(folder, keys, tallyline, {}, seed)
         secrets = [SecretKey(bytes.fromhex(tomllib.loads(f.read_text())["signing"])) for f in keys.glob("bank-*.key")]
         self.bank_keys = {self.network.bank_keys.index(secret.public): secret for secret in secrets}
         self.id_prefix = PREFIX
@@ -81,9 +94,55 @@ class LargeSession(Session):
         self.confirmed_at[payment.id] = now()
 
 
+@contextlib.asynccontextmanager
+async def _softly(session: Session, what: str, until: int | None = None):
+    """What breaks or overruns in here becomes a finding, and the rest of the recording goes on."""
+    try:
+        async with asyncio.timeout(until and (until - now()) / SECOND):
+            yield
+    except Exception:
+        session.journal.write("broken", what=what, error=traceback.format_exc()[-600:])
+
+
+class LargeWallets(Wallets):
+    """The product's wallet and till. No bank runs here, so the checker answers for one."""
+
+    KILL_ONE_IN = 3
+    payer = ""
+
+    async def open(self) -> None:
+        session, bank = self.session, min(self.session.bank_keys)
+        url = f"http://{await server.listen(self._give_allowance)}"
+        session.network_file = session.network_with("wallets", banks=[{"http": url}] * len(session.network.banks))
+        self.payer, self.shop = await self._create("payer", bank), await self._create("shop", bank)
+        session.journal.write("wallets", payer=self.payer, shop=self.shop, funds=FUNDS)
+
+    async def _give_allowance(self, reader, writer) -> None:
+        path, _ = await server.request(self.session.network, reader)
+        account = Account.parse(path.split("/")[3])
+        hashed = allowance_hash(self.session.network, account, FUNDS)
+        signature = self.session.bank_keys[account.bank].sign(b"tl/allowance", hashed).hex()
+        totals = {"deposited": str(FUNDS), "received": "0", "held": "0", "released": "0", "limit": str(FUNDS)}
+        server.respond(writer, 200, {"account": str(account), "signature": signature, **totals})
+
+    async def close(self) -> None:
+        """Looks up all that the archive has from the wallet, and lets the till show it."""
+        session, rows, cursor = self.session, [], ""
+        url = f"{session.network.archives[0]}/v1/accounts/{self.payer}/payments?direction=outgoing"
+        while cursor is not None:
+            page = (await call("GET", url + cursor)).body
+            rows, cursor = rows + page["payments"], page["next"] and f"&cursor={page['next']}"
+        for row in rows:
+            payment = decode(base64.b64decode(row["payment"]), lambda d: Payment.decode(session.network, d))
+            await session.look_up(payment, 0, last=True)
+        while len(read(session.folder / "till.jsonl")) < len(self.bills):
+            await asyncio.sleep(0.1)
+
+
 class Customers:
     def __init__(self, session: LargeSession):
         self.session, self.stories, self.observers = session, Stories(session), Observers(session)
+        self.wallets = LargeWallets(session)
         self.first_absence: int | None = None
 
     async def pay(self, rate: float, patience_s: float) -> None:
@@ -105,12 +164,19 @@ class Customers:
                     session.every(1 / rate, stories.pay),
                     *(session.every(interval_s, story, quiet) for interval_s, story in mischief),
                     self._try_their_memory(quiet),
+                    self._use_the_wallet(),
                     session.every(0.5, self.observers.ask_archives, quiet),
                     session.every(0.2, self.observers.ask_status, quiet),
                     session.every(0.1, self.observers.note_load),
                 )
         except TimeoutError:
             session.journal.write("out of patience")
+
+    async def _use_the_wallet(self) -> None:
+        async with _softly(self.session, "the wallet", self.session.until + GRACE_S * SECOND):
+            await self.wallets.open()
+            await self.observers.follow("till", "wallet", "watch", "--wallet", "shop")
+            await self.wallets.run()
 
     async def _try_their_memory(self, at: int) -> None:
         session = self.session
@@ -194,49 +260,86 @@ async def _told() -> int:
 async def _meanwhile(*jobs):
     tasks = [asyncio.create_task(job) for job in jobs]
     try:
-        yield
+        yield tasks
     finally:
         for task in tasks:
-            if not task.cancel():
+            if not (task.cancel() or task.cancelled()):
                 task.result()
 
 
 async def customers(session: LargeSession, faults: list[dict], seconds: float, rate: float, patience_s: float) -> None:
     """Says `ready`, is told the start, says `paid` when it has, and ends when it has asked the archives."""
     actors, journal = Customers(session), session.journal
+    session.suspects = liars(faults)
     print("ready", flush=True)
     session.began = await _told() * SECOND
     session.until = session.began + int(seconds * SECOND)
     journal.write("started", at=session.began, until=session.until, extras=["beside"])
     journal.write("schedule", zero=session.began, faults=[f | {"for_s": f.get("for_s") or seconds} for f in faults])
-    async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
-        await actors.pay(rate, patience_s)
-    print("paid", flush=True)
-    await _archives_have_passed(session, now())
-    await actors.ask_about_everything()
-    journal.write("finished")
+    try:
+        async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
+            await actors.pay(rate, patience_s)
+        print("paid", flush=True)
+        await _archives_have_passed(session, now())
+        await actors.ask_about_everything()
+        journal.write("finished")
+        async with _softly(session, "the archive's evidence, or the till", now() + GRACE_S * SECOND):
+            await save_evidence(session)
+            await actors.wallets.close()
+    finally:
+        await actors.observers.stop()
 
 
-async def reader(session: Session, name: str, validators: list[int]) -> None:
+async def _audit(session: Session, name: str, start: int, at_s: float) -> None:
+    """One cut from two sources. Of its payments it keeps the same sample as of a reader's."""
+    first, second = ("validators", "archive-0") if at_s < NO_FAULT_S else ("archive-0", "network")
+    await asyncio.sleep((start - now()) / SECOND + at_s)
+    async with _softly(session, "an audit"):
+        with tempfile.TemporaryDirectory() as folder, (session.folder / "audit.jsonl").open("w") as kept:
+            await session.command("audit", "--from", first, "--save-cut", "cut.json", step="cut", auditor=name)
+            options = ["--from", second, "--cut", "cut.json", "--jsonl", f"{folder}/all"]
+            await session.command("audit", *options, step="cut", auditor=name)
+            await (await asyncio.create_subprocess_exec(*SIEVE, f"{folder}/all", stdout=kept, env=BYTEWISE)).wait()
+
+
+async def _await_receipts(session: Session, file: Path) -> None:
+    """A reader asks the archives about stuck payments with backoff. This waits while one has a receipt for it."""
+    stuck, unfinished = set(), ""
+    with file.open() as lines:
+        while True:
+            whole, _, unfinished = (unfinished + lines.read()).rpartition("\n")
+            for event in (event for event in json_lines(whole + "\n") if "id" in event):
+                (stuck.discard if event["event"] in ("confirmed", "dead") else stuck.add)(event["id"])
+            asks = [call("GET", f"{url}/v1/payments/{id}") for id in stuck for url in session.network.archives]
+            if all(answer.body.get("state") != "confirmed" for answer in await asyncio.gather(*asks)):
+                return
+            await asyncio.sleep(0.25)
+
+
+async def reader(session: Session, name: str, validators: list[int], audit_at_s: float | None) -> None:
     """Says `ready`, is told the start, and is told a time up to which it must read."""
     file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
     with file.open("w") as kept, (session.folder / f"reader-{name}.log").open("w") as log:
-        sieve = ["grep", "--line-buffered", "-vP", OTHER_IDS]
-        grep = await asyncio.create_subprocess_exec(*sieve, stdin=out, stdout=kept, env=os.environ | {"LC_ALL": "C"})
+        grep = await asyncio.create_subprocess_exec(*SIEVE, stdin=out, stdout=kept, env=BYTEWISE)
         follow = await session.start("follow", "--evidence", f"evidence/{name}", stdout=into, stderr=log)
     os.close(out)
     os.close(into)
+    os.nice(10)  # The audits take only what the reader leaves.
     logs = Logs(session, validators if session.network.archives else [])
     try:
         print("ready", flush=True)
-        await _told()
-        async with _meanwhile(logs.follow()):
+        start = await _told() * SECOND
+        audits = [_audit(session, name, start, audit_at_s)] if audit_at_s else []
+        async with _meanwhile(logs.follow(), *audits) as (_, *audits):
             until = await _told() * SECOND
             while follow.returncode is None and _past_perfect(file) < until:
                 await asyncio.sleep(0.1)
             await _archives_have_passed(session, until)
+            async with _softly(session, "an audit", until + GRACE_S * SECOND):
+                await asyncio.gather(*audits)
         await logs.catch_up()
-        session.journal.write("read", name=name, code=follow.returncode)
+        await _await_receipts(session, file)
+        session.journal.write("read", name=name, code=follow.returncode, took=now() - until)
     finally:
         with contextlib.suppress(ProcessLookupError):
             follow.kill()

@@ -48,14 +48,18 @@ async def close(session: Session) -> None:
     )
 
 
-async def verify_evidence(session: Session) -> None:
+async def save_evidence(session: Session) -> None:
     folder = session.folder / "evidence"
     folder.mkdir(exist_ok=True)
     for index, archive in enumerate(session.network.archives):
         answer = await call("GET", f"{archive}/v1/evidence")
         for number, accusation in enumerate(answer.body if answer.status == 200 else []):
             (folder / f"archive-{index}-{number}.evidence").write_bytes(base64.b64decode(accusation["proof"]))
-    for file in sorted(folder.rglob("*.evidence")):
+
+
+async def verify_evidence(session: Session) -> None:
+    await save_evidence(session)
+    for file in sorted((session.folder / "evidence").rglob("*.evidence")):
         await session.command("verify", file, step="evidence")
 
 

@@ -35,7 +35,7 @@ class Customer:
     def __init__(self, session: Session, key: SecretKey | None = None, bank: int | None = None):
         self.session = session
         self.key = key or SecretKey()
-        banks = sorted(session.tokens or session.bank_keys)
+        banks = [bank for bank in sorted(session.tokens or session.bank_keys) if bank < session.network.founders]
         self.account = Account(session.random.choice(banks) if bank is None else bank, self.key.public)
         self.offset = 0
         self.limit = 0

@@ -11,11 +11,11 @@ FUNDS = 100_000
 
 
 class Purse:
-    def __init__(self, session: Session, name: str, sdk: bool):
-        self.session, self.sdk = session, sdk
+    def __init__(self, session: Session, name: str, sdk: bool, bank: int | None = None):
+        self.session, self.sdk, self.network = session, sdk, session.network_file
         self.name = f"purses/{'sdk' if sdk else 'cli'}-{name}"
         # Signs with the same key, as a second device would.
-        self.owner = Customer(session, SecretKey())
+        self.owner = Customer(session, SecretKey(), bank)
         self.account = str(self.owner.account)
 
     def create(self) -> None:
@@ -52,7 +52,11 @@ class Purse:
 
     async def _run(self, *arguments, folder: str | None = None, **notes) -> dict:
         options = ["--wallet", folder or self.name]
-        return await self.session.command(*arguments, *options, sdk=self.sdk, purse=self.account, **notes)
+        notes = {"network": self.network, "sdk": self.sdk, "purse": self.account} | notes
+        return await self.session.command(*arguments, *options, **notes)
+
+    async def command(self, action: str, *arguments, **notes) -> dict:
+        return await self._run(action, *arguments, action=action, **notes)
 
     async def wallet(self, action: str, *arguments, **notes) -> dict:
         return await self._run("wallet", action, *arguments, action=action, **notes)
@@ -60,7 +64,7 @@ class Purse:
     async def pay(self, payee, amount: int, reference: str, patience_s: int = 10, direct=False, **notes) -> bool:
         terms = ["--to", payee, "--amount", amount, "--reference", reference, "--timeout-s", patience_s]
         terms += ["--direct"] if direct else []
-        return (await self._run("pay", *terms, action="pay", reference=reference, **notes))["code"] == 0
+        return (await self.command("pay", *terms, reference=reference, **notes))["code"] == 0
 
     async def insist(self, *bill, **notes) -> None:
         while not await self.pay(*bill, **notes):

@@ -17,14 +17,16 @@ from .http import Answer, call
 
 HEDGE_AFTER_S = 0.25
 RETRY_AFTER_S = 0.25
+# By then readers have sent a pending payment to the validators that lacked it.
+RESENT_WITHIN = 3 * SECOND
 # Runs a program whose every write to a file fails.
 NO_ROOM = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
 SDK_CLIENT = Path(__file__).with_name("sdk_client.mjs")
 
 
 class Session:
-    def __init__(self, folder: Path, tallyline: str, tokens: dict[int, str], seed: int):
-        self.folder = folder
+    def __init__(self, folder: Path, keys: Path, tallyline: str, tokens: dict[int, str], seed: int):
+        self.folder, self.keys = folder, keys
         self.network_file = folder / "network.toml"
         self.network = Network.load(self.network_file)
         self.tallyline = tallyline
@@ -38,6 +40,8 @@ class Session:
         # The banks whose allowances the checker signs itself, and how every id of its payments begins.
         self.bank_keys: dict[int, SecretKey] = {}
         self.id_prefix = b""
+        # Validators that may give a vote which is in no log.
+        self.suspects: set[int] = set()
         self.began = self.until = 0
         self.closed = False
 
@@ -58,12 +62,15 @@ class Session:
         self.kinds[payment] = kind
         self.journal.write("sent", payment=encoded(payment), kind=kind, due=due or now())
 
-    async def submit(self, payment: Payment, gateway: int, attempt: str = "first") -> Answer:
+    async def post(self, payment: Payment, gateway: int, attempt: str = "first") -> Answer:
         assert not self.closed, "its votes could lie beyond the last cut"
+        url = f"{self.network.gateways[gateway]}/v1/payments?attempt={attempt}"
+        return await call("POST", url, {"payment": encoded(payment)})
+
+    async def submit(self, payment: Payment, gateway: int, attempt: str = "first") -> Answer:
         gateway %= len(self.network.gateways)
         asked = now()
-        url = f"{self.network.gateways[gateway]}/v1/payments?attempt={attempt}"
-        answer = await call("POST", url, {"payment": encoded(payment)})
+        answer = await self.post(payment, gateway, attempt)
         if answer.status == 200:
             self.receipts[payment] = answer.body.get("receipt")
         if answer.status:
@@ -79,12 +86,31 @@ class Session:
         self.journal.write("lookup", payment=encoded(payment), archive=archive, asked=asked, **vars(answer), **notes)
         return answer
 
-    async def hand_in(self, payment: Payment) -> None:
-        """Sees its receipt into every archive, as a payee must, since a liar's vote in it may be in no log."""
+    async def hand_in(self, payment: Payment, rival: Payment) -> None:
+        """Sees its receipt into every archive, but only once honest logs cannot confirm it.
+
+        Any sooner would hide a reader that cannot confirm the winner of a double spend from logs alone.
+        """
+        if not self.suspects or payment not in self.receipts:
+            return
+        quorum, deadline = self.network.quorum, max(self.until, now() + RESENT_WITHIN)
+        while True:
+            won, lost = [await self._votes_in_archives(each) for each in (payment, rival)]
+            against = {vote["validator"] for answer in lost for vote in answer.get("votes", [])}
+            if all("votes" in answer and answer["status"]["state"] == "confirmed" for answer in won):
+                return self.journal.write("archived", id=payment.id)
+            if quorum.n - len(self.suspects | against) < quorum.alpha:
+                break
+            if now() > deadline:
+                return
+            await asyncio.sleep(RETRY_AFTER_S)
         for url in self.network.archives:
             while (await call("POST", f"{url}/v1/receipts", {"proof": self.receipts[payment]})).status in (0, 503):
                 await asyncio.sleep(RETRY_AFTER_S)
         self.journal.write("handed in", id=payment.id)
+
+    async def _votes_in_archives(self, payment: Payment) -> list[dict]:
+        return [(await call("GET", f"{url}/v1/payments/{payment.id}/votes")).body for url in self.network.archives]
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         """As a wallet does: the same bytes to one gateway after another, hedged, until there is a receipt."""

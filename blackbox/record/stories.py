@@ -100,7 +100,7 @@ class Stories:
         await asyncio.gather(self._once(first, "rival", 0), self._once(second, "rival", 1))
         await self._honestly(self._next_payment(cheat))  # a conflict locks no account
         await asyncio.gather(self.session.submit(first, 1), self.session.submit(second, 0))
-        await asyncio.gather(*(self.session.hand_in(p) for p in (first, second) if p in self.session.receipts))
+        await asyncio.gather(self.session.hand_in(first, second), self.session.hand_in(second, first))
 
     async def double_spend(self, _due: int) -> None:
         """Two payments for the same range, for overlapping halves, or for ranges that share a single point."""
@@ -118,6 +118,7 @@ class Stories:
         else:
             await self._honestly(cancel)
             await self._once(payment, "hopeless")
+            await self.session.hand_in(cancel, payment)
 
     async def spend_again(self, _due: int) -> None:
         """Spends a confirmed payment's last point again, which a validator that has forgotten it would stamp."""
@@ -127,7 +128,9 @@ class Stories:
 
     async def spend_once_more(self, old: Payment) -> None:
         payer = self.signers[old.payer]
-        await self._once(payer.sign(self._payee(payer), old.end - 1, 1), "hopeless")
+        rival = payer.sign(self._payee(payer), old.end - 1, 1)
+        await self._once(rival, "hopeless")
+        await self.session.hand_in(old, rival)
 
     async def forge(self, due: int) -> None:
         """A bad payment in an honest payer's name, raced with the real one for the same range."""

@@ -11,13 +11,15 @@ BILL = 7
 
 
 class Wallets:
+    KILL_ONE_IN = 1
+
     def __init__(self, session: Session):
         self.session = session
         self.bills: list[str] = []
         self.shown_by_stall = 0
 
     async def open(self) -> None:
-        banks = sorted(self.session.tokens)
+        banks = [bank for bank in sorted(self.session.tokens) if bank < self.session.network.founders]
         self.payer, self.shop = await self._create("payer", banks[0]), await self._create("shop", banks[-1])
         await deposit(self.session, self.payer, "opening", FUNDS)
         await insist(self.session, self.shop, "PUT")
@@ -38,7 +40,8 @@ class Wallets:
             bill = f"bill-{len(self.bills)}"
             self.bills.append(bill)
             route = ["--direct"] if chance.random() < 0.3 else []
-            await self._pay("payer", bill, *route, timeout_s=chance.uniform(0.005, 0.15))
+            if len(self.bills) % self.KILL_ONE_IN == 0:
+                await self._pay("payer", bill, *route, timeout_s=chance.uniform(0.005, 0.15))
             while not await self._pay("payer", bill, *route):
                 await asyncio.sleep(0.2)
             await asyncio.sleep(0.3)

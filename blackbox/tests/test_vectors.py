@@ -4,14 +4,13 @@ import unittest
 from pathlib import Path
 
 from .. import journal
-from ..protocol import proof, signatures
+from ..protocol import evidence, proof, signatures
 from ..protocol.account import Account
 from ..protocol.bounds import Quorum, Timing
 from ..protocol.network import Network
 from ..protocol.wire import Refused
 
 VECTORS = Path(__file__).parents[2] / "vectors"
-EVIDENCE = b"\2"
 
 
 def cases(name: str) -> list[dict]:
@@ -36,14 +35,17 @@ class Vectors(unittest.TestCase):
             )
             self.assertEqual(quorum.past_perfect(case["heads"]), expect["past_perfect"])
 
-    def test_receipts_and_proofs_of_death(self):
+    def test_proofs(self):
         network = Network.load(VECTORS / "network.toml")
         for case in cases("proofs.jsonl") + cases("packed.jsonl"):
             file = bytes.fromhex(case["bytes"])
             with self.subTest(case["name"]):
                 if "error" in case["expect"]:
                     self.assertRaises(Refused, proof.verify, network, file)
-                elif file[36:37] != EVIDENCE:
+                    self.assertRaises(Refused, evidence.convicted, network, file)
+                elif "offence" in case["expect"]:
+                    self.assertEqual(evidence.convicted(network, file), case["expect"]["validator"])
+                else:
                     self.assertEqual(proof.verify(network, file).payment.id, case["expect"]["id"])
 
     def test_signatures(self):

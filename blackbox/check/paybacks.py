@@ -1,0 +1,125 @@
+"""Payment requests, refunds, and what tills and banks pay back."""
+
+from collections import Counter, defaultdict
+
+from ..journal import SECOND
+from ..protocol.payment import Payment
+from .clocks import TOLERANCE
+from .history import History
+from .registry import STUCK, check
+
+# What a bank had not dealt with when it lost a copy of its journal may be credited instead.
+UNDECIDED_FOR = 2 * SECOND
+
+
+def _requests(h: History) -> dict[tuple[str, bytes], list[dict]]:
+    """All that each shop said of each request, in order."""
+    said = defaultdict(list)
+    for command in (command for command in h.events["command"] if command.get("action") == "request"):
+        for line in command["lines"]:
+            said[line["payee"], line["reference"].encode()].append(line | {"at": command["at"]})
+    return said
+
+
+def _naming(h: History) -> dict[tuple[str, bytes], list[Payment]]:
+    payments = defaultdict(list)
+    for payment in h.confirmed.values():
+        payments[str(payment.payee), payment.reference].append(payment)
+    return payments
+
+
+def changed_outcomes(h: History) -> list[tuple[str, bool]]:
+    """Each, and whether the documents excuse it: a restored till may count a timely payment that it had turned down."""
+    changes = []
+    for (shop, reference), lines in _requests(h).items():
+        restored = [event["at"] for event in h.events["put back"] if event["account"] == shop]
+        ended = None
+        for line in lines:
+            between = ended and any(ended["at"] < at < line["at"] for at in restored)
+            if ended and (line["state"], line["id"]) != (ended["state"], ended["id"]):
+                if not (between and line["state"] == "open"):  # A backup says so until it has heard the archives.
+                    change = (
+                        f"{reference.decode()} was {ended['state']} {ended['id']}, then {line['state']} {line['id']}"
+                    )
+                    changes.append((change, between and line["state"] == "paid"))
+            ended = ended if line["state"] == "open" else line
+    return changes
+
+
+@check("requests")
+def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: History):
+    yield from (change for change, is_excused in changed_outcomes(h) if not is_excused)
+    naming = _naming(h)
+    for key, lines in _requests(h).items():
+        if len({line["uri"] for line in lines}) > 1:
+            yield f"{key[1].decode()} was opened twice"
+        for line in lines:
+            right = {payment.id for payment in naming[key] if payment.amount == line["amount"]}
+            timely = {id for id in right if min(timing.min for _, timing in h.timings[id]) < line["expires_at"]}
+            if line["id"] not in timely if line["state"] == "paid" else line["id"]:
+                yield f"{line['reference']} is {line['state']} by {line['id']}"
+            if line["state"] == "expired" and line["at"] < line["expires_at"]:
+                yield f"{line['reference']} expired early"
+
+
+@check("requests", STUCK)
+def what_paid_no_request_goes_back_and_what_paid_one_stays(h: History):
+    naming, outcomes = _naming(h), set()
+    for key, (*_, last) in _requests(h).items():
+        outcomes.add(last["state"])
+        for payment in naming[key]:
+            returned = sum(back.amount for back in h.pay_backs[payment.id] if back.pays_back.number == 0)
+            if returned != (0 if payment.id == last["id"] else payment.amount):
+                yield f"{last['reference']} was paid by {last['id']}, and {returned} of {payment.id} went back"
+    if h.has("checkouts") and outcomes != {"paid", "expired"}:
+        yield f"the requests ended as {sorted(outcomes)}"
+
+
+@check("requests")
+def a_wallet_pays_a_request_once_and_not_after_its_expiry(h: History):
+    purses, naming = {event["account"] for event in h.events["purse"]}, _naming(h)
+    for key, (request, *_) in _requests(h).items():
+        own = [payment for payment in naming[key] if str(payment.payer) in purses]
+        if len(own) > 1 or any(payment.issued_at > request["expires_at"] + TOLERANCE for payment in own):
+            yield f"a wallet signed {[payment.id for payment in own]} for {request['reference']}"
+
+
+@check("P8")
+def pay_backs_go_to_the_payer_and_never_exceed_the_payment(h: History):
+    for id, backs in h.pay_backs.items():
+        original, numbers = h.confirmed.get(id), Counter(back.pays_back.number for back in backs)
+        if backs and (not original or original.pays_back or any(back.payee != original.payer for back in backs)):
+            yield f"{id} is unconfirmed or itself a pay-back, or went back to someone else"
+        elif backs and (sum(back.amount for back in backs) > original.amount or max(numbers.values()) > 1):
+            yield f"{id} of {original.amount} has the pay-backs {[(b.pays_back.number, b.amount) for b in backs]}"
+
+
+@check("requests", STUCK)
+def a_refund_that_succeeds_is_confirmed_and_some_are_refused(h: History):
+    refunds = [command for command in h.events["command"] if command.get("action") == "refund"]
+    for command in (command for command in refunds if command["code"] == 0):
+        terms = dict(zip(command["arguments"][1::2], command["arguments"][2::2]))
+        made = {(back.pays_back.number, back.amount) for back in h.pay_backs[terms["--payment"]]}
+        if (int(terms["--number"]), int(terms["--amount"])) not in made:
+            yield f"{' '.join(command['arguments'])} succeeded, and the log has {made}"
+    if h.has("checkouts") and not {0, 1} <= {command["code"] for command in refunds}:
+        yield "no refund was made, or none refused"
+
+
+def strays_kept(h: History) -> list[tuple[str, bool]]:
+    """Each, and whether the documents excuse it, since the bank's journal was made or restored afterwards."""
+    banks = {f"bank-{event['bank']}" for event in h.events["newcomer"]}
+    own = [fault for fault in h.faults if banks & set(fault.nodes) and fault.kind != "kill"]
+    excused = [(0 if fault.kind == "first start" else fault.start - UNDECIDED_FOR, fault.end) for fault in own]
+    kept = [id for id in (event["id"] for event in h.events["stray"]) if not h.pay_backs[id]]
+    return [(id, any(start <= h.timings[id][0][1].timestamp <= end for start, end in excused)) for id in kept]
+
+
+@check("bank", STUCK)
+def a_payment_to_an_account_that_is_not_open_goes_back(h: History):
+    """That none is both paid back and credited, or neither, is for the checks of what banks credit."""
+    yield from (f"{id} was not paid back" for id, is_excused in strays_kept(h) if not is_excused)
+    for id in (event["id"] for event in h.events["stray"]):
+        yield from (f"{id} went back in part" for back in h.pay_backs[id] if back.amount < h.confirmed[id].amount)
+    if h.has("newcomer") and len(strays_kept(h)) == len(h.events["stray"]):
+        yield "nothing was paid back"

@@ -1,0 +1,82 @@
+"""Evidence that a validator broke the rules (protocol.md, section 8)."""
+
+from typing import NamedTuple
+
+from .log import Record, Seal, Stamp
+from .network import Network
+from .payment import Payment
+from .proof import decode_vote
+from .signatures import MerklePath
+from .wire import Decoder, decode, require
+
+EVIDENCE = 2
+
+
+class Signed(NamedTuple):
+    """A seal or a vote that holds, with as much as is known of it."""
+
+    validator: int
+    sequence: int
+    timestamp: int
+    seal: Seal | None
+    stamps: tuple[Stamp, ...] = ()
+    payment: Payment | None = None
+    index: int = 0
+
+
+def convicted(network: Network, file: bytes) -> int:
+    """The validator that this file proves guilty."""
+    require(file[:37] == b"TLY1" + network.id + bytes([EVIDENCE]), "not_a_proof")
+    return decode(file[37:], lambda d: _guilty(network, d))
+
+
+def _guilty(network: Network, d: Decoder) -> int:
+    def forks(one: Signed, other: Signed) -> bool:
+        sealed_apart = one.seal and other.seal and one.seal.hash(network) != other.seal.hash(network)
+        return one.sequence == other.sequence and (one.timestamp != other.timestamp or sealed_apart)
+
+    def place(vote: Signed) -> tuple:
+        return vote.sequence, vote.timestamp, vote.stamps, vote.index
+
+    offences = [
+        ([_seal_or_vote] * 2, forks),
+        ([_seal] * 2, lambda a, b: b.sequence == a.sequence + 1 and b.seal.previous != a.seal.hash(network)),
+        ([_seal_or_vote] * 2, lambda a, b: a.sequence < b.sequence and a.timestamp > b.timestamp),
+        ([_payment_vote] * 2, lambda a, b: a.payment.id == b.payment.id and place(a) != place(b)),
+        ([_payment_vote] * 2, lambda a, b: a.payment.is_rival(b.payment)),
+        ([_payment_vote], lambda a: not a.payment.is_valid(network)),
+        ([_record, _vote], lambda a, b: a.sequence == b.sequence and b.stamps[0] not in a.stamps),
+    ]
+    require((kind := d.integer()) < len(offences), "malformed")
+    parts, contradict = offences[kind]
+    items = [part(network, d) for part in parts]
+    require(len({item.validator for item in items}) == 1 and contradict(*items), "no_contradiction")
+    return items[0].validator
+
+
+def _seal(network: Network, d: Decoder) -> Signed:
+    seal = Seal.decode(d)
+    require(seal.validator < network.quorum.n and seal.holds(network), "bad_signature")
+    return Signed(*seal[:3], seal)
+
+
+def _record(network: Network, d: Decoder) -> Signed:
+    record = Record.decode(d)
+    require(record.seal.validator < network.quorum.n and record.holds(network), "bad_signature")
+    return Signed(*record.seal[:3], record.seal, tuple(record.stamps))
+
+
+def _vote(network: Network, d: Decoder, bundle: bytes | None = None) -> Signed:
+    validator, vote, seal = decode_vote(network, bundle or d.raw(32), d)
+    return Signed(validator, vote.sequence, vote.timestamp, seal, (vote.stamp,))
+
+
+def _seal_or_vote(network: Network, d: Decoder) -> Signed:
+    return _vote(network, d) if d.integer(1) else _seal(network, d)
+
+
+def _payment_vote(network: Network, d: Decoder) -> Signed:
+    payment, path = Payment.decode(network, d), MerklePath.decode(d)
+    vote = _vote(network, d, path.root(payment.leaf(payment.signature)))
+    require(vote.stamps[0].covers(path.index), "excluded")
+    return vote._replace(payment=payment, index=path.index)
