@@ -8,9 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ..journal import SECOND, liars
-from . import amendments, faults, mirrors, privacy, pruning, refills
-from . import disks as bad
 from . import amendments, faults, hole_fills, mirrors, privacy, pruning
+from . import disks as bad
 from .rig import Rig, free_ports
 
 VALIDATORS = 11

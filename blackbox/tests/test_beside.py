@@ -96,12 +96,45 @@ def vote_in_a_gap(h: Sample) -> None:
     _events(h).append({"event": "gap", "validator": 1, "from": 0, "to": 2**63})
 
 
+def hold_up_the_wallet(h: Sample) -> None:
+    next(command for command in h.events["command"] if "bill" in command and command["code"] == 0)["asked"] -= SECOND
+
+
+def let_a_cut_off_validator_vote(h: Sample) -> None:
+    h.events["fault"].append({"kind": "cut", "nodes": ["validator-1"], "start": 0, "end": None})
+
+
+def break_an_extra(h: Sample) -> None:
+    h.events["broken"].append({"what": "an audit", "error": "TimeoutError"})
+
+
+def lose_a_taking(h: Sample) -> None:
+    h.till.pop()
+
+
+def fail_an_audit(h: Sample) -> None:
+    h.commands("cut")[1]["code"] = 1
+
+
+def change_a_digest(h: Sample) -> None:
+    h.commands("cut")[1]["lines"][0]["digest"] = "00"
+
+
+def audit_one_vote_fewer(h: Sample) -> None:
+    for row in h.audit:
+        row["votes"] = h.quorum.alpha - 1
+        row["state"] = "pending"
+
+
 SPOILERS = {
+    "the_wallet_pays_and_the_till_shows_every_bill": [lose_a_taking],
+    "every_reader_audited_a_cut_from_two_sources": [fail_an_audit],
+    "a_cut_has_one_digest_and_every_vote_under_it": [change_a_digest, audit_one_vote_fewer],
     "every_reader_and_archive_ends_with_every_confirmed_payment": [lose_a_payment],
     "what_is_called_confirmed_has_a_quorum": [confirm_a_loser],
     "nobody_elses_payment_appears_below_past_perfect": [close_the_past_early],
-    "with_at_most_f_down_a_payment_takes_a_second_at_most": [answer_late],
-    "the_recording_is_whole": [miss_the_fault],
+    "with_at_most_f_down_a_payment_takes_a_second_at_most": [answer_late, hold_up_the_wallet],
+    "the_recording_is_whole": [miss_the_fault, let_a_cut_off_validator_vote, break_an_extra],
     "no_validator_signs_a_lower_number_or_time": [go_back_in_number_and_time, go_back_in_time],
     "no_honest_validator_votes_twice_or_for_rivals": [vote_for_a_rival],
     "each_copied_log_is_one_signed_chain_with_every_vote_given_out": [cut_a_log_short, drop_a_seal],

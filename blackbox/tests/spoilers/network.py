@@ -205,6 +205,16 @@ def an_honest_validator_is_framed(h):
     h.readers["reader-first"].append({"event": "evidence", "validator": 1})
 
 
+@caught_by("evidence_verifies_and_names_only_liars")
+def a_file_of_evidence_proves_nothing(h):
+    h.evidence["made up"] = b"TLY1" + h.network.id + b"\2\0"
+
+
+@caught_by("the_background_loads_payments_take_a_second_at_most")
+def the_background_load_is_late_once(h):
+    h.background[0]["seconds"][-1]["max_ms"] = 1001
+
+
 @caught_by("whoever_forks_is_caught")
 def a_liar_goes_free(h):
     h.events["fault"].append({"kind": "equivocate", "nodes": ["validator-1"], "start": 0, "end": 1})

@@ -1,0 +1,158 @@
+"""Spoilers of amendments, requests, refunds and pay-backs."""
+
+from dataclasses import replace
+
+from ...check import History
+from ...journal import SECOND
+from ...protocol.payment import Payment, pay_back_reference
+from .registry import caught_by
+
+
+def add(h: History, payment: Payment, **changes) -> None:
+    changed = replace(payment, **changes)
+    h.confirmed[changed.id] = changed
+
+
+def a_pay_back(h: History, number: int) -> Payment:
+    return next(p for p in h.confirmed.values() if p.pays_back and p.pays_back.number == number)
+
+
+def last_word(h: History, order: str) -> dict:
+    lines = [line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]]
+    return [line for line in lines if line["reference"] == f"{order}-0"][-1]
+
+
+def payments_for(h: History, order: str) -> list[Payment]:
+    return [payment for payment in h.confirmed.values() if payment.reference == f"{order}-0".encode()]
+
+
+def publication(h: History, suspended: bool) -> dict:
+    return next(e for e in h.events["published"] if e["code"] == 0 and e["amendment"]["suspended"] == suspended)
+
+
+def a_returned_stray(h: History) -> Payment:
+    """One that met no fault of the bank's."""
+    calm = publication(h, False)["at"] + SECOND
+    strays = (h.confirmed[event["id"]] for event in h.events["stray"] if h.pay_backs[event["id"]])
+    return min((payment for payment in strays if payment.issued_at > calm), key=lambda payment: payment.issued_at)
+
+
+@caught_by("no_validator_signs_rival_amendments", "amendments")
+def a_validator_forgets_the_key_that_it_signed(h):
+    first = h.events["signed"][0]
+    other = first["signed"]["amendment"] | {"key": "00" * 32, "version": 9}
+    h.events["signed"].append(first | {"signed": {"amendment": other}})
+
+
+@caught_by("no_validator_signs_rival_amendments", "amendments")
+def a_validator_signs_two_drafts_of_one_version(h):
+    last = h.events["signed"][-1]
+    h.events["signed"].append(last | {"signed": {"amendment": last["signed"]["amendment"] | {"suspended": True}}})
+
+
+@caught_by("an_amendment_is_published_with_a_quorum_and_not_without", "amendments")
+def one_signature_short_is_enough(h):
+    h.events["published"][0]["code"] = 0
+
+
+@caught_by("nothing_is_stamped_for_an_unknown_or_suspended_bank", "amendments")
+def a_validator_stamps_for_a_bank_before_it_joins(h):
+    first = next(sent for sent in h.events["sent"] if sent["kind"] == "amended")
+    h.ledger.votes[first["payment"].id][0] = first["at"]
+
+
+@caught_by("nothing_is_stamped_for_an_unknown_or_suspended_bank", "amendments")
+def a_validator_forgets_a_suspension(h):
+    later = (sent for sent in h.events["sent"] if sent["due"] > publication(h, True)["at"] + SECOND)
+    first = next(sent for sent in later if sent["payment"].payer.bank == 2 != sent["payment"].payee.bank)
+    h.ledger.votes[first["payment"].id][0] = first["at"]
+
+
+@caught_by("nothing_is_stamped_on_an_added_banks_forged_allowance", "amendments")
+def an_added_banks_allowance_goes_unchecked(h):
+    h.events["forged allowance"][-1]["id"] = next(iter(h.ledger.payments))
+
+
+@caught_by("a_payment_takes_a_second_from_when_the_amendments_allow_it", "amendments")
+def a_resumed_bank_is_slow(h):
+    [sent for sent in h.events["sent"] if sent["kind"] == "amended"][-1]["due"] -= SECOND
+
+
+@caught_by("a_payment_to_an_account_that_is_not_open_goes_back", "amendments")
+def a_bank_keeps_a_stray_payment(h):
+    h.pay_backs[a_returned_stray(h).id].clear()
+
+
+@caught_by("a_bank_mints_nothing", "amendments")
+def a_bank_pays_back_and_credits(h):
+    stray = a_returned_stray(h)
+    last = next(e for e in h.events["bank"] if e.get("last") and e["account"] == str(stray.payee))
+    last["body"]["received"] = str(stray.amount)
+
+
+@caught_by("a_bank_credits_everything_in_the_end", "amendments")
+def a_bank_neither_pays_back_nor_credits(h):
+    a_bank_keeps_a_stray_payment(h)
+
+
+@caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "amendments")
+def a_bank_pays_back_twice(h):
+    add(h, a_pay_back(h, 0), offset=10**6)
+
+
+@caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "checkouts")
+def refunds_exceed_the_payment(h):
+    refund = a_pay_back(h, 1)
+    add(h, refund, amount=100, reference=pay_back_reference(refund.pays_back.id, 9))
+
+
+@caught_by("pay_backs_go_to_the_payer_and_never_exceed_the_payment", "checkouts")
+def a_pay_back_is_paid_back(h):
+    back = a_pay_back(h, 0)
+    add(h, back, payer=back.payee, payee=back.payer, reference=pay_back_reference(back.id, 0))
+
+
+@caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
+def a_paid_request_expires(h):
+    last_word(h, "by-wallet").update(state="expired", id=None)
+
+
+@caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
+def a_late_payment_pays_a_request(h):
+    for line in (line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]):
+        if line["reference"] == "late-0":
+            line.update(state="paid", id=payments_for(h, "late")[0].id)
+
+
+@caught_by("what_paid_no_request_goes_back_and_what_paid_one_stays", "checkouts")
+def a_till_keeps_a_late_payment(h):
+    h.pay_backs[payments_for(h, "late")[0].id].clear()
+
+
+@caught_by("what_paid_no_request_goes_back_and_what_paid_one_stays", "checkouts")
+def a_till_returns_what_paid_a_request(h):
+    h.pay_backs[last_word(h, "by-wallet")["id"]].append(a_pay_back(h, 0))
+
+
+@caught_by("a_wallet_pays_a_request_once_and_not_after_its_expiry", "checkouts")
+def a_wallet_pays_a_request_twice(h):
+    add(h, payments_for(h, "by-wallet")[0], offset=10**4)
+
+
+@caught_by("a_refund_that_succeeds_is_confirmed_and_some_are_refused", "checkouts")
+def a_refund_is_only_said_to_be_made(h):
+    h.pay_backs[a_pay_back(h, 1).pays_back.id].clear()
+
+
+@caught_by("requests a_restored_till_counted_what_it_had_turned_down", "checkouts")
+def a_restored_till_changes_its_mind(h):
+    line = last_word(h, "by-wallet")
+    at = h.events["finished"][0]["at"]
+    h.events["put back"].append({"account": line["payee"], "at": at})
+    h.events["command"].append({"action": "request", "at": at + 1, "lines": [line | {"id": "another"}]})
+
+
+@caught_by("bank a_new_or_restored_bank_credited_an_account_that_was_not_open", "amendments")
+def a_restored_bank_keeps_a_stray_payment(h):
+    a_bank_keeps_a_stray_payment(h)
+    h.events["fault"].append({"kind": "empty disk", "nodes": ["bank-2"], "start": 0, "end": None})
