@@ -14,6 +14,7 @@ from pathlib import Path
 from .. import journal
 from ..journal import LIES, SECOND
 from ..protocol.log import Export, Record, cut_lengths
+from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Vote
 from ..protocol.wire import decode
 from ..record.beside import PREFIX
@@ -129,6 +130,11 @@ def _certainly_away(polls: list[dict]):
             yield {"start": start, "end": end}
 
 
+def _the_wallets(h: Sample) -> list[Payment]:
+    payers = {event["payer"] for event in h.events["wallets"]}
+    return [lookup["payment"] for lookup in h.events["lookup"] if str(lookup["payment"].payer) in payers]
+
+
 def _confirmed_by(events: list[dict]) -> set[str]:
     return {event["id"] for event in events if event["event"] == "confirmed"}
 
@@ -200,7 +206,7 @@ def the_wallet_pays_and_the_till_shows_every_bill(h: Sample):
 @check("P5")
 def no_validator_signs_a_lower_number_or_time(h: Sample):
     """A vote that was in hand before a payment had been signed comes before every vote for that payment."""
-    signed = {}
+    signed = {payment.id: payment.issued_at for payment in _the_wallets(h)}
     for sent in h.events["sent"]:
         signed.setdefault(sent["payment"].id, sent["at"])
     for validator, votes in h.votes.items():
@@ -209,7 +215,7 @@ def no_validator_signs_a_lower_number_or_time(h: Sample):
                 yield f"validator {validator} signed {one[:2]} and {later[:2]}"
         highest = -1
         seen = [(at, True, vote.sequence) for vote, _, at in votes]
-        for _, in_hand, sequence in sorted(seen + [(signed.get(id, 0), False, vote.sequence) for vote, id, _ in votes]):
+        for _, in_hand, sequence in sorted(seen + [(signed[id], False, vote.sequence) for vote, id, _ in votes]):
             if in_hand:
                 highest = max(highest, sequence)
             elif sequence <= highest:
