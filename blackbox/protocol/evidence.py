@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 from .log import Record, Seal, Stamp
 from .network import Network
-from .payment import Payment
+from .payment import Payment, allowance_hash
 from .proof import decode_vote
-from .signatures import MerklePath
+from .signatures import MerklePath, digest, holds
 from .wire import Decoder, decode, require
 
 EVIDENCE = 2
@@ -38,6 +38,11 @@ def _guilty(network: Network, d: Decoder) -> int:
     def place(vote: Signed) -> tuple:
         return vote.sequence, vote.timestamp, vote.stamps, vote.index
 
+    def is_forged(vote: Signed, bank: int, key: bytes) -> bool:
+        payment = vote.payment
+        hashed = allowance_hash(network, payment.payer, payment.limit)
+        return payment.payer.bank == bank and not holds(key, b"tl/allowance", hashed, payment.allowance)
+
     offences = [
         ([_seal_or_vote] * 2, forks),
         ([_seal] * 2, lambda a, b: b.sequence == a.sequence + 1 and b.seal.previous != a.seal.hash(network)),
@@ -46,12 +51,28 @@ def _guilty(network: Network, d: Decoder) -> int:
         ([_payment_vote] * 2, lambda a, b: a.payment.is_rival(b.payment)),
         ([_payment_vote], lambda a: not a.payment.is_valid(network)),
         ([_record, _vote], lambda a, b: a.sequence == b.sequence and b.stamps[0] not in a.stamps),
+        ([_payment_vote], lambda a: is_forged(a, *_amendment(network, d))),
     ]
     require((kind := d.integer()) < len(offences), "malformed")
     parts, contradict = offences[kind]
     items = [part(network, d) for part in parts]
     require(len({item.validator for item in items}) == 1 and contradict(*items), "no_contradiction")
     return items[0].validator
+
+
+def _amendment(network: Network, d: Decoder) -> tuple[int, bytes]:
+    """The bank and the key of one that a quorum has signed."""
+
+    def fields(d: Decoder) -> list:
+        head = [d.raw(32), d.integer(16), d.integer(), d.integer(1), d.raw(32)]
+        return [*head, d.sized(256), d.optional(lambda d: d.sized(256))]
+
+    (id, bank, _version, _suspended, key, *_), content = d.with_bytes(fields)
+    signatures, hashed = dict(d.list(lambda d: (d.integer(16), d.raw(64)))), digest(b"tl/amendment", content)
+    keys = dict(enumerate(network.validator_keys))
+    good = all(v in keys and holds(keys[v], b"tl/amendment", hashed, signature) for v, signature in signatures.items())
+    require(id == network.id and good and len(signatures) >= network.quorum.alpha, "no_contradiction")
+    return bank, key
 
 
 def _seal(network: Network, d: Decoder) -> Signed:
