@@ -54,6 +54,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Gateways
 
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
+- [Fewer bundles before fewer payments](gateways/self-clocking.md): when bundles are what is scarce, answers set the cadence.
 - [Many small gateways](gateways/small-gateways.md): sharing one budget of bundles, and why 150 of them still missed. *Partly superseded.*
 - [A payment's path, at full size](gateways/the-path.md): every millisecond, the options that were run, and what is missed.
 - [Counting votes](gateways/counting-votes.md): a million votes a second, checked once and late.

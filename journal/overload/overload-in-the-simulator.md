@@ -108,7 +108,6 @@ Each is an ignored test with its limit unchanged, and its scenario runs in anoth
 | The first 400 ms of a stall | Nothing shed | 63 of 400 |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
 | A crowded gateway, two tests | p99 160 to 220 ms | 450 to 695 ms |
-| Small bundles exceed the strangers' quota, two tests | 300 ms in the end, and 1 s throughout | 870 ms, and 3.5 s |
 | Four validators with 20% to spare stutter | p99 300 ms | 340 ms |
 | Validators stall at random | Slowest 235 ms | 300 ms |
 | The quorum comes to need slow validators | Slowest 300 ms | 601 ms |

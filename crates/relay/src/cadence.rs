@@ -2,11 +2,15 @@
 //!
 //! A bundle costs the same to send, sign, check and read however few payments are in it, and the whole network
 //! pays. So one that is not worth its votes comes out of a token bucket, which is the relay's share of the network's
-//! budget. The share depends only on how many gateways the network file lists, so nobody can talk a relay into waiting.
+//! budget. The share depends only on how many gateways the network file lists.
+//!
+//! The budget cannot know what a machine, a link or a quota will bear. Those delay every validator's answer alike. So while
+//! even the nearest are slow to answer, bundles are also self-clocked, as in Nagle's algorithm: only so many may be
+//! unanswered, and the next one grows until an answer makes room. Bundles thus get fewer before any payment is shed.
 
 use std::time::Duration;
 
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{LEAST_COST, Timestamp};
 
 /// The least time between two bundles that are worth their votes. Each validator gets 2,000 a second at the peak.
 /// Timeouts are looked at as often, and nothing on the usual path waits for that.
@@ -17,11 +21,31 @@ const ENOUGH: usize = 64;
 const SMALL_BUNDLES_PER_S: u32 = 2000;
 /// The bucket's depth. In a trickle, or after a silence, a payment leaves at once.
 const SAVED_CUTS: u32 = 3;
+/// The nearest validators answer within this, unless there is a queue on the way to all.
+pub(crate) const PROMPT: Duration = Duration::from_millis(60);
+/// How many bundles all gateways together may have unanswered while there is. The peak needs that many on a prompt path.
+const UNANSWERED_BUNDLES: usize = 300;
+/// Any relay may have so many: one being served, and one on its way.
+const LEAST_UNANSWERED: usize = 2;
+/// Each time this passes with the validators prompt, it may have one more. All at once would bring the queue back.
+const ONE_MORE_AFTER: Duration = Duration::from_millis(500);
+/// The most that waiting for an answer adds to a wait. The bundle leaves before its payments would be shed.
+const LONGEST_HOLD: Duration = Duration::from_millis(80);
+
+/// The bundles that have been cut, and have no answer from a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Unanswered {
+    pub all: usize,
+    /// Those of no more than [`LEAST_COST`] payments, which validators count as that many.
+    pub tiny: usize,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cadence {
     /// What one cut takes out of the bucket, which is also the longest wait for one.
     price: Duration,
+    most_unanswered: usize,
+    slow_at: Timestamp,
     last_cut: Timestamp,
     /// When the bucket will be full again.
     paid_until: Timestamp,
@@ -32,19 +56,36 @@ impl Cadence {
     pub fn new(gateways: usize) -> Self {
         let share = Duration::from_secs(gateways as u64) / SMALL_BUNDLES_PER_S;
         let price = share.clamp(3 * INTERVAL, 12 * INTERVAL);
-        Self { price, last_cut: Timestamp::ZERO, paid_until: Timestamp::ZERO }
+        let most_unanswered = (UNANSWERED_BUNDLES / gateways.max(1)).max(LEAST_UNANSWERED);
+        let never = Timestamp::ZERO;
+        Self { price, most_unanswered, slow_at: never, last_cut: never, paid_until: never }
     }
 
     pub fn longest_wait(&self) -> Duration {
         self.price
     }
 
+    pub fn most_unanswered(&self) -> usize {
+        self.most_unanswered
+    }
+
     /// When to cut a bundle of so many payments.
-    pub fn due(&self, payments: usize) -> Timestamp {
-        if payments >= ENOUGH {
-            return self.last_cut + INTERVAL;
-        }
-        (self.paid_until - self.price * SAVED_CUTS).max(self.last_cut + INTERVAL / 2)
+    pub fn due(&self, payments: usize, Unanswered { all, tiny }: Unanswered) -> Timestamp {
+        let of_all = (all + 1).saturating_sub(self.most_unanswered);
+        let of_tiny = if payments < LEAST_COST { (tiny + 1).saturating_sub(LEAST_UNANSWERED) } else { 0 };
+        let held_until = match of_all.max(of_tiny) as u32 {
+            0 => Timestamp::ZERO,
+            excess => (self.slow_at + ONE_MORE_AFTER * excess).min(self.last_cut + self.price + LONGEST_HOLD),
+        };
+        held_until.max(if payments >= ENOUGH {
+            self.last_cut + INTERVAL
+        } else {
+            (self.paid_until - self.price * SAVED_CUTS).max(self.last_cut + INTERVAL / 2)
+        })
+    }
+
+    pub fn handle_slow(&mut self, now: Timestamp) {
+        self.slow_at = now;
     }
 
     /// A bundle that is worth its votes costs only a little more time than it took to gather. So a stream is never cut

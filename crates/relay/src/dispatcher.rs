@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tallyline_protocol::wire::{Answer, Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
 use tallyline_protocol::{LEAST_COST, Network, Payment, Timestamp, ValidatorIndex};
 
-use crate::cadence::{Cadence, INTERVAL};
+use crate::cadence::{Cadence, INTERVAL, PROMPT, Unanswered};
 use crate::clients::{Client, Clients, Registered};
 use crate::collector::{Collector, Progress};
 use crate::fanout::FanOut;
@@ -22,7 +22,8 @@ use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::window::Window;
 
-/// A full window is spent in about this many bundles: few enough to be cheap, and enough to keep the pipe full.
+/// A full window is spent in about this many bundles, if the cadence allows: few enough to be cheap, and enough to keep the
+/// pipe full.
 const BUNDLES_PER_WINDOW: usize = 8;
 /// How many payments a bundle may take beyond the window. It is the additive increase that brings competing relays
 /// to equal shares. A small window gets less, or this alone would keep its bundles late.
@@ -36,6 +37,7 @@ pub struct Dispatcher {
     intake: Intake,
     /// For the quorum as a whole.
     window: Window,
+    bundles_per_window: usize,
     fanout: FanOut,
     collector: Collector,
     /// By [`Kind`].
@@ -52,9 +54,11 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// A relay with no validator connected.
     pub fn new(network: Arc<Network>) -> Self {
+        let cadence = Cadence::new(network.file().gateways.len());
         Self {
             clients: Clients::default(),
-            intake: Intake::new(Cadence::new(network.file().gateways.len())),
+            bundles_per_window: BUNDLES_PER_WINDOW.min(cadence.most_unanswered()),
+            intake: Intake::new(cadence),
             window: Window::for_quorum(),
             fanout: FanOut::new(network.quorum()),
             collector: Collector::new(network.quorum()),
@@ -165,6 +169,9 @@ impl Dispatcher {
             return;
         }
         self.next_sweep = now + INTERVAL;
+        if self.fanout.all_take_over(now, PROMPT) {
+            self.intake.handle_slow(now);
+        }
         let expired = self.intake.expire(now);
         let busy = self.book(now, expired.len());
         self.clients
@@ -178,8 +185,7 @@ impl Dispatcher {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let sweep = (self.pending() > 0).then_some(self.next_sweep.max(self.polled_at))?;
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
-        let last = self.last_served(self.polled_at);
-        let cuts = Line::BOTH.into_iter().filter_map(|line| self.intake.due(line, last));
+        let cuts = Line::BOTH.into_iter().filter_map(|line| self.due(self.polled_at, line));
         Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
     }
 
@@ -209,11 +215,10 @@ impl Dispatcher {
 
     /// Cuts a line's next bundle, if it is due and the window has room.
     fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        let last = self.last_served(now);
-        self.intake.due(line, last).filter(|&due| due <= now)?;
+        self.due(now, line).filter(|&due| due <= now)?;
         let room = self.window.room(now).saturating_sub(self.packing);
-        let share = self.window.size(now).div_ceil(BUNDLES_PER_WINDOW);
-        let waiting = self.intake.waiting(line, last);
+        let share = self.window.size(now).div_ceil(self.bundles_per_window);
+        let waiting = self.intake.waiting(line, self.last_served(now));
         if room < share.min(waiting).min(line.full_bundle()) {
             return None;
         }
@@ -222,6 +227,13 @@ impl Dispatcher {
         let batch = self.intake.cut(now, line, size.max(LEAST_COST));
         self.packing += batch.len();
         Some(Work::Pack { batch, cut_at: now })
+    }
+
+    fn due(&self, now: Timestamp, line: Line) -> Option<Timestamp> {
+        let packing = self.running[Kind::Payments as usize];
+        let tiny = self.window.costs().filter(|&cost| cost == LEAST_COST).count();
+        let unanswered = Unanswered { all: packing + self.window.costs().len(), tiny: packing + tiny };
+        self.intake.due(line, self.last_served(now), unanswered)
     }
 
     /// The last kind of attempt for which a bundle is cut.

@@ -78,6 +78,12 @@ impl FanOut {
         self.peers[validator].window.as_ref().is_none_or(|window| window.stalled_for(now).is_some())
     }
 
+    /// Whether all validators are taking longer than this to answer, but for as many as a quorum can do without.
+    pub fn all_take_over(&self, now: Timestamp, delay: Duration) -> bool {
+        let is_slow = |peer: &&Peer| peer.window.as_ref().is_none_or(|window| window.delay(now) > delay);
+        self.peers.iter().filter(is_slow).count() >= self.quorum.size()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }

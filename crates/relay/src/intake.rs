@@ -14,7 +14,7 @@ use std::time::Duration;
 use tallyline_protocol::wire::Attempt;
 use tallyline_protocol::{Payment, PaymentId, Timestamp};
 
-use crate::cadence::Cadence;
+use crate::cadence::{Cadence, Unanswered};
 
 /// How long a payment waits beyond its bundle's due time before it is shed. A hiccup is shorter, and it leaves the
 /// wallet most of its second to try elsewhere.
@@ -109,11 +109,11 @@ impl Intake {
     }
 
     /// When the next bundle of those payments should be cut, if there are any.
-    pub fn due(&self, line: Line, last: Attempt) -> Option<Timestamp> {
+    pub fn due(&self, line: Line, last: Attempt, unanswered: Unanswered) -> Option<Timestamp> {
         let due = match self.waiting(line, last) {
             0 => return None,
             waiting if waiting >= line.full_bundle() => Timestamp::ZERO,
-            waiting => self.cadences[line as usize].due(waiting),
+            waiting => self.cadences[line as usize].due(waiting, unanswered),
         };
         Some(if line == Line::Suspect { due.max(self.suspects_rest_until) } else { due })
     }
@@ -138,6 +138,11 @@ impl Intake {
         let (cutoff, mut expired) = (now - (self.cadences[0].longest_wait() + PATIENCE), Vec::new());
         self.queues.iter_mut().flatten().for_each(|queue| queue.expire(cutoff, &mut expired));
         expired
+    }
+
+    /// Even the nearest validators are slow to answer.
+    pub fn handle_slow(&mut self, now: Timestamp) {
+        self.cadences.iter_mut().for_each(|cadence| cadence.handle_slow(now));
     }
 
     /// Learns how some of an origin's payments turned out.

@@ -66,6 +66,8 @@ pub(crate) struct Window {
     fullest: usize,
     /// When the newest bundle that has been timed left. An older one was held up by something of its own.
     timed_up_to: Timestamp,
+    /// How long it took.
+    took: Duration,
 }
 
 impl Window {
@@ -88,6 +90,7 @@ impl Window {
             late_since: None,
             fullest: 0,
             timed_up_to: Timestamp::ZERO,
+            took: Duration::ZERO,
         }
     }
 
@@ -95,6 +98,16 @@ impl Window {
     pub fn size(&self, now: Timestamp) -> usize {
         let limit = if now < self.limited_until { self.limit } else { WIDEST };
         self.overdue(now).map_or(limit, |sent| limit.min(self.size_shown_by(sent, now)))
+    }
+
+    /// What each unanswered bundle costs.
+    pub fn costs(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.unanswered.iter().map(|sent| sent.cost)
+    }
+
+    /// The time that the last bundle took, or the age of the oldest if that is more.
+    pub fn delay(&self, now: Timestamp) -> Duration {
+        self.unanswered.front().map_or(self.took, |oldest| now.since(oldest.at).max(self.took))
     }
 
     /// How many more payments may leave. It is never zero while nothing is unanswered.
@@ -154,8 +167,8 @@ impl Window {
         if sent.at < self.timed_up_to {
             return;
         }
-        self.timed_up_to = sent.at;
         let took = now.since(sent.at);
+        (self.timed_up_to, self.took) = (sent.at, took);
         self.fullest = self.late_since.map_or(0, |_| self.fullest).max(sent.load);
         // A real queue holds the load steady, so the quorum's window must have dwindled before its path counts as slow.
         let is_cut_in_vain =

@@ -81,6 +81,7 @@ impl Size {
                 vote: us(7.0 * bundles_each * validators_each),
                 request: us(1.0),
                 receipt: us(1.0),
+                message: Duration::ZERO,
                 job: us(100.0),
             },
             longest_sync: ms(13),

@@ -14,6 +14,8 @@ pub(crate) struct Machines {
     machines: Vec<Machine>,
     /// When each processor will have done all its work: the validators', the gateways', and then the fleets'.
     free_at: Vec<Duration>,
+    /// The same for the core that pays [`super::Costs::message`].
+    messages_done_at: Duration,
     load: Load,
     /// By the second and by [`Resource`]: for how long work was asked of it, over all the machines.
     asked: Vec<[Duration; 5]>,
@@ -57,6 +59,7 @@ impl Machines {
                 .map(machine)
                 .collect(),
             free_at: vec![Duration::ZERO; load.validators.len() + 2 * load.gateways.len()],
+            messages_done_at: Duration::ZERO,
             load: load.clone(),
             asked: Vec::new(),
         }
@@ -110,6 +113,13 @@ impl Machines {
             let receiver = &mut self.machines[receiver];
             receiver.inbound = receiver.pass(now.max(receiver.inbound), bytes);
             sent = sent.max(receiver.inbound);
+        }
+        if matches!(
+            (from, to),
+            (Address::Gateway(_), Address::Validator(_)) | (Address::Validator(_), Address::Gateway(_))
+        ) {
+            self.messages_done_at = self.messages_done_at.max(now) + self.load.costs.message;
+            sent = sent.max(self.messages_done_at);
         }
         sent + self.distance(from, to)
     }

@@ -127,6 +127,9 @@ pub struct Costs {
     pub request: Duration,
     /// Its writing of one receipt.
     pub receipt: Duration,
+    /// Each message between a gateway and a validator, on one core that all the gateways share. This is for gateways that
+    /// are crowded on one machine.
+    pub message: Duration,
     /// What a gateway's job takes on top of its work, with no core busy.
     pub job: Duration,
 }

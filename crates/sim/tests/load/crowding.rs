@@ -73,3 +73,22 @@ fn slow_validators_do_not_drive_traffic_from_its_gateway() {
     let figures = run(crowded([2, 0], 0).with(ms(1000)..ms(LOAD_MS), slower));
     assert!(figures.work(..).sent_elsewhere <= figures.due(..) / 10);
 }
+
+/// One machine's nine of 150 uneven gateways, at the peak. It can pass the messages of so many bundles a second.
+fn nine_to_a_machine(bundles_per_s: u32) -> Load {
+    let mut load = Load { listed_gateways: 150, is_even: false, ..small(11, 9, 1, 7500, LOAD_MS) };
+    load.troubles.clear();
+    load.costs.message = ms(1000) / (2 * 11 * bundles_per_s);
+    for (rank, gateway) in (4..).step_by(17).zip(&mut load.gateways) {
+        gateway.weight = 4000 / (rank + 4);
+    }
+    load
+}
+
+/// Left to their budget they would cut nearly 200.
+#[test]
+fn gateways_whose_machine_is_short_of_time_cut_fewer_bundles_and_shed_nothing() {
+    for bundles_per_s in [140, 120] {
+        assert_eq!(copies(&run(nine_to_a_machine(bundles_per_s))), 0);
+    }
+}

@@ -126,12 +126,6 @@ fn gateways_that_exceed_a_quota_confirm_at_its_rate_until_the_backlog_is_gone() 
 }
 
 #[test]
-fn a_quota_that_only_small_bundles_exceed_loses_no_payment() {
-    [10_000, 35_000].into_iter().for_each(|for_ms| drop(run(with_quota(4, 400, for_ms))));
-}
-
-#[test]
-#[ignore = "missed: the slowest takes 870 ms, since each gateway fills its window with small bundles"]
 fn a_quota_that_only_small_bundles_exceed_is_soon_kept() {
     assert!(run(with_quota(4, 400, 35_000)).latency_ms(100, 20_000..) < 300);
 }
@@ -142,7 +136,6 @@ fn two_gateways_find_that_quota_out_before_anyone_waits_a_second() {
 }
 
 #[test]
-#[ignore = "missed: the slowest takes 3.5 s"]
 fn so_do_four() {
     assert!(run(with_quota(4, 400, 10_000)).latency_ms(100, ..) < 1000);
 }
