@@ -28,8 +28,9 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
     let mut archive = Archive::default();
     let mut model = Model::new(sample, scenario, length);
     let mut figures = Figures::new(length);
+    let mut turn = Duration::ZERO;
     while now < START + length + MARGIN {
-        now = now + TURN;
+        now = now + TURN.max(std::mem::take(&mut turn).mul_f64(scenario.slowdown));
         figures.sample_lag(now);
         if scenario.has(Trouble::Paused) && PAUSE.contains(&now.since(START)) {
             continue;
@@ -50,7 +51,7 @@ pub fn run(scenario: Scenario, length: Duration) -> Figures {
         }
         core.handle_timeout(now);
         std::iter::from_fn(|| core.view.poll_event()).for_each(|event| figures.count(&event, now));
-        let turn = cpu_time() - started;
+        turn = cpu_time() - started;
         figures.cpu += turn;
         figures.longest_turn = figures.longest_turn.max((turn, now.since(START)));
         while let Some((validator, message)) = core.follower.poll_transmit() {

@@ -1,12 +1,12 @@
 //! What a full reader costs at peak: 150 validators, 120,000 payments and 18 million votes a second.
 //!
 //! ```sh
-//! cargo run --release -p tallyline-reader --example peak -- [sockets|core] [SECONDS] [SCENARIO]
+//! cargo run --release -p tallyline-reader --example peak -- [sockets|core] [SECONDS] [SCENARIO] [SLOWDOWN]
 //! ```
 //!
 //! `sockets` runs a whole reader in real time, over TLS, against stand-in validators whose own threads are not
 //! counted. `core` runs only the decisions, on one thread and in virtual time, so its latencies are those of a
-//! machine that takes no time to make them.
+//! machine that takes no time to make them, or of one core that is `SLOWDOWN` times as slow as this.
 
 mod archive;
 mod core;
@@ -19,7 +19,7 @@ mod window;
 use std::time::Duration;
 
 use crate::figures::Figures;
-use crate::scenario::SCENARIOS;
+use crate::scenario::{SCENARIOS, Scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,8 +33,9 @@ fn main() {
     };
     let seconds = arguments.next().map_or(50, |text| text.parse().expect("SECONDS is a number"));
     let only = arguments.next();
+    let slowdown = arguments.next().map_or(0.0, |text| text.parse().expect("SLOWDOWN is a number"));
     println!("{}", Figures::HEADING);
     for scenario in SCENARIOS.into_iter().filter(|each| only.as_ref().is_none_or(|name| name == each.name)) {
-        run(scenario, Duration::from_secs(seconds)).print(scenario);
+        run(Scenario { slowdown, ..scenario }, Duration::from_secs(seconds)).print(scenario);
     }
 }

@@ -20,7 +20,7 @@ pub const SCENARIOS: [Scenario; 22] = [
     Scenario::new("29-withholding", &[Withholding]),
     Scenario::new("cheats", &[Cheats]),
     Scenario::new("29-lying", &[Cheats, Lying]),
-    Scenario::new("29-hiding", &[Hiding, SlowStart]),
+    Scenario::new("29-hiding", &[Hiding, Cheats, SlowStart]),
     Scenario::new("29-skewed", &[Skewed]),
     Scenario::new("29-frozen", &[Frozen]),
     Scenario::new("stalls", &[Stalls]),
@@ -43,7 +43,9 @@ pub struct Scenario {
     pub validators: u16,
     pub payments_per_s: u64,
     pub bundle_payments: u64,
-    troubles: &'static [Trouble],
+    /// For `core`: a turn takes this many times its CPU time.
+    pub slowdown: f64,
+    pub troubles: &'static [Trouble],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,7 +81,7 @@ pub enum Trouble {
 
 impl Scenario {
     const fn new(name: &'static str, troubles: &'static [Trouble]) -> Self {
-        Self { name, validators: 150, payments_per_s: 120_000, bundle_payments: 64, troubles }
+        Self { name, validators: 150, payments_per_s: 120_000, bundle_payments: 64, slowdown: 0.0, troubles }
     }
 
     /// 29 validators and six gateways: few sources of bodies, and large bodies.

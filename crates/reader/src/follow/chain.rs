@@ -15,17 +15,13 @@ use tallyline_protocol::{
 
 use super::bodies::Bodies;
 use super::checks::{Origin, Ticket};
+use super::followed::Progress;
 use crate::timing::{REQUEST_TIMEOUT, SKIP_TIMEOUT};
-use crate::token_bucket::TokenBucket;
 
 /// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
 const MAX_WEIGHT: usize = 1536;
 /// A queue this heavy means that the reader has fallen behind the validator.
 const BACKLOG_WEIGHT: usize = 192;
-/// What all validators together may send a second while a quorum is current: five times the peak. Each has an equal
-/// share and little burst, so that logs which come back with a backlog do not delay the others.
-const WEIGHT_PER_S: u64 = 150_000;
-const LEAST_WEIGHT_PER_S: u64 = 1000;
 /// How many stamps ahead of its head a validator can make the reader look for bodies.
 const LOOKAHEAD_STAMPS: usize = 2048;
 
@@ -61,7 +57,9 @@ pub(super) struct Chain {
     waits_alone: bool,
     /// When the validator first denied having a body that the first queued record names.
     denied_at: Option<Timestamp>,
-    budget: TokenBucket,
+    /// The weight that it may be sent in this turn, and has been. See [`super::pace`].
+    pub(super) credit: isize,
+    pub(super) spent: isize,
     heard_at: Timestamp,
     moved_at: Timestamp,
     /// A bad signature spoils a whole batch of checks, so its sender is ignored for a while.
@@ -81,8 +79,7 @@ fn weight(record: &Record) -> usize {
 }
 
 impl Chain {
-    pub(super) fn new(validator: ValidatorIndex, validators: usize, start: Start, now: Timestamp) -> Self {
-        let share = (WEIGHT_PER_S / validators as u64).max(LEAST_WEIGHT_PER_S);
+    pub(super) fn new(validator: ValidatorIndex, credit: isize, start: Start, now: Timestamp) -> Self {
         Self {
             validator,
             link: Link::Down,
@@ -102,7 +99,8 @@ impl Chain {
             stamps_ready: 0,
             waits_alone: false,
             denied_at: None,
-            budget: TokenBucket::new(share, share / 3),
+            credit,
+            spent: 0,
             heard_at: now,
             moved_at: now,
             held_down_until: Timestamp::ZERO,
@@ -135,8 +133,9 @@ impl Chain {
         matches!(self.to_receive, Start::At(next) if next < self.retained_from)
     }
 
-    pub(super) fn has_pruned_untaken(&self) -> bool {
-        self.taken.map_or(Sequence(0), |seal| seal.header.sequence.next()) < self.retained_from
+    pub(super) fn progress(&self) -> Progress {
+        let pruned = self.taken.map_or(Sequence(0), |seal| seal.header.sequence.next()) < self.retained_from;
+        Progress { connected: self.link == Link::Up, behind: self.is_behind(), pruned, taken: self.taken }
     }
 
     pub(super) fn to_receive(&self) -> Start {
@@ -173,18 +172,12 @@ impl Chain {
         self.heard_at = now;
     }
 
-    pub(super) fn has_room(&self, catching_up: bool) -> bool {
-        self.weight < MAX_WEIGHT && (catching_up || !self.budget.is_spent())
+    pub(super) fn has_room(&self) -> bool {
+        self.weight < MAX_WEIGHT && self.spent < self.credit
     }
 
     /// If `record` is the next one, and so worth checking, returns what it must show when it has been checked.
-    pub(super) fn receive(
-        &mut self,
-        record: &Record,
-        origin: Origin,
-        catching_up: bool,
-        now: Timestamp,
-    ) -> Option<Ticket> {
+    pub(super) fn receive(&mut self, record: &Record, origin: Origin, now: Timestamp) -> Option<Ticket> {
         let header = &record.seal.header;
         let in_sequence = match self.to_receive {
             Start::At(next) => {
@@ -192,14 +185,13 @@ impl Chain {
             }
             _ => true,
         };
-        let welcome =
-            self.has_room(catching_up) && (now >= self.held_down_until || origin != Origin::Validator);
+        let welcome = self.has_room() && (now >= self.held_down_until || origin != Origin::Validator);
         if !(in_sequence && welcome && header.validator == self.validator) {
             return None;
         }
         self.to_receive = Start::At(header.sequence.next());
         self.weight += weight(record);
-        self.budget.spend(if catching_up { 0 } else { weight(record) });
+        self.spent += weight(record) as isize;
         Some(Ticket { validator: self.validator, stream: self.stream, origin })
     }
 
@@ -281,9 +273,8 @@ impl Chain {
     }
 
     /// Where to ask for the stream again, if it has gone quiet, or an archive has supplied all that was pruned.
-    pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) -> Option<Start> {
-        self.budget.advance(now);
-        if self.link != Link::Up || !self.has_room(catching_up) || now < self.held_down_until {
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) -> Option<Start> {
+        if self.link != Link::Up || !self.has_room() || now < self.held_down_until {
             self.heard_at = now;
         }
         let can_resume = self.was_pruned && !self.is_pruned() && self.link == Link::Up;

@@ -1,5 +1,7 @@
 //! Checking records: the largest part of a reader's work, and one that needs none of its state.
 
+use std::collections::VecDeque;
+
 use tallyline_protocol::{Network, ProofError, Record, ValidatorIndex, VerifiedRecord};
 
 /// Which stream of which log a record came in. A log gets a new stream whenever what it had received is dropped.
@@ -24,6 +26,22 @@ pub(crate) struct Checks(pub(super) Vec<(Ticket, Record)>);
 /// The verdicts on some [`Checks`], in their order.
 #[derive(Debug)]
 pub(crate) struct Verdicts(pub(super) Vec<(Ticket, Result<VerifiedRecord, ProofError>)>);
+
+/// The records that await a verdict.
+#[derive(Debug, Default)]
+pub(super) struct CheckQueue {
+    pub(super) waiting: VecDeque<(Ticket, Record)>,
+    /// How many batches are being checked.
+    pub(super) out: usize,
+}
+
+impl CheckQueue {
+    pub(super) fn poll(&mut self, limit: usize) -> Option<Checks> {
+        let count = self.waiting.len().min(limit);
+        self.out += usize::from(count > 0);
+        (count > 0).then(|| Checks(self.waiting.drain(..count).collect()))
+    }
+}
 
 impl Checks {
     pub(crate) fn run(self, network: &Network) -> Verdicts {

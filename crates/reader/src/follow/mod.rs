@@ -5,81 +5,43 @@
 //! record was made before the start.
 //!
 //! It never jumps over a part of a log. What a validator does not supply comes from an archive, and until then that log waits.
-//!
-//! While the reader is behind, the logs are read in step. Otherwise the quickest validator's whole history
-//! would arrive first, and the consumer would have to keep all of it pending.
 
 mod backfill;
 mod bodies;
 mod chain;
 mod charges;
 mod checks;
+mod followed;
 mod held;
 mod losses;
 mod opening;
+mod pace;
 mod source;
+mod sources;
 #[cfg(test)]
 mod tests;
+mod wanted;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Answer, FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
+use tallyline_protocol::wire::{FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Evidence, LossNotice, Network, PaymentId, Receipt, Record, Seal, Sequence,
-    Timestamp, ValidatorIndex, VerifiedRecord,
+    Body, Bundle, BundleRoot, Network, PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex,
 };
 
 use self::backfill::{Backfill, Need};
 use self::bodies::Bodies;
 use self::chain::{Chain, Link};
+use self::checks::{CheckQueue, Origin, Ticket};
 pub(crate) use self::checks::{Checks, Verdicts};
-use self::checks::{Origin, Ticket};
+pub use self::followed::{Followed, Progress};
 use self::opening::Opening;
+use self::pace::Pace;
 pub(crate) use self::source::Peer;
 use crate::options::{Begin, Options};
-use crate::timing::{MAX_ROUND_TRIP, TICK};
-
-/// What a [`Follower`] yields.
-#[derive(Clone, Debug)]
-pub enum Followed {
-    /// Logs are read from this time on, or earlier, and not from their beginnings. It comes again if it has to be moved up.
-    Start(Timestamp),
-    /// A bundle that some validator stamped. Its payments' signatures are not checked. It comes before any
-    /// record that names it, and comes again only if it was released or is very old.
-    Bundle(Arc<Bundle>),
-    /// A verified notice that comes just before its record, in place of a bundle that nobody has. That bundle may yet
-    /// come, if another log stamps it.
-    Lost(Arc<LossNotice>),
-    /// The next record of its validator's log. If it breaks the chain or turns time back, evidence says so.
-    Record(Arc<VerifiedRecord>),
-    /// A broken link or a reversed time, once for each kind and validator.
-    Evidence(Box<Evidence>),
-    /// The validator no longer has the record that is needed next; its oldest is this one. Unless
-    /// [`Options::skip_holes`] is set, its log waits for an archive, and this repeats.
-    Pruned(ValidatorIndex, Sequence),
-    /// A validator's answer to a bundle that was sent to it.
-    Answer(ValidatorIndex, Box<Answer>),
-    /// The newest seals that an archive was shown, unchecked. A validator that shows each reader a different log
-    /// contradicts itself to none of them. Seals are chained, so comparing any one after the fork finds it.
-    Heads(Vec<Seal>),
-    /// An archive's answer to [`Follower::ask_for_receipts`], unchecked.
-    Receipts(Vec<Receipt>, Vec<Body>),
-}
-
-/// How far one validator's log has been followed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Progress {
-    /// Whether the validator has welcomed the reader on a link that is still up.
-    pub connected: bool,
-    /// Whether it is known to have a good deal more than has been taken, or has not been heard from yet.
-    pub behind: bool,
-    /// Whether it has pruned the next record to be taken, so that only an archive can help.
-    pub pruned: bool,
-    /// The last seal taken.
-    pub taken: Option<Seal>,
-}
+use crate::timing::TICK;
 
 /// Follows all validators, with no I/O. Feed it with `handle_*`, then call [`Self::handle_timeout`], which
 /// does the work in batches, then drain both `poll_*`. With no input, call it every [`Self::TICK`].
@@ -91,13 +53,8 @@ pub struct Follower {
     opening: Opening,
     bodies: Bodies,
     backfill: Backfill,
-    waits_for_quorum: bool,
-    catching_up: bool,
-    unchecked: VecDeque<(Ticket, Record)>,
-    /// How many batches of records the driver is checking.
-    checking: usize,
-    /// No record made later than this is looked at for now.
-    until: Timestamp,
+    pace: Pace,
+    checks: CheckQueue,
     accused: BTreeSet<(ValidatorIndex, &'static str)>,
     transmits: VecDeque<(ValidatorIndex, ToValidator)>,
     followed: VecDeque<Followed>,
@@ -114,21 +71,18 @@ impl Follower {
         let start =
             if matches!(options.begin, Begin::After(_)) { Start::At(Sequence(0)) } else { opening.request() };
         let followed = (opening.start() > Timestamp::ZERO).then_some(Followed::Start(opening.start()));
-        let validators = network.quorum().validators();
+        let (validators, pace) = (network.quorum().validators(), Pace::new(network.quorum()));
         let mut follower = Self {
             skip_holes: options.skip_holes,
             chains: network
                 .validators()
-                .map(|(validator, _)| Chain::new(validator, validators, start, now))
+                .map(|(validator, _)| Chain::new(validator, pace.most_saved(), start, now))
                 .collect(),
             bodies: Bodies::new(network.quorum(), archives, options.lone_bytes_per_s),
             opening,
             backfill: Backfill::new(archives, validators),
-            waits_for_quorum: false,
-            catching_up: true,
-            unchecked: VecDeque::new(),
-            checking: 0,
-            until: Timestamp::ZERO,
+            pace,
+            checks: CheckQueue::default(),
             accused: BTreeSet::new(),
             transmits: VecDeque::new(),
             followed: followed.into_iter().collect(),
@@ -154,14 +108,14 @@ impl Follower {
     /// The link to `validator` is gone.
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.chains[validator.as_usize()].link = Link::Down;
-        self.bodies.source(Peer::Validator(validator)).set_link(None);
+        self.bodies.sources.get(Peer::Validator(validator)).set_link(None);
         self.transmits.retain(|(to, _)| *to != validator);
     }
 
     /// Whether there is room for another record of `validator`. One that comes regardless is dropped and
     /// asked for again later, which is safe but slow.
     pub fn wants_records(&self, validator: ValidatorIndex) -> bool {
-        self.chains[validator.as_usize()].has_room(self.is_catching_up())
+        self.chains[validator.as_usize()].has_room()
     }
 
     /// Takes whatever `validator` sent.
@@ -169,7 +123,7 @@ impl Follower {
         let chain = &mut self.chains[validator.as_usize()];
         match (chain.link, message) {
             (Link::Greeted(greeted_at), FromValidator::Welcome { first, next }) => {
-                self.bodies.source(Peer::Validator(validator)).set_link(Some(now.since(greeted_at)));
+                self.bodies.sources.get(Peer::Validator(validator)).set_link(Some(now.since(greeted_at)));
                 if first == Sequence(0) && self.opening.start() == Timestamp::ZERO {
                     chain.open_at_beginning();
                 }
@@ -184,10 +138,7 @@ impl Follower {
                 if body.is_none() {
                     chain.denied(&root, now);
                 }
-                let bytes = body.as_ref().map_or(0, |body| body.0.len());
-                let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
-                let bundle = self.bodies.handle_body(Peer::Validator(validator), (root, bytes), decode, now);
-                self.followed.extend(bundle.map(Followed::Bundle));
+                self.handle_body(Peer::Validator(validator), root, body, now);
             }
             (Link::Up, FromValidator::Lost(notice)) => {
                 self.bodies.handle_loss(&self.network, Peer::Validator(validator), *notice, now);
@@ -211,7 +162,7 @@ impl Follower {
     /// A link to an archive, numbered as in the network file, is up or gone. Any earlier one is taken to be gone.
     pub fn set_archive_link(&mut self, archive: usize, is_up: bool) {
         self.backfill.set_link(archive, is_up);
-        self.bodies.source(Peer::Archive(archive)).set_link(is_up.then_some(Duration::ZERO));
+        self.bodies.sources.get(Peer::Archive(archive)).set_link(is_up.then_some(Duration::ZERO));
     }
 
     /// Takes whatever an archive sent.
@@ -223,12 +174,7 @@ impl Follower {
                 ));
             }
             FromArchive::Records(records) => self.backfill.handle_page(archive, records, now),
-            FromArchive::Body(root, body) => {
-                let bytes = body.as_ref().map_or(0, |body| body.0.len());
-                let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
-                let bundle = self.bodies.handle_body(Peer::Archive(archive), (root, bytes), decode, now);
-                self.followed.extend(bundle.map(Followed::Bundle));
-            }
+            FromArchive::Body(root, body) => self.handle_body(Peer::Archive(archive), root, body, now),
             FromArchive::Lost(notice) => {
                 self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now)
             }
@@ -241,13 +187,11 @@ impl Follower {
 
     /// Up to `limit` records for the driver to check. Their verdicts must come back in the order that they left.
     pub(crate) fn poll_checks(&mut self, limit: usize) -> Option<Checks> {
-        let count = self.unchecked.len().min(limit);
-        self.checking += usize::from(count > 0);
-        (count > 0).then(|| Checks(self.unchecked.drain(..count).collect()))
+        self.checks.poll(limit)
     }
 
     pub(crate) fn handle_verdicts(&mut self, verdicts: Verdicts, now: Timestamp) {
-        self.checking -= 1;
+        self.checks.out -= 1;
         for (Ticket { validator, stream, origin }, verdict) in verdicts.0 {
             let chain = &mut self.chains[validator.as_usize()];
             let Ok(record) = verdict else {
@@ -269,14 +213,15 @@ impl Follower {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.take_pages(now);
         self.check_records(now);
-        self.set_pace(now);
-        let catching_up = self.is_catching_up();
+        self.pace.update(&self.chains, now);
         for chain in &mut self.chains {
-            if let Some(sequence) = chain.skip_target(now).filter(|_| self.skip_holes && !catching_up) {
+            if let Some(sequence) =
+                chain.skip_target(now).filter(|_| self.skip_holes && !self.pace.catching_up)
+            {
                 chain.jump_to(sequence);
                 self.bodies.withdraw(chain.validator);
             }
-            chain.look_ahead(&mut self.bodies, self.until, now);
+            chain.look_ahead(&mut self.bodies, self.pace.until, now);
             while let Some(record) = chain.take(&mut self.bodies, now) {
                 let notices = self.bodies.take_losses(chain.validator, record.header().sequence);
                 self.followed.extend(notices.into_iter().map(Followed::Lost));
@@ -284,15 +229,16 @@ impl Follower {
             }
         }
         // What has just been taken moves the pace, so the next bodies are fetched while the consumer is busy.
-        self.set_pace(now);
-        let catching_up = self.is_catching_up();
+        self.pace.update(&self.chains, now);
+        self.pace.end_turn(&mut self.chains, now);
         for chain in &mut self.chains {
-            chain.look_ahead(&mut self.bodies, self.until, now);
-            let again = chain.handle_timeout(catching_up, now);
+            chain.look_ahead(&mut self.bodies, self.pace.until, now);
+            let again = chain.handle_timeout(now);
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }
-        self.bodies.handle_timeout(catching_up, self.needs_debtors(now), now);
-        for (peer, requests) in self.bodies.take_requests() {
+        let needs_debtors = self.pace.needs_debtors(&self.chains, &self.bodies, now);
+        self.bodies.handle_timeout(self.pace.catching_up, needs_debtors, now);
+        for (peer, requests) in self.bodies.sources.take_requests() {
             match peer {
                 Peer::Validator(validator) => {
                     self.transmits.push_back((validator, ToValidator::GetBodies(requests)))
@@ -307,7 +253,7 @@ impl Follower {
             let chain = &self.chains[validator.as_usize()];
             let is_late = !chain.is_open() && self.opening.is_late(validator);
             let is_cut_off = chain.link != Link::Up || chain.is_pruned() || is_late;
-            Need { next: chain.to_receive(), has_room: chain.has_room(catching_up), is_cut_off }
+            Need { next: chain.to_receive(), has_room: chain.has_room(), is_cut_off }
         };
         self.backfill.handle_timeout(need, now);
     }
@@ -351,23 +297,23 @@ impl Follower {
     /// Says whether the consumer is short of room for payments that lack a quorum. No log is then read far ahead of those
     /// that a quorum needs, even if they stand still.
     pub fn set_waits_for_quorum(&mut self, waits: bool) {
-        self.waits_for_quorum = waits;
+        self.pace.waits_for_quorum = waits;
     }
 
     /// How far `validator`'s log has been followed.
     pub fn progress(&self, validator: ValidatorIndex) -> Progress {
-        let chain = &self.chains[validator.as_usize()];
-        Progress {
-            connected: chain.link == Link::Up,
-            behind: chain.is_behind(),
-            pruned: chain.has_pruned_untaken(),
-            taken: chain.taken,
-        }
+        self.chains[validator.as_usize()].progress()
     }
 
     /// Whether logs that a quorum needs still have a backlog.
     pub fn is_catching_up(&self) -> bool {
-        self.catching_up
+        self.pace.catching_up
+    }
+
+    fn handle_body(&mut self, peer: Peer, root: BundleRoot, body: Option<Body>, now: Timestamp) {
+        let bytes = body.as_ref().map_or(0, |body| body.0.len());
+        let decode = || Bundle::decode_as(&self.network, root, body?).ok().map(Arc::new);
+        self.followed.extend(self.bodies.handle_body(peer, (root, bytes), decode, now).map(Followed::Bundle));
     }
 
     fn handle_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
@@ -405,14 +351,12 @@ impl Follower {
     }
 
     fn receive(&mut self, validator: ValidatorIndex, record: Record, origin: Origin, now: Timestamp) -> bool {
-        let catching_up = self.is_catching_up();
         let chain = &mut self.chains[validator.as_usize()];
         let is_admitted = chain.is_open() || self.opening.admits(&record.seal.header);
-        let Some(ticket) = is_admitted.then(|| chain.receive(&record, origin, catching_up, now)).flatten()
-        else {
+        let Some(ticket) = is_admitted.then(|| chain.receive(&record, origin, now)).flatten() else {
             return false;
         };
-        self.unchecked.push_back((ticket, record));
+        self.checks.waiting.push_back((ticket, record));
         true
     }
 
@@ -433,7 +377,7 @@ impl Follower {
     fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence, now: Timestamp) -> bool {
         let chain = &mut self.chains[validator.as_usize()];
         chain.set_retained_from(first);
-        self.bodies.source(Peer::Validator(validator)).retained_from = first;
+        self.bodies.sources.get(Peer::Validator(validator)).retained_from = first;
         let is_pruned = chain.is_pruned();
         if is_pruned {
             self.followed.push_back(Followed::Pruned(validator, first));
@@ -452,36 +396,11 @@ impl Follower {
 
     /// Checks what the driver has left unchecked, unless that would overtake what it is checking.
     fn check_records(&mut self, now: Timestamp) {
-        if self.checking == 0
+        if self.checks.out == 0
             && let Some(checks) = self.poll_checks(usize::MAX)
         {
             self.handle_verdicts(checks.run(&self.network), now);
         }
-    }
-
-    /// Whether the logs that are moving make a quorum only with those that have overspent on lone bundles.
-    fn needs_debtors(&self, now: Timestamp) -> bool {
-        let in_debt = |chain: &&Chain| self.bodies.is_in_debt(chain.validator);
-        let moves = |chain: &&Chain| !in_debt(chain) && chain.position(self.until, now).is_some();
-        let (moving, debtors) =
-            (self.chains.iter().filter(moves).count(), self.chains.iter().filter(in_debt).count());
-        (moving + 1..=moving + debtors).contains(&self.network.quorum().size())
-    }
-
-    /// Finds the point that a quorum of logs has reached, or all that are moving if they are fewer. Up to n − α
-    /// validators can therefore dawdle without holding up the rest.
-    fn set_pace(&mut self, now: Timestamp) {
-        let quorum = self.network.quorum().size();
-        let pace = |mut positions: Vec<Timestamp>| {
-            let spare = positions.len().saturating_sub(quorum);
-            if positions.is_empty() { Timestamp(u64::MAX) } else { *positions.select_nth_unstable(spare).1 }
-        };
-        let positions = || self.chains.iter().map(|chain| (chain, chain.position(self.until, now)));
-        let moving = pace(positions().filter_map(|(_, position)| position).collect());
-        let all = || pace(positions().map(|(chain, position)| position.unwrap_or(chain.reached())).collect());
-        // Logs are read a little beyond it, so that the next bodies are on their way.
-        self.until = if self.waits_for_quorum { all() } else { moving } + 2 * MAX_ROUND_TRIP;
-        self.catching_up = moving < Timestamp(u64::MAX);
     }
 }
 

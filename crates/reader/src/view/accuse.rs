@@ -24,7 +24,7 @@ pub(super) fn double_voters(store: &Store, report: &mut Report, bundle: BundleKe
         return;
     }
     let mut copies = Vec::new();
-    for key in (0..).take(remembered.slots.len()).map(|position| Key { bundle, position }) {
+    for key in store.keys(bundle) {
         let Some(first) = store.first_copy(key) else { continue };
         copies.clear();
         copies.extend(store.places(first));

@@ -19,6 +19,7 @@ const MAX_IDS: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Inquiries {
+    archives: usize,
     open: HashSet<PaymentId>,
     /// By how often they were denied, soonest first. These may still list payments that have been decided.
     levels: [VecDeque<(Timestamp, PaymentId)>; LEVELS],
@@ -29,8 +30,12 @@ pub(super) struct Inquiries {
 }
 
 impl Inquiries {
+    pub(super) fn new(archives: usize) -> Self {
+        Self { archives, ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, id: PaymentId, now: Timestamp) {
-        if self.open.insert(id) {
+        if self.archives > 0 && self.open.insert(id) {
             self.levels[0].push_back((now + CONFIRMATION_DEADLINE, id));
         }
         if self.open.len() > MAX_IDS
@@ -83,10 +88,10 @@ impl Inquiries {
     }
 
     /// An answer that proved something may have been cut short, and another archive may have what one denies. So the
-    /// question is put again at once, until each of the `archives` has had its turn to deny it.
-    pub(super) fn handle_answer(&mut self, proved_something: bool, archives: usize, now: Timestamp) {
+    /// question is put again at once, until each archive has had its turn to deny it.
+    pub(super) fn handle_answer(&mut self, proved_something: bool, now: Timestamp) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
-        if self.denials >= archives {
+        if self.denials >= self.archives {
             (self.ask_at, self.denials) = (now + CONFIRMATION_DEADLINE, 0);
             for (level, id) in self.asked.drain(..) {
                 let level = (level + 1).min(LEVELS - 1);

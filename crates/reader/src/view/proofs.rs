@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, DeathProof, Endorsement, Evidence, FirstVotes, Part, Payment, PaymentVote, Place, Quorum,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    CastVote, DeathProof, Endorsement, Evidence, FirstVotes, Part, Payment, PaymentVote, Place, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::index::Key;
@@ -40,17 +40,16 @@ impl CastVote for PlacedVote {
 }
 
 /// `rivals` are payments that overlap the one at `key`, each with the voters that it is to speak for.
-pub(super) fn death(store: &Store, quorum: Quorum, key: Key, rivals: &[(Key, ValidatorSet)]) -> Death {
-    let rivals: Vec<_> =
-        rivals.iter().map(|&(rival, voters)| Backing::new(store, quorum, rival, voters)).collect();
+pub(super) fn death(store: &Store, key: Key, rivals: &[(Key, ValidatorSet)]) -> Death {
+    let rivals: Vec<_> = rivals.iter().map(|&(rival, voters)| Backing::new(store, rival, voters)).collect();
     let payment = *store.seen(key).payment();
     Death(Arc::new(move || DeathProof::new(payment, rivals.iter().map(Backing::endorsement).collect())))
 }
 
 impl Backing {
     /// A valid payment with the first vote of each of `voters`.
-    pub(super) fn new(store: &Store, quorum: Quorum, key: Key, voters: ValidatorSet) -> Self {
-        let mut votes = FirstVotes::new(quorum);
+    pub(super) fn new(store: &Store, key: Key, voters: ValidatorSet) -> Self {
+        let mut votes = FirstVotes::new(store.quorum);
         for copy in store.places(key) {
             let tally = &store[copy.bundle].tally;
             let place = Arc::new(tally.place(copy.index()));

@@ -6,13 +6,15 @@
 
 use tallyline_protocol::{Exclusions, Quorum, Sway, Timestamp};
 
+use super::index::{BundleKey, Key};
+use super::store::Store;
 use super::tally::Tally;
 
 /// What the votes held say: the confirmed timestamp if they are a quorum, and the range.
 pub(super) type Bounds = (Option<Timestamp>, Sway);
 
 /// For the payments whose only votes are the first stamps on one bundle.
-pub(super) struct Ranking<'a> {
+struct Ranking<'a> {
     quorum: Quorum,
     tally: &'a Tally,
     votes: Sorted<'a>,
@@ -32,8 +34,44 @@ enum Presence<'a> {
     IfLeftOut(&'a Exclusions),
 }
 
+/// What the votes and `heads` say of some entries of one bundle.
+pub(super) fn bounds(
+    store: &Store,
+    bundle: BundleKey,
+    positions: &[u16],
+    heads: &[Timestamp],
+) -> Vec<Bounds> {
+    let (remembered, mut ranking) = (&store[bundle], None);
+    // Neighbours mostly have the same votes, even when they were sent again, so the last answer often serves.
+    let (mut last, mut pattern, mut last_pattern) = (None, Vec::new(), Vec::new());
+    let bounds = |&position: &u16| {
+        let key = Key { bundle, position };
+        let is_copied = remembered.is_copied && !store.entry(key).copies().is_empty();
+        if !is_copied && remembered.tally.later_votes() == 0 {
+            let ranking = ranking.get_or_insert_with(|| Ranking::new(store.quorum, &remembered.tally, heads));
+            return ranking.bounds(key.index());
+        }
+        pattern.clear();
+        for place in store.places(key) {
+            let tally = &store[place.bundle].tally;
+            // Where votes came later, two payments may have the same voters and different times.
+            let own = if tally.later_votes() > 0 { u64::from(place.position) + 1 } else { 0 };
+            pattern.extend(
+                [own << 32 | u64::from(place.bundle.0)].into_iter().chain(tally.voter_words(place.index())),
+            );
+        }
+        let bounds = last.filter(|_| pattern == last_pattern).unwrap_or_else(|| {
+            let votes = store.votes(key);
+            (store.quorum.confirmed(&votes), store.quorum.sway(&votes, heads))
+        });
+        std::mem::swap(&mut pattern, &mut last_pattern);
+        *last.insert(bounds)
+    };
+    positions.iter().map(bounds).collect()
+}
+
 impl<'a> Ranking<'a> {
-    pub(super) fn new(quorum: Quorum, tally: &'a Tally, heads: &[Timestamp]) -> Self {
+    fn new(quorum: Quorum, tally: &'a Tally, heads: &[Timestamp]) -> Self {
         let (mut votes, mut stand_ins) =
             (Vec::with_capacity(heads.len()), Vec::with_capacity(2 * heads.len()));
         for (cast, &head) in tally.first_stamps().iter().zip(heads) {
@@ -51,7 +89,7 @@ impl<'a> Ranking<'a> {
         Self { quorum, tally, votes, votes_else_heads: Sorted::new(stand_ins) }
     }
 
-    pub(super) fn bounds(&self, position: usize) -> Bounds {
+    fn bounds(&self, position: usize) -> Bounds {
         let held = self.tally.votes_for(position);
         let timestamp = self.votes.nth(held / 2, position).filter(|_| held >= self.quorum.size());
         let min =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tallyline_protocol::{Evidence, Gap, Network, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{Evidence, Gap, Network, PaymentId, Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::event::Event;
 use crate::timing::IDLE_TIMEOUT;
@@ -32,6 +32,14 @@ impl Report {
 
     pub(super) fn poll(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// The payments that the waiting events call confirmed or dead.
+    pub(super) fn decided(&self) -> impl Iterator<Item = PaymentId> {
+        self.events.iter().filter_map(|event| match event {
+            Event::Confirmed(seen, _) | Event::Dead(seen, _) => Some(seen.id()),
+            _ => None,
+        })
     }
 
     /// Takes what each seal declares. A validator with no clients declares a gap in every heartbeat, so

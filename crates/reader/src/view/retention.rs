@@ -80,7 +80,7 @@ impl Retention {
         true
     }
 
-    pub(super) fn is_held_over(&self, bundle: BundleKey) -> bool {
+    fn is_held_over(&self, bundle: BundleKey) -> bool {
         self.held_over.contains_key(&bundle)
     }
 

@@ -1,39 +1,46 @@
-//! When a bundle is looked at again: once its late votes have gathered, and then less and less often for as long as it
-//! gains votes or has a payment that is not confirmed.
+//! When a bundle is looked at again: once its late votes have gathered, when a payer of one of its unconfirmed payments
+//! has gained votes elsewhere, and when those payments are due to be sent again.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::HashSet;
 use tallyline_protocol::Timestamp;
 
+use super::claims::Payer;
 use super::index::BundleKey;
+use super::store::Store;
 use crate::resend::Backoff;
-use crate::timing::{CONFIRMATION_DEADLINE, HEARTBEAT, MAX_ROUND_TRIP};
+use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP};
 
 /// Reviews are done in rounds, which share one search of memory. Rounds are put off in proportion to their work, so
 /// no payer can make them take more than about a twentieth of the time.
 const CLAIMS_PER_ROUND: usize = 20_000;
+/// Nearly three times what would fall due in one round at the peak, if nothing were confirmed.
+const PAYMENTS_PER_ROUND: usize = 32_768;
 
 #[derive(Debug, Default)]
 pub(super) struct Reviews {
-    bundles: HashMap<BundleKey, Schedule>,
-    /// At most one for each remembered bundle, and those of forgotten ones until they come due.
-    timers: BinaryHeap<Reverse<(Timestamp, BundleKey)>>,
+    /// The bundles that have new votes, or payments that are not confirmed.
+    bundles: BTreeMap<BundleKey, Schedule>,
     round_at: Timestamp,
 }
 
 #[derive(Debug)]
 struct Schedule {
     backoff: Backoff,
-    is_planned: bool,
-    has_new_votes: bool,
+    /// When new votes will have gathered, if it has any.
+    votes_at: Option<Timestamp>,
+    /// When one of `payers` was found to have gained votes.
+    rivals_at: Option<Timestamp>,
+    /// Those of the payments that were not confirmed at its last review.
+    payers: Vec<Payer>,
 }
 
 /// A bundle whose turn has come.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Review {
     pub(super) bundle: BundleKey,
+    pub(super) is_first: bool,
     pub(super) has_new_votes: bool,
     /// Whether its payments that are still pending are due to be sent again.
     pub(super) is_stuck: bool,
@@ -41,51 +48,68 @@ pub(super) struct Review {
 
 impl Reviews {
     pub(super) fn handle_votes(&mut self, bundle: BundleKey, now: Timestamp) {
-        let new = Schedule { backoff: Backoff::new(now), is_planned: false, has_new_votes: true };
-        self.bundles.entry(bundle).or_insert(new).has_new_votes = true;
-        self.plan(bundle, now);
-    }
-
-    /// A bundle waits as long as it has been known, within limits.
-    pub(super) fn plan(&mut self, bundle: BundleKey, now: Timestamp) {
-        if let Some(schedule) = self.bundles.get_mut(&bundle).filter(|schedule| !schedule.is_planned) {
-            schedule.is_planned = true;
-            self.timers.push(Reverse((
-                now + schedule.backoff.age(now).clamp(MAX_ROUND_TRIP, 2 * CONFIRMATION_DEADLINE),
-                bundle,
-            )));
-        }
-    }
-
-    pub(super) fn handle_resent(&mut self, bundle: BundleKey, now: Timestamp) {
-        if let Some(schedule) = self.bundles.get_mut(&bundle) {
-            schedule.backoff.handle_sent(now);
-        }
+        let new =
+            Schedule { backoff: Backoff::new(now), votes_at: None, rivals_at: None, payers: Vec::new() };
+        self.bundles.entry(bundle).or_insert(new).votes_at.get_or_insert(now + MAX_ROUND_TRIP);
     }
 
     pub(super) fn remove(&mut self, bundle: BundleKey) {
         self.bundles.remove(&bundle);
     }
 
-    /// The next bundle of a round, if one is due.
-    pub(super) fn poll(&mut self, now: Timestamp) -> Option<Review> {
-        while let Some(&Reverse((due, bundle))) = self.timers.peek()
-            && due.max(self.round_at) <= now
-        {
-            self.timers.pop();
-            if let Some(schedule) = self.bundles.get_mut(&bundle) {
-                schedule.is_planned = false;
-                let has_new_votes = std::mem::take(&mut schedule.has_new_votes);
-                // A round early, so that it falls due at a review and not just after one.
-                let is_stuck = schedule.backoff.due() <= now + HEARTBEAT;
-                return Some(Review { bundle, has_new_votes, is_stuck });
+    /// The bundles of the next round, if it is due. Those that have been due for longest go first.
+    pub(super) fn poll(&mut self, store: &Store, may_resend: bool, now: Timestamp) -> Option<Vec<Review>> {
+        if now < self.round_at {
+            return None;
+        }
+        self.notice_rivals(store, now);
+        let mut due = Vec::new();
+        for (&bundle, schedule) in &self.bundles {
+            let times = [schedule.votes_at, schedule.rivals_at, may_resend.then(|| schedule.backoff.due())];
+            due.extend(times.into_iter().flatten().min().filter(|&at| at <= now).map(|at| (at, bundle)));
+        }
+        due.sort_unstable();
+        let (mut round, mut payments) = (Vec::new(), 0);
+        for (_, bundle) in due {
+            let schedule = self.bundles.get_mut(&bundle).expect("it was just found");
+            let has_new_votes = schedule.votes_at.take_if(|at| *at <= now).is_some();
+            let is_stuck = may_resend && schedule.backoff.due() <= now;
+            round.push(Review { bundle, is_first: schedule.payers.is_empty(), has_new_votes, is_stuck });
+            if is_stuck {
+                schedule.backoff.handle_sent(now);
+            }
+            let unconfirmed =
+                store.open(bundle).chain(store.undecided(bundle).filter(|key| key.bundle != bundle));
+            schedule.payers = unconfirmed.map(|key| store.claims.payers(key.bundle)[key.index()]).collect();
+            (schedule.rivals_at, payments) = (None, payments + 1 + schedule.payers.len());
+            if schedule.payers.is_empty() && schedule.votes_at.is_none() {
+                self.bundles.remove(&bundle);
+            }
+            if payments >= PAYMENTS_PER_ROUND {
+                break;
             }
         }
-        None
+        Some(round)
     }
 
     /// Ends a round that looked at so many claims.
     pub(super) fn end_round(&mut self, claims: usize, now: Timestamp) {
         self.round_at = now + HEARTBEAT * (1 + claims / CLAIMS_PER_ROUND) as u32;
+    }
+
+    /// A payment dies of votes for its rivals, which are in other bundles.
+    fn notice_rivals(&mut self, store: &Store, now: Timestamp) {
+        let watched: HashSet<_> = self.bundles.values().flat_map(|schedule| &schedule.payers).collect();
+        let voted = self
+            .bundles
+            .iter()
+            .filter(|(_, it)| !watched.is_empty() && it.votes_at.is_some_and(|at| at <= now));
+        let voted = voted.flat_map(|(&bundle, _)| store.claims.payers(bundle));
+        let voted: HashSet<_> = voted.filter(|payer| watched.contains(payer)).collect();
+        for schedule in
+            self.bundles.values_mut().filter(|it| it.payers.iter().any(|payer| voted.contains(payer)))
+        {
+            schedule.rivals_at.get_or_insert(now);
+        }
     }
 }

@@ -3,19 +3,18 @@
 //! A payment's [`Entry`] is at its first copy. A later copy points there, and is listed in the entry once it has a vote
 //! that counts. So a payment has at most one listed copy for each validator, however many bundles carry it.
 
-use std::hash::BuildHasher;
 use std::ops::{Index as Indexing, IndexMut};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
 use tallyline_protocol::{
-    Account, Bundle, BundleRoot, CastVote, Fate, FirstVotes, Offset, Payment, PaymentId, Place, Quorum,
-    Range, Sway, Terms, Timestamp, ValidatorSet,
+    Account, Bundle, BundleRoot, CastVote, FirstVotes, Payment, PaymentId, Place, Quorum, Range, Terms,
+    Timestamp, ValidatorSet,
 };
 
+use super::claims::{Claim, Claims};
 use super::index::{BundleKey, Found, Index, Key};
-use super::ranking::{Bounds, Ranking};
+use super::remembered::{Entry, Rare, Remembered, Slot};
 use super::tally::{Cast, Tally};
 use crate::event::Seen;
 
@@ -24,105 +23,19 @@ const PAYMENT_BYTES: usize = size_of::<Payment>() + 3 * 32 + size_of::<Slot>() +
 
 #[derive(Debug)]
 pub(super) struct Store {
-    quorum: Quorum,
+    pub(super) quorum: Quorum,
+    pub(super) claims: Claims,
     bundles: HashMap<BundleKey, Box<Remembered>>,
     by_root: HashMap<BundleRoot, BundleKey>,
     index: Index,
     next: BundleKey,
-    payer_seed: RandomState,
     bytes: usize,
-}
-
-/// A bundle, its stamps, and what has been reported of its payments.
-#[derive(Debug)]
-pub(super) struct Remembered {
-    pub(super) tally: Tally,
-    pub(super) slots: Box<[Slot]>,
-    /// The positions of the entries that are not confirmed.
-    pub(super) open: Vec<u16>,
-    /// The positions of later copies.
-    pub(super) copies: Vec<u16>,
-    /// Whether an entry here has ever learnt anything from a later copy.
-    pub(super) is_copied: bool,
-    /// Whether no open entry was unlisted when they were last looked at.
-    pub(super) is_listed: bool,
-    /// The positions of invalid payments, once that is known.
-    pub(super) invalid: Option<Vec<u16>>,
-    /// Whether it is in line for this turn's counting.
-    pub(super) is_changed: bool,
-    pub(super) bytes: usize,
-    /// By position, and apart from the payments, so that a search of all memory is quick.
-    payers: Box<[u32]>,
-    claims: Box<[Claim]>,
-}
-
-#[derive(Debug)]
-pub(super) enum Slot {
-    Entry(Entry),
-    CopyOf(Key),
-    /// A copy of a payment that was confirmed or dead, and has been forgotten. No vote for it matters.
-    Decided,
-}
-
-#[derive(Debug)]
-pub(super) struct Entry {
-    /// As last reported.
-    pub(super) fate: Option<Fate>,
-    /// Whether some of its votes may have been forgotten.
-    pub(super) is_partial: bool,
-    /// As last reported. Before that, the minimum is the past-perfect point when it was listed.
-    pub(super) sway: Sway,
-    rare: Option<Box<Rare>>,
-}
-
-#[derive(Debug, Default)]
-struct Rare {
-    copies: Vec<Key>,
-    /// A copy known to be valid, if the first was not. The id leaves out the signature.
-    valid_copy: Option<Seen>,
-}
-
-/// What a payment says about its payer's line.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
-    pub(super) range: Range,
-    pub(super) floor: Offset,
-}
-
-impl Slot {
-    fn is_confirmed(&self) -> bool {
-        matches!(self, Self::Entry(Entry { fate: Some(Fate::Confirmed), .. }))
-    }
-}
-
-impl Entry {
-    pub(super) fn is_waiting(&self) -> bool {
-        self.fate.is_some_and(|fate| !fate.is_final())
-    }
-
-    pub(super) fn is_decided(&self) -> bool {
-        self.fate.is_some_and(Fate::is_final)
-    }
-
-    fn copies(&self) -> &[Key] {
-        self.rare.as_ref().map_or(&[], |rare| &rare.copies)
-    }
-}
-
-impl Remembered {
-    fn is_valid(&self, position: u16) -> bool {
-        self.invalid.as_ref().is_some_and(|invalid| invalid.binary_search(&position).is_err())
-    }
-
-    fn seen(&self, position: u16) -> Seen {
-        Seen { bundle: self.tally.bundle.clone(), index: usize::from(position) }
-    }
 }
 
 impl Store {
     pub(super) fn new(quorum: Quorum) -> Self {
-        let (bundles, by_root, index, next, payer_seed) = Default::default();
-        Self { quorum, bundles, by_root, index, next, payer_seed, bytes: 0 }
+        let (claims, bundles, by_root, index, next) = Default::default();
+        Self { quorum, claims, bundles, by_root, index, next, bytes: 0 }
     }
 
     pub(super) fn get(&self, key: BundleKey) -> Option<&Remembered> {
@@ -146,50 +59,27 @@ impl Store {
         if shown_place.is_none() {
             self.by_root.insert(bundle.root(), key);
         }
-        let (mut slots, mut open, mut copies) =
-            (Vec::with_capacity(bundle.ids().len()), Vec::new(), Vec::new());
-        for (position, (id, payment)) in (0..).zip(bundle.ids().iter().zip(bundle.payments())) {
-            match slots.push_mut(self.resolve(id, &payment.terms, Key { bundle: key, position })) {
-                Slot::Entry(_) => open.push(position),
-                Slot::CopyOf(_) => copies.push(position),
-                Slot::Decided => {}
-            }
-        }
-        let terms = || bundle.payments().iter().map(|payment| &payment.terms);
-        let remembered = Remembered {
-            tally: Tally::new(bundle.clone(), shown_place, validators),
-            slots: slots.into(),
-            open,
-            copies,
-            is_copied: false,
-            is_listed: false,
-            invalid: None,
-            is_changed: false,
-            bytes: 0,
-            payers: terms().map(|terms| self.payer_seed.hash_one(terms.payer) as u32).collect(),
-            claims: terms().map(|terms| Claim { range: terms.range(), floor: terms.floor }).collect(),
-        };
-        self.bundles.insert(key, Box::new(remembered));
+        let payments = (0..).zip(bundle.ids().iter().zip(bundle.payments()));
+        let slots = payments
+            .map(|(position, (id, it))| self.resolve(id, &it.terms, Key { bundle: key, position }))
+            .collect();
+        let tally = Tally::new(bundle.clone(), shown_place, validators);
+        self.bundles.insert(key, Box::new(Remembered::new(tally, slots)));
+        self.claims.insert(key, bundle);
         let fixed = size_of::<Remembered>() + validators * size_of::<Option<Cast>>();
         self.charge(key, fixed + bundle.body().0.len() + bundle.ids().len() * PAYMENT_BYTES);
         key
     }
 
     fn resolve(&mut self, id: &PaymentId, terms: &Terms, key: Key) -> Slot {
-        let is_partial = match self.index.find_or_insert(id, terms.issued_at, key) {
+        match self.index.find_or_insert(id, terms.issued_at, key) {
             Found::At(first) if first.bundle == key.bundle || self.bundles.contains_key(&first.bundle) => {
-                return Slot::CopyOf(first);
+                Slot::CopyOf(first)
             }
-            Found::At(_) => return Slot::Decided,
-            Found::Undecided => true,
-            Found::Nothing => Some(terms.issued_at) <= self.index.horizon(),
-        };
-        Slot::Entry(Entry {
-            fate: None,
-            is_partial,
-            sway: Sway { min: Timestamp::ZERO, max: None },
-            rare: None,
-        })
+            Found::At(_) => Slot::Decided,
+            Found::Undecided => Slot::Entry(Entry::new(true)),
+            Found::Nothing => Slot::Entry(Entry::new(Some(terms.issued_at) <= self.index.horizon())),
+        }
     }
 
     pub(super) fn charge(&mut self, key: BundleKey, bytes: usize) {
@@ -226,6 +116,7 @@ impl Store {
         if self.key_of(&bundle.root()) == Some(key) {
             self.by_root.remove(&bundle.root());
         }
+        self.claims.remove(key);
         self.bytes -= remembered.bytes;
     }
 
@@ -311,29 +202,30 @@ impl Store {
         entry
     }
 
+    pub(super) fn keys(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
+        (0..self[bundle].slots.len() as u16).map(move |position| Key { bundle, position })
+    }
+
     /// The entries of a bundle that are not confirmed.
     pub(super) fn open(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
         self[bundle].open.iter().map(move |&position| Key { bundle, position })
     }
 
-    /// The positions of a bundle's entries that are confirmed.
-    pub(super) fn confirmed(&self, bundle: BundleKey) -> Vec<u16> {
-        (0..)
-            .zip(&self[bundle].slots)
-            .filter_map(|(position, slot)| slot.is_confirmed().then_some(position))
-            .collect()
+    /// The entries of a bundle that are listed and have no verdict.
+    pub(super) fn waiting(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
+        self.open(bundle).filter(|&key| self.entry(key).is_waiting())
     }
 
-    pub(super) fn close_confirmed(&mut self, bundle: BundleKey) {
-        let Remembered { open, slots, .. } = &mut self[bundle];
-        open.retain(|&position| !slots[usize::from(position)].is_confirmed());
-    }
-
-    /// Whether a bundle carries a payment that is listed and has no verdict.
-    pub(super) fn is_waiting(&self, bundle: BundleKey) -> bool {
+    /// The entries of the payments that a bundle carries, or carries copies of, and that have no verdict.
+    pub(super) fn undecided(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
         let copies =
-            self[bundle].copies.iter().filter_map(|&position| self.first_copy(Key { bundle, position }));
-        self.open(bundle).chain(copies).any(|key| self.entry(key).is_waiting())
+            self[bundle].copies.iter().filter_map(move |&position| self.first_copy(Key { bundle, position }));
+        self.open(bundle).chain(copies).filter(|&key| !self.entry(key).is_decided())
+    }
+
+    /// Whether one of those is listed.
+    pub(super) fn is_waiting(&self, bundle: BundleKey) -> bool {
+        self.undecided(bundle).any(|key| self.entry(key).is_waiting())
     }
 
     pub(super) fn id(&self, key: Key) -> PaymentId {
@@ -381,75 +273,11 @@ impl Store {
         votes.timestamps()
     }
 
-    /// What the votes and `heads` say of some entries of one bundle.
-    pub(super) fn bounds(&self, bundle: BundleKey, positions: &[u16], heads: &[Timestamp]) -> Vec<Bounds> {
-        let (remembered, mut ranking) = (&self[bundle], None);
-        // Neighbours mostly have the same votes, even when they were sent again, so the last answer often serves.
-        let (mut last, mut pattern, mut last_pattern) = (None, Vec::new(), Vec::new());
-        let bounds = |&position: &u16| {
-            let key = Key { bundle, position };
-            let is_copied = remembered.is_copied && !self.entry(key).copies().is_empty();
-            if !is_copied && remembered.tally.later_votes() == 0 {
-                let ranking =
-                    ranking.get_or_insert_with(|| Ranking::new(self.quorum, &remembered.tally, heads));
-                return ranking.bounds(key.index());
-            }
-            pattern.clear();
-            for place in self.places(key) {
-                let tally = &self[place.bundle].tally;
-                // Where votes came later, two payments may have the same voters and different times.
-                let own = if tally.later_votes() > 0 { u64::from(place.position) + 1 } else { 0 };
-                pattern.extend(
-                    [own << 32 | u64::from(place.bundle.0)]
-                        .into_iter()
-                        .chain(tally.voter_words(place.index())),
-                );
-            }
-            let bounds = last.filter(|_| pattern == last_pattern).unwrap_or_else(|| {
-                let votes = self.votes(key);
-                (self.quorum.confirmed(&votes), self.quorum.sway(&votes, heads))
-            });
-            std::mem::swap(&mut pattern, &mut last_pattern);
-            *last.insert(bounds)
-        };
-        positions.iter().map(bounds).collect()
-    }
-
-    /// For each of `searches`, in order of arrival, the valid payments of its account that overlap its range or have a
-    /// floor above its start. An account may be named once.
-    ///
-    /// This goes through all of memory, at about a nanosecond a payment. An index by payer would cost a hundred times
-    /// that for every payment, and hardly any is ever looked for.
+    /// The valid payments that [`Claims::search`] finds.
     pub(super) fn claims_on(&self, searches: &[(Account, Range)]) -> Vec<Vec<(Key, Claim)>> {
-        const FILTER_BITS: usize = 1 << 18;
-        let (mut filter, mut wanted) = (vec![0u64; FILTER_BITS / 64], HashMap::<u32, Vec<usize>>::default());
-        let bit = |payer: u32| (payer as usize % FILTER_BITS / 64, 1u64 << (payer % 64));
-        for (search, (account, _)) in searches.iter().enumerate() {
-            let payer = self.payer_seed.hash_one(account) as u32;
-            filter[bit(payer).0] |= bit(payer).1;
-            wanted.entry(payer).or_default().push(search);
-        }
-        let mut found = vec![Vec::new(); searches.len()];
-        for (&bundle, remembered) in self.bundles.iter().filter(|_| !searches.is_empty()) {
-            let payers = remembered.payers.iter().enumerate();
-            for (index, payer) in payers.filter(|&(_, &payer)| filter[bit(payer).0] & bit(payer).1 != 0) {
-                for &search in wanted.get(payer).into_iter().flatten() {
-                    let ((account, range), claim) = (searches[search], remembered.claims[index]);
-                    let key = Key { bundle, position: index as u16 };
-                    if (claim.range.overlaps(&range) || claim.floor > range.start)
-                        && matches!(remembered.slots[index], Slot::Entry(_))
-                        && self.terms(key).payer == account
-                        && self.is_valid(key)
-                    {
-                        found[search].push((key, claim));
-                    }
-                }
-            }
-        }
-        found
-            .iter_mut()
-            .for_each(|claims| claims.sort_unstable_by_key(|(key, _)| (key.bundle, key.position)));
-        found
+        self.claims.search(searches, |key, account| {
+            self.first_copy(key) == Some(key) && self.terms(key).payer == account && self.is_valid(key)
+        })
     }
 }
 

@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use tallyline_protocol::{Network, Payment, Timestamp};
 
 use super::index::BundleKey;
-use super::store::{Remembered, Slot, Store};
+use super::remembered::{Remembered, Slot};
+use super::store::Store;
 use crate::timing::{HEARTBEAT, REQUEST_TIMEOUT};
 
 /// The bundles that have a stamp and are not known to be valid, oldest first.

@@ -1,11 +1,12 @@
 //! Payments that do not simply confirm: stuck, contested, dead and invalid ones.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Offset, PaymentId, Range, Signature, Terms, ValidatorIndex};
-use tallyline_reader::{Event, Followed};
+use tallyline_protocol::{Bundle, BundleRoot, Offset, PaymentId, Range, Signature, Terms, ValidatorIndex};
+use tallyline_reader::{Event, Followed, Options};
 
 use crate::stage::{Stage, at, stamp};
 
@@ -35,7 +36,7 @@ fn a_split_vote_is_contested_and_then_dead_with_a_proof() {
     stage.settle();
     assert_eq!((stage.story(id), stage.view.death_proof(&id)), (vec!["pending", "contested"], None));
     stage.seal([10], at(1), &[stamp(&rivals, &[])]);
-    stage.settle_fully();
+    stage.settle();
     let Some(Event::Dead(_, death)) = stage.events.iter().find(|event| matches!(event, Event::Dead(..)))
     else {
         panic!("{:?}", stage.story(id));
@@ -97,6 +98,49 @@ fn a_validator_with_too_many_holes_is_sent_the_confirmed_payments_in_them_once_f
     assert_eq!(refuse(&mut stage, &[7, 7, 7, 7, 7, 10, 7], &[(2, 300)]), [filling(258, 10), filling(258, 7)]);
 }
 
+/// One payer has `count` confirmed payments in bundles of 1,000, and then one that is stuck and has been re-sent.
+fn stuck_after(count: u64) -> (Stage, BundleRoot) {
+    let mut stage = Stage::with(&Options { retention: Duration::from_secs(3600), ..Options::default() });
+    let payments: Vec<_> = (0..=count).map(|offset| stage.sample.payment(1, 2, offset, 1)).collect();
+    for (at_s, payments) in (1..).zip(payments.chunks(1000)) {
+        let bundle = stage.bundle(payments);
+        stage.seal(if payments.len() > 1 { 2..11 } else { 2..9 }, at(at_s), &[stamp(&bundle, &[])]);
+    }
+    let [(_, ids, _)] = &resends(&mut stage, 1)[..] else { panic!("one is stuck") };
+    assert_eq!(ids.len(), 1);
+    let stuck = Bundle::new(&stage.sample.network, payments[count as usize..].to_vec()).root();
+    (stage, stuck)
+}
+
+/// How many payments a validator is sent when it names these points as holes, and 300 ms or no time then passes.
+fn refilled(stage: &mut Stage, stuck: BundleRoot, validator: u16, points: &[u64], waits: bool) -> usize {
+    let holes = points.iter().map(|&at| Range { start: Offset(at), end: Offset(at + 1) }).collect();
+    let refusals = vec![(0, Refusal::TooManyHoles(holes))];
+    let answer = Answer { bundle: stuck, vote: None, earlier: vec![], refusals };
+    stage.view.handle_followed(Followed::Answer(ValidatorIndex(validator), Box::new(answer)), stage.now);
+    stage.turn(Duration::from_millis(if waits { 300 } else { 0 }));
+    let sent = std::iter::from_fn(|| stage.view.poll_resend()).filter(|(bundle, _)| bundle.root() != stuck);
+    sent.map(|(bundle, _)| bundle.ids().len()).sum()
+}
+
+/// A filling costs one search of memory, wherever its payments are. Nothing has to be decoded.
+#[test]
+fn a_liar_cannot_have_memory_searched_as_often_as_it_asks() {
+    let (mut stage, stuck) = stuck_after(16_000);
+    let one_in_each = |round: u64| (0..16).map(|bundle| 1000 * bundle + round).collect::<Vec<_>>();
+    let sent = (0..16).map(|round| refilled(&mut stage, stuck, 0, &one_in_each(round), round == 0));
+    assert_eq!(sent.sum::<usize>(), 16);
+}
+
+#[test]
+fn refills_for_liars_do_not_make_the_reader_deaf_to_an_honest_validator() {
+    let (mut stage, stuck) = stuck_after(5000);
+    for point in 0..5000 {
+        assert_eq!(refilled(&mut stage, stuck, point as u16 % 2, &[point], true), 1, "{point}");
+    }
+    assert_eq!(refilled(&mut stage, stuck, 10, &[0], true), 1);
+}
+
 #[test]
 fn refusals_are_not_signed_and_make_no_payment_contested() {
     let mut stage = Stage::new();
@@ -112,7 +156,7 @@ fn refusals_are_not_signed_and_make_no_payment_contested() {
         };
         stage.view.handle_followed(Followed::Answer(validator, Box::new(answer)), stage.now);
     }
-    stage.settle_fully();
+    (0..5).for_each(|_| stage.settle());
     assert_eq!(stage.story(bundle.ids()[0]), ["pending"]);
 }
 
@@ -141,7 +185,7 @@ fn no_number_of_rivals_hides_a_death_or_swells_its_proof() {
     let (losers, winner) = (stage.bundle(&losers), stage.bundle(&[stage.sample.payment(1, 3, 5500, 1)]));
     stage.seal(0..3, at(1), &[stamp(&losers, &Vec::from_iter(1..300))]);
     stage.seal(3..7, at(1), &[stamp(&winner, &[])]);
-    stage.settle_fully();
+    stage.settle();
     for id in losers.ids() {
         assert_eq!(stage.story(*id).last(), Some(&"dead"));
     }
@@ -204,4 +248,84 @@ fn however_much_is_stuck_about_a_thousand_payments_are_resent_in_a_second_and_al
         assert!(sent <= 1024, "{sent}");
     }
     assert_eq!(stuck.len(), 0);
+}
+
+#[test]
+fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
+    let mut stage = Stage::new();
+    let mut payers = 0..;
+    let mut bundles = |stage: &mut Stage, count| -> Vec<_> {
+        payers
+            .by_ref()
+            .take(count)
+            .map(|payer| stage.bundle(&[stage.sample.payment(payer, 0, 0, 10)]))
+            .collect()
+    };
+    let whole = |bundles: &[Arc<Bundle>]| bundles.iter().map(|bundle| stamp(bundle, &[])).collect::<Vec<_>>();
+    let old = bundles(&mut stage, 600);
+    (0..9).for_each(|validator| stage.seal([validator], at(2 + u64::from(validator)), &whole(&old)));
+    (0..30).for_each(|_| stage.settle());
+    let told = stage.events.len();
+
+    stage.seal([9, 10], at(1), &whole(&old));
+    let stuck = bundles(&mut stage, 1);
+    stage.seal(0..7, at(20), &whole(&stuck));
+    for _ in 0..5 {
+        let new = whole(&bundles(&mut stage, 24));
+        stage.now = stage.now + Duration::from_millis(250);
+        stage.seal(0..9, at(20), &new);
+    }
+    assert_eq!(stage.view.poll_resend().map(|(bundle, _)| bundle.root()), Some(stuck[0].root()));
+    assert!(!stage.events[told..].iter().any(|event| matches!(event, Event::Narrowed(..))));
+
+    (0..30).for_each(|_| stage.settle());
+    assert!(old.iter().all(|bundle| stage.story(bundle.ids()[0]).ends_with(&["confirmed", "narrowed"])));
+}
+
+#[test]
+fn a_payment_that_is_far_from_a_quorum_waits_a_second_to_be_resent_too() {
+    let mut stage = Stage::new();
+    let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);
+    stage.seal(0..6, at(1), &[stamp(&bundle, &[])]);
+    assert_eq!(resends(&mut stage, 4).iter().map(|sent| sent.0).collect::<Vec<_>>(), [1, 2, 4]);
+}
+
+/// Every 50 ms `late` validators stamp one bundle, and then validators 0 to 8 another. Returns how many payments were
+/// re-sent within a second, in each second. Those that are late get their votes after 900 ms.
+fn hurried(stage: &mut Stage, seconds: u64, late: impl Fn(u64) -> u16) -> Vec<usize> {
+    let (mut waiting, mut hurried) = (VecDeque::new(), vec![0; seconds as usize]);
+    for step in 0..20 * seconds {
+        let time = stage.now + Duration::from_millis(1);
+        let [first, second] = [0, 1].map(|payer| stage.bundle(&[stage.sample.payment(payer, 2, step, 1)]));
+        stage.seal(0..late(step), time, &[stamp(&first, &[])]);
+        waiting.push_back((first, late(step)));
+        if waiting.len() > 18
+            && let Some((overdue, voters)) = waiting.pop_front()
+        {
+            stage.seal(voters..9, time, &[stamp(&overdue, &[])]);
+        }
+        stage.seal(0..9, time, &[stamp(&second, &[])]);
+        stage.turn(Duration::from_millis(50));
+        while let Some((bundle, validators)) = stage.view.poll_resend() {
+            assert_eq!(
+                Vec::from_iter(validators.iter()),
+                [7, 8].map(ValidatorIndex),
+                "9 and 10 have not gone past it"
+            );
+            hurried[step as usize / 20] += bundle.ids().len();
+        }
+    }
+    hurried
+}
+
+#[test]
+fn a_payment_that_may_be_final_is_resent_early_to_those_who_have_gone_past_it() {
+    let voters = |step| [(1, 7), (21, 6), (41, 7)].iter().find(|it| it.0 == step).map_or(9, |it| it.1);
+    assert_eq!(hurried(&mut Stage::new(), 4, voters), [1, 0, 1, 0]);
+}
+
+#[test]
+fn a_crowd_of_late_payments_is_not_hurried_and_one_that_comes_long_after_it_is() {
+    let hurried = hurried(&mut Stage::new(), 32, |step| if step < 200 || step == 601 { 7 } else { 9 });
+    assert!(hurried[0] < 10 && hurried[1..].iter().sum::<usize>() == 1 && hurried[30] == 1, "{hurried:?}");
 }

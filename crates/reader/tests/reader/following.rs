@@ -38,20 +38,30 @@ fn liars_who_withhold_bodies_delay_one_bundle_and_are_then_passed_over() {
     }
 }
 
+/// The body comes from the consumer's own disk, or else from the validator when it is next asked.
 #[test]
 fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
-    let mut rig = live(&Options::default());
-    rig.validators[0].serves = Serves::Nothing;
-    let secret = rig.stamp(1);
-    rig.seal([0], at(1), std::slice::from_ref(&secret));
-    rig.seal(0..VALIDATORS, at(2), &[]);
-    rig.run(ms(90_000));
-    assert_eq!((rig.taken(0), rig.taken(1)), (vec![], vec![0]));
+    for is_on_disk in [true, false] {
+        let mut rig = live(&Options::default());
+        rig.validators[0].serves = Serves::Nothing;
+        let secret = rig.stamp(1);
+        rig.seal([0], at(1), std::slice::from_ref(&secret));
+        rig.seal(0..VALIDATORS, at(2), &[]);
+        rig.run(ms(90_000));
+        assert_eq!((rig.taken(0), rig.taken(1)), (vec![], vec![0]));
 
-    assert_eq!(rig.core.follower.overdue(), [secret.bundle]);
-    rig.validators[0].serves = Serves::Honestly;
-    rig.run(ms(4000));
-    assert_eq!(rig.taken(0), [0, 1]);
+        assert_eq!(rig.core.follower.overdue(), [secret.bundle]);
+        if is_on_disk {
+            let bundle = Bundle::decode(&rig.sample.network, rig.bodies[&secret.bundle].clone()).unwrap();
+            rig.followed.push(Followed::Bundle(bundle.into()));
+            rig.core.follower.hold(secret.bundle);
+            rig.run(ms(10));
+        } else {
+            rig.validators[0].serves = Serves::Honestly;
+            rig.run(ms(4000));
+        }
+        assert_eq!(rig.taken(0), [0, 1]);
+    }
 }
 
 #[test]
@@ -226,6 +236,22 @@ fn a_backlog_is_read_in_step_and_no_minority_can_hold_it_up() {
     assert!((90..110).contains(&rig.taken(2).len()) && rig.taken(10).len() < rig.taken(2).len() + 10);
     rig.run(ms(1200));
     assert!(rig.taken(10).len() == 300 && !rig.core.follower.is_catching_up());
+}
+
+/// How much of a backlog is read in ten turns, when the first `trailing` logs have one and the last `down` have no link.
+fn backlog_read(trailing: u16, down: u16) -> usize {
+    let mut rig = live(&Options::default());
+    (VALIDATORS - down..VALIDATORS).for_each(|it| rig.core.follower.handle_disconnected(ValidatorIndex(it)));
+    rig.validators.iter_mut().for_each(|validator| validator.speed = 1000);
+    (0..3000).for_each(|_| rig.seal(0..trailing, at(1), &[]));
+    rig.run(ms(100));
+    rig.taken(0).len()
+}
+
+#[test]
+fn a_backlog_takes_little_of_each_turn_unless_a_quorum_needs_it() {
+    assert!((1000..1200).contains(&backlog_read(2, 0)));
+    assert_eq!([backlog_read(3, 0), backlog_read(1, 2)], [3000; 2]);
 }
 
 #[test]

@@ -2,20 +2,15 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Payment, Signature};
 use tallyline_reader::{Followed, Options};
 
 use crate::stage::{Stage, VALIDATORS, at, stamp};
 
-fn stage(options: &Options) -> Stage {
-    Stage::with(Sample::new(7, VALIDATORS.into()), options)
-}
-
 #[test]
 fn memory_is_bounded_and_waiting_payments_outlast_decided_ones() {
     let memory_bytes = 100_000;
-    let mut stage = stage(&Options { memory_bytes, ..Options::default() });
+    let mut stage = Stage::with(&Options { memory_bytes, ..Options::default() });
     let stuck = stage.bundle(&[stage.payment_at(1000, at(0))]);
     stage.seal(0..8, at(0), &[stamp(&stuck, &[])]);
     for second in 1..200 {
@@ -34,7 +29,7 @@ fn memory_is_bounded_and_waiting_payments_outlast_decided_ones() {
 
 #[test]
 fn a_stragglers_vote_does_not_bring_back_a_forgotten_payment_however_it_is_dated() {
-    let mut stage = stage(&Options { retention: Duration::from_secs(1), ..Options::default() });
+    let mut stage = Stage::with(&Options { retention: Duration::from_secs(1), ..Options::default() });
     let payments = [stage.payment_at(1, at(0)), stage.payment_at(2, at(30))];
     let (bundle, again) = (stage.bundle(&payments), stage.bundle(&[payments[1], payments[0]]));
     stage.seal(0..9, at(1), &[stamp(&bundle, &[])]);
@@ -49,7 +44,7 @@ fn a_stragglers_vote_does_not_bring_back_a_forgotten_payment_however_it_is_dated
 
 #[test]
 fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
-    let mut stage = stage(&Options { memory_bytes: 0, ..Options::default() });
+    let mut stage = Stage::with(&Options { memory_bytes: 0, ..Options::default() });
     stage.seal(0..VALIDATORS, at(1), &[]);
     let bundle = stage.bundle(&[stage.payment_at(1, at(1_000_000))]);
     stage.seal([0, 1], at(1_000_000), &[stamp(&bundle, &[])]);
@@ -60,7 +55,7 @@ fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
 
 #[test]
 fn a_second_bundle_is_kept_with_its_votes_while_the_payment_waits() {
-    let mut stage = stage(&Options { retention: Duration::from_secs(1), ..Options::default() });
+    let mut stage = Stage::with(&Options { retention: Duration::from_secs(1), ..Options::default() });
     let (payment, other) = (stage.payment_at(1, at(0)), stage.payment_at(2, at(0)));
     let (home, again) = (stage.bundle(&[payment]), stage.bundle(&[other, payment]));
     stage.seal(0..4, at(1), &[stamp(&home, &[])]);
@@ -73,13 +68,13 @@ fn a_second_bundle_is_kept_with_its_votes_while_the_payment_waits() {
     assert_eq!(stage.story(home.ids()[0]), ["pending", "confirmed"]);
     stage.view.receipt(&home.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
     stage.seal([4], at(4), &[stamp(&home, &[])]);
-    stage.settle_fully();
+    stage.settle();
     assert_eq!(stage.convictions(), [(4, "double_vote")]);
 }
 
 #[test]
 fn a_payment_with_each_vote_in_a_different_bundle_is_confirmed_and_forgotten() {
-    let mut stage = stage(&Options::default());
+    let mut stage = Stage::with(&Options::default());
     let payment = stage.payment_at(100, at(0));
     for validator in 0..VALIDATORS {
         let bundle = stage.bundle(&[payment, stage.payment_at(validator.into(), at(0))]);
@@ -96,7 +91,7 @@ fn a_payment_with_each_vote_in_a_different_bundle_is_confirmed_and_forgotten() {
 
 #[test]
 fn a_payment_that_was_issued_long_ago_is_listed_before_the_past_perfect_time_passes_it() {
-    let mut stage = stage(&Options { memory_bytes: 5000, ..Options::default() });
+    let mut stage = Stage::with(&Options { memory_bytes: 5000, ..Options::default() });
     let late = stage.bundle(&[stage.payment_at(1000, at(0))]);
     for second in 1..100 {
         let bundle = stage.bundle(&[stage.payment_at(second, at(second))]);
@@ -113,7 +108,7 @@ fn a_payment_that_was_issued_long_ago_is_listed_before_the_past_perfect_time_pas
 
 #[test]
 fn a_liars_votes_on_forged_copies_do_not_make_a_payment_historical() {
-    let mut stage = stage(&Options { retention: Duration::from_secs(5), ..Options::default() });
+    let mut stage = Stage::with(&Options { retention: Duration::from_secs(5), ..Options::default() });
     let payment = stage.payment_at(1, at(0));
     let forged = |byte| Payment { signature: Signature([byte; 64]), ..payment };
     let (first, second, genuine) =
@@ -130,7 +125,7 @@ fn a_liars_votes_on_forged_copies_do_not_make_a_payment_historical() {
 
 #[test]
 fn a_payment_that_was_forgotten_undecided_is_listed_again_and_says_so() {
-    let mut stage = stage(&Options {
+    let mut stage = Stage::with(&Options {
         pending_retention: Duration::ZERO,
         retention: Duration::from_secs(5),
         ..Options::default()
@@ -138,7 +133,7 @@ fn a_payment_that_was_forgotten_undecided_is_listed_again_and_says_so() {
     let bundle = stage.bundle(&[stage.payment_at(1, at(0))]);
     stage.seal(0..2, at(1), &[stamp(&bundle, &[])]);
     stage.seal(0..VALIDATORS, at(3), &[]);
-    (0..3).for_each(|_| stage.settle_fully());
+    (0..15).for_each(|_| stage.settle());
     stage.seal(2..VALIDATORS, at(4), &[stamp(&bundle, &[])]);
     assert_eq!(stage.story(bundle.ids()[0]), ["pending", "pending historical", "historical"]);
     assert_eq!((stage.view.horizon(), stage.timings(bundle.ids()[0])[0].sway.min), (None, at(4)));

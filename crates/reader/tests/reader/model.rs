@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use rand::RngExt;
-use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Fate, PaymentId, Sway, Timestamp};
 use tallyline_reader::{Event, Followed, Options};
 
@@ -110,7 +109,7 @@ fn assert_exactly_the_guilty_are_convicted(stage: &Stage, naive: &Naive) {
 proptest! {
     #[test]
     fn the_view_agrees_with_a_naive_reading(seed: u64, validators in prop::sample::select(vec![1, 4, 6, 11, 14])) {
-        let mut stage = Stage::with(Sample::new(7, validators), &Options::default());
+        let mut stage = Stage::of(validators, &Options::default());
         let network = stage.sample.network.clone();
         let mut world = World::new(&mut stage, seed, network.quorum().byzantine());
         let mut naive = Naive::new(validators);
@@ -122,11 +121,11 @@ proptest! {
                 assert_nothing_unlisted_is_below_past_perfect(&stage, &naive);
             }
             if world.random.random_ratio(1, 15) {
-                stage.settle_fully();
+                stage.settle();
                 assert_agreement(&stage, &naive, &floors(&stage));
             }
         }
-        stage.settle_fully();
+        stage.settle();
         assert_agreement(&stage, &naive, &floors(&stage));
         assert_reports_are_proved(&stage, &world);
         assert_exactly_the_guilty_are_convicted(&stage, &naive);
@@ -150,7 +149,7 @@ proptest! {
         all_knowing.settle();
         let mut receipts: Vec<_> = world.payments.keys().filter_map(|id| all_knowing.view.receipt(id)).collect();
 
-        let mut stage = Stage::with(all_knowing.sample.clone(), &Options { memory_bytes, ..Options::default() });
+        let mut stage = Stage::with(&Options { memory_bytes, ..Options::default() });
         world.bundles.iter().for_each(|bundle| _ = stage.bundle(bundle.payments()));
         let began = (start > 0).then(|| all_knowing.logs.iter().map(|log| log[start].seal.header.timestamp).max().unwrap());
         began.into_iter().for_each(|began| stage.view.handle_followed(Followed::Start(began), stage.now));
@@ -166,7 +165,7 @@ proptest! {
                 stage.turn(Duration::from_millis(world.random.random_range(0..80)));
             }
         }
-        stage.settle_fully();
+        stage.settle();
         assert_no_overclaim(&stage, &naive, began);
         assert_eq!(stage.convictions(), []);
     }

@@ -33,10 +33,15 @@ pub struct Stage {
 
 impl Stage {
     pub fn new() -> Self {
-        Self::with(Sample::new(7, VALIDATORS.into()), &Options::default())
+        Self::with(&Options::default())
     }
 
-    pub fn with(sample: Sample, options: &Options) -> Self {
+    pub fn with(options: &Options) -> Self {
+        Self::of(VALIDATORS.into(), options)
+    }
+
+    pub fn of(validators: usize, options: &Options) -> Self {
+        let sample = Sample::new(7, validators);
         let view = View::new(Arc::new(sample.network.clone()), options);
         let logs = vec![Vec::new(); sample.validators.len()];
         Self { sample, view, events: Vec::new(), logs, now: at(0), bundles: Vec::new(), held: HashSet::new() }
@@ -98,11 +103,6 @@ impl Stage {
     /// Waits long enough for signature checks and reviews, but not for re-sending.
     pub fn settle(&mut self) {
         (0..2).for_each(|_| self.turn(Duration::from_millis(250)));
-    }
-
-    /// Waits until every bundle has been reviewed, however old it is.
-    pub fn settle_fully(&mut self) {
-        (0..10).for_each(|_| self.turn(Duration::from_millis(250)));
     }
 
     /// The names of the events about one payment.

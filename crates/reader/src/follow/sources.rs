@@ -1,0 +1,177 @@
+//! Whom to ask for a body, and how long to wait for the answer.
+//!
+//! The first validator to show a stamp is usually a near one, so it is asked at once, and the body is here
+//! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
+//! still in time, and the first is passed over until it has answered.
+//!
+//! An archive is asked when the stampers are away or have pruned the body, and when a few of them have been tried in vain.
+//!
+//! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
+//! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
+//! its own log. Honest ones overspend too, when payments that the others had already are sent to them again. So
+//! while a quorum cannot do without the logs that are in debt, those share a reserve.
+
+use std::time::Duration;
+
+use tallyline_protocol::{BundleRoot, Quorum, Sequence, Timestamp, ValidatorIndex};
+
+use super::losses::Losses;
+use super::source::{Peer, Source};
+use super::wanted::Wanted;
+use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP, TICK};
+
+/// After so many tries the archives join in.
+const STAMPER_TRIES: u32 = 3;
+/// The reserve is this many validators' budgets: by default, twice the most that one wallet sends to fill holes.
+const RESERVE: f64 = 32.0;
+
+/// The longest wait between two tries, and the time that everyone is given while the reader catches up.
+pub(super) const SLOW_ANSWER: Duration = MAX_ROUND_TRIP.saturating_mul(2);
+
+#[derive(Debug)]
+pub(super) struct Sources {
+    byzantine: usize,
+    validators: Vec<Source>,
+    archives: Vec<Source>,
+    /// What the reserve gives at each upkeep.
+    reserve_bytes: usize,
+    /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
+    /// lengthen it only to what the honest ones take.
+    near: Duration,
+    catching_up: bool,
+    upkeep_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub(super) peer: Peer,
+    sequence: Sequence,
+    latency: Duration,
+}
+
+impl Sources {
+    pub(super) fn new(quorum: Quorum, archives: usize, lone_bytes_per_s: u64) -> Self {
+        let validators = (0..).map(ValidatorIndex).take(quorum.validators());
+        Self {
+            byzantine: quorum.byzantine(),
+            validators: validators.map(|at| Source::new(Peer::Validator(at), lone_bytes_per_s)).collect(),
+            archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
+            reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * HEARTBEAT.as_secs_f64()) as usize,
+            near: Duration::ZERO,
+            catching_up: true,
+            upkeep_at: Timestamp::ZERO,
+        }
+    }
+
+    pub(super) fn get(&mut self, peer: Peer) -> &mut Source {
+        match peer {
+            Peer::Validator(validator) => &mut self.validators[validator.as_usize()],
+            Peer::Archive(archive) => &mut self.archives[archive],
+        }
+    }
+
+    /// The requests that have yet to leave.
+    pub(super) fn take_requests(&mut self) -> impl Iterator<Item = (Peer, Vec<(Sequence, BundleRoot)>)> {
+        let validators = (0..).map(ValidatorIndex).map(Peer::Validator).zip(&mut self.validators);
+        let all = validators.chain((0..).map(Peer::Archive).zip(&mut self.archives));
+        all.filter(|(_, source)| !source.unsent.is_empty())
+            .map(|(peer, source)| (peer, std::mem::take(&mut source.unsent)))
+    }
+
+    pub(super) fn is_in_debt(&self, validator: ValidatorIndex) -> bool {
+        self.validators[validator.as_usize()].is_in_debt()
+    }
+
+    pub(super) fn is_lone(&self, wanted: &Wanted) -> bool {
+        wanted.stampers.len() <= self.byzantine
+    }
+
+    pub(super) fn solvent_stamper(&self, wanted: &Wanted) -> Option<ValidatorIndex> {
+        let mut stampers = wanted.stampers.iter().map(|&(stamper, _)| stamper);
+        stampers.find(|stamper| !self.validators[stamper.as_usize()].lone_budget.is_spent())
+    }
+
+    pub(super) fn handle_timeout(&mut self, catching_up: bool, needs_debtors: bool, now: Timestamp) {
+        self.catching_up = catching_up;
+        if now < self.upkeep_at {
+            return;
+        }
+        self.upkeep_at = now + HEARTBEAT;
+        self.validators.iter_mut().chain(&mut self.archives).for_each(|source| source.handle_timeout(now));
+        let debtors: Vec<_> =
+            self.validators.iter_mut().filter(|it| needs_debtors && it.is_in_debt()).collect();
+        let share = self.reserve_bytes / debtors.len().max(1);
+        debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(share));
+        let mut trips: Vec<_> = self.validators.iter().filter_map(Source::smoothed_latency).collect();
+        trips.sort_unstable();
+        self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
+    }
+
+    /// Who is quick enough to be asked at once, now that a body has one more stamper.
+    pub(super) fn first_offer(&self, root: &BundleRoot, wanted: &Wanted, losses: &Losses) -> Option<Offer> {
+        // The stamp that ends a bundle's loneness lifts the budgets of the earlier stampers, who are nearer.
+        let skipped = if wanted.stampers.len() == self.byzantine + 1 { 0 } else { wanted.stampers.len() - 1 };
+        self.best_offer(root, wanted, losses, skipped).filter(|offer| offer.latency <= self.prompt_latency())
+    }
+
+    /// The quickest stamper that does not already owe the body. There are too many to try them all, so once they have
+    /// failed, every other try goes to an archive.
+    pub(super) fn next_offer(&self, root: &BundleRoot, wanted: &Wanted, losses: &Losses) -> Option<Offer> {
+        let (stamper, archive) = (self.best_offer(root, wanted, losses, 0), self.archive_offer(root, wanted));
+        let have_failed = wanted.tries >= STAMPER_TRIES
+            || (wanted.is_denied && self.catching_up)
+            || stamper.is_some_and(|offer| offer.latency > SLOW_ANSWER);
+        let is_archives_turn = have_failed && !matches!(wanted.last, Some((Peer::Archive(_), _)));
+        if is_archives_turn { archive.or(stamper) } else { stamper.or(archive) }
+    }
+
+    /// Queues a request, and says how long to wait before another is asked. That grows slowly with each try, so that a
+    /// reader that is itself the bottleneck does not fetch everything many times.
+    pub(super) fn ask(&mut self, root: BundleRoot, offer: Offer, tries: u32, now: Timestamp) -> Duration {
+        self.get(offer.peer).ask(offer.sequence, root, now);
+        let expected =
+            if self.catching_up { SLOW_ANSWER } else { self.prompt_latency().min(offer.latency * 3 / 2) };
+        expected + TICK * (2 * tries.clamp(1, 25) - 1)
+    }
+
+    /// The quickest that can be asked, of a wanted bundle's stampers but the first `skipped`. When many fall silent
+    /// together, trying them in turn would take long. So after a failure, those that are still answering go first.
+    fn best_offer(
+        &self,
+        root: &BundleRoot,
+        wanted: &Wanted,
+        losses: &Losses,
+        skipped: usize,
+    ) -> Option<Offer> {
+        let (Wanted { stampers, last, .. }, lone) = (wanted, self.is_lone(wanted));
+        let offers = stampers[skipped..].iter().filter_map(|&(stamper, sequence)| {
+            let source = &self.validators[stamper.as_usize()];
+            let offer = Offer { peer: Peer::Validator(stamper), sequence, latency: source.latency() };
+            let may_have_it =
+                sequence >= source.retained_from && !losses.contains((stamper, sequence), *root);
+            let is_answering = last
+                .is_some_and(|(_, asked_at)| source.answered_at > asked_at + self.near / 2)
+                && offer.latency < SLOW_ANSWER;
+            (may_have_it && source.can_be_asked(root, lone)).then_some((is_answering, offer))
+        });
+        offers.min_by_key(|&(is_answering, offer)| (!is_answering, offer.latency)).map(|(_, offer)| offer)
+    }
+
+    /// The archives that are answering take turns. They serve many readers, so they are given the longest wait.
+    fn archive_offer(&self, root: &BundleRoot, wanted: &Wanted) -> Option<Offer> {
+        let count = self.archives.len();
+        let (lone, turn) = (self.is_lone(wanted), wanted.tries as usize / 2 % count.max(1));
+        if lone && self.solvent_stamper(wanted).is_none() {
+            return None;
+        }
+        let in_turn =
+            (turn..count).chain(0..turn).filter(|&archive| self.archives[archive].can_be_asked(root, lone));
+        let archive = in_turn.min_by_key(|&archive| self.archives[archive].latency() > SLOW_ANSWER)?;
+        Some(Offer { peer: Peer::Archive(archive), sequence: Sequence(0), latency: SLOW_ANSWER })
+    }
+
+    /// The latency up to which a validator is asked at first sight.
+    fn prompt_latency(&self) -> Duration {
+        if self.catching_up { SLOW_ANSWER } else { 2 * (self.near + TICK) }
+    }
+}

@@ -1,0 +1,82 @@
+//! What each remembered payment claims of its payer's line, kept apart from the payments so that all can be searched quickly.
+//!
+//! A search goes through all of memory, at about a nanosecond a payment. An index by payer would cost a hundred times
+//! that for every payment, and hardly any is ever looked for.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use tallyline_protocol::{Account, Bundle, Offset, Range};
+
+use super::index::{BundleKey, Key};
+
+const FILTER_BITS: usize = 1 << 18;
+
+/// A keyed hash of an account.
+pub(super) type Payer = u32;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    pub(super) range: Range,
+    pub(super) floor: Offset,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Claims {
+    /// Both by position.
+    bundles: BTreeMap<BundleKey, (Vec<Payer>, Vec<Claim>)>,
+    seed: RandomState,
+}
+
+impl Claims {
+    pub(super) fn insert(&mut self, key: BundleKey, bundle: &Bundle) {
+        let terms = bundle.payments().iter().map(|payment| &payment.terms);
+        let columns =
+            terms.map(|it| (self.payer(&it.payer), Claim { range: it.range(), floor: it.floor })).unzip();
+        self.bundles.insert(key, columns);
+    }
+
+    pub(super) fn remove(&mut self, key: BundleKey) {
+        self.bundles.remove(&key);
+    }
+
+    pub(super) fn payers(&self, key: BundleKey) -> &[Payer] {
+        &self.bundles[&key].0
+    }
+
+    /// For each of `searches`, in order of arrival, the claims that overlap its range or have a floor above its start.
+    /// Two accounts may share a hash, so `is_of` has the last word.
+    pub(super) fn search(
+        &self,
+        searches: &[(Account, Range)],
+        is_of: impl Fn(Key, Account) -> bool,
+    ) -> Vec<Vec<(Key, Claim)>> {
+        let (mut filter, mut wanted) =
+            (vec![0u64; FILTER_BITS / 64], HashMap::<Payer, Vec<usize>>::default());
+        let bit = |payer: Payer| (payer as usize % FILTER_BITS / 64, 1u64 << (payer % 64));
+        for (search, payer) in searches.iter().map(|(account, _)| self.payer(account)).enumerate() {
+            filter[bit(payer).0] |= bit(payer).1;
+            wanted.entry(payer).or_default().push(search);
+        }
+        let mut found = vec![Vec::new(); searches.len()];
+        for (&bundle, (payers, claims)) in self.bundles.iter().take_while(|_| !searches.is_empty()) {
+            let payers = payers.iter().enumerate();
+            for (index, payer) in payers.filter(|&(_, &payer)| filter[bit(payer).0] & bit(payer).1 != 0) {
+                for &search in wanted.get(payer).into_iter().flatten() {
+                    let ((account, range), claim) = (searches[search], claims[index]);
+                    let key = Key { bundle, position: index as u16 };
+                    if (claim.range.overlaps(&range) || claim.floor > range.start) && is_of(key, account) {
+                        found[search].push((key, claim));
+                    }
+                }
+            }
+        }
+        found
+    }
+
+    fn payer(&self, account: &Account) -> Payer {
+        self.seed.hash_one(account) as Payer
+    }
+}
