@@ -79,7 +79,7 @@ Nothing was wrong or stuck, and 17 scenarios passed every check. **These three m
 
 | Scenario | Miss | Cause |
 |---|---|---|
-| `crashes`, both times | `tallyline pay` took 3.0 s while one archive was frozen. | A wallet that has just been opened waits that long for every archive, in case it is an old snapshot. The README now says so. |
+| `crashes`, both times | `tallyline pay` took 3.0 s while one archive was frozen. | A wallet that has just been opened waits that long for every archive, in case it is an old snapshot. [Since fixed](../wallets/frozen-archive.md). |
 | `overload`, both times | At **half** the validators' quota, with no fault, 3 of the checker's payments took 1.1 to 1.2 s, and 96 of the lab's 1,600 up to 2.7 s. The scenario's median is 369 ms, and was 72 ms at `cb7a3dd`. | Not established. The quota counts a bundle as 16 payments, so a guess is that gateways no longer fill bundles when bundles are what is scarce. |
 | `floods`, the second time | One `pay` took 2.1 s as `forged-churn` ended. | Not established. It came from the attacker's own address. |
 

@@ -20,11 +20,17 @@ A wallet cannot tell the second state from not being old at all, nor a frozen ar
 | **Wait 750 ms, and let no bill pass the first payment** | Chosen. |
 
 The archives get three quarters of the promised second. If some have not answered, the bill is signed. The next bill waits until that payment has ended, or until the archives have
-had their 3 s as before. After a restart, the highest payment takes that part if it is still open. So a range that was spent is as safe as it was. A bill that the wallet already
+had their 3 s as before. After a restart, so does any payment that is still pending, and was signed since every archive last answered. So a range that was spent is as safe as it was. A bill that the wallet already
 has asks nothing.
+
+A review then paid a bill twice with every archive *down*, as had always been possible: the first payment stuck, the question failed at once, and the next bill passed it. So the
+question is now repeated for its 3 s. If no archive has answered by then, and a gateway says that the first payment's range is taken, the bill is refused until an archive is back.
+The same can happen to a wallet that is not old, if it was killed before it saved a receipt that validators have since forgotten.
 
 **What was given up.** A snapshot whose owner does not say that it is one, *and* whose next range is free, *and* whose honest archives all take between 0.75 and 3 s, now pays a bill again.
 Beyond 3 s it always did.
 
-**Left.** While an archive is frozen, the first bill takes 750 ms and a round trip, and others that are begun together with it take a second round trip. If an earlier payment is stuck,
+**Measured.** The black box's `crashes`, run once with debug programs at a load average of 69 on 32 cores, passed all 100 checks. Its slowest `pay` took 882 ms.
+
+**Left.** The SDK sends nothing when it is opened, so it hears of no overlap from an earlier run unless `resume` is called. While an archive is frozen, the first bill takes 750 ms and a round trip, and others that are begun together with it take a second round trip. If an earlier payment is stuck,
 one bill still waits 3 s. An archive that lies can stretch the wait by answering slowly, since each page that it lists earns it more time.

@@ -34,7 +34,7 @@ const PAYMENTS_PER_PATIENCE: usize = 100;
 /// Repeats `attempt` for as long as [`PATIENCE`], while it fails only because it `is_early`.
 pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn() -> F,
-    is_early: fn(&Error) -> bool,
+    is_early: impl Fn(&Error) -> bool,
 ) -> Result<T, Error> {
     let deadline = Instant::now() + PATIENCE;
     loop {

@@ -149,6 +149,17 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await old.pay(rent)).id, id);
   });
 
+  test("signs no further bill while its first payment is refused and no archive answers", async () => {
+    const [key, rent] = [await devnet.customer(), bill(5n, "rent")];
+    await (await devnet.wallet(key)).pay(rent);
+    const old = await devnet.wallet(key, { journal: await devnet.journal("refused") });
+    await devnet.pausing("archive", [0, 1], async () => {
+      await rejects(old.pay(bill(10n, "gas"), { signal: AbortSignal.timeout(3000) }), { code: "timed_out" });
+      await rejects(old.pay(rent), { code: "no_archive" });
+    });
+    equal(old.payments.length, 1);
+  });
+
   test("pays while any or all archives are frozen, without sitting out a request's 3 s", async () => {
     for (const frozen of [[0], [0, 1]]) {
       const wallet = await devnet.wallet(await devnet.customer());

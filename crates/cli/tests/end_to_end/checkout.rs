@@ -345,7 +345,11 @@ fn a_restored_wallet_with_a_hole_in_its_line_waits_for_every_archive_that_is_lis
     rig.restart(Role::Archive, 1..2);
     let mut file = network.file().clone();
     file.archives.remove(0);
-    fs::write(rig.devnet.dir().join("network.toml"), Network::new(file).unwrap().to_toml()).unwrap();
+    tallyline_service::write_atomic(
+        rig.devnet.dir().join("network.toml"),
+        Network::new(file).unwrap().to_toml(),
+    )
+    .unwrap();
     assert_eq!(eventually("it knows", || Some(pay(&rig)).filter(|it| it.code == Some(0))).json()["id"], rent);
 }
 

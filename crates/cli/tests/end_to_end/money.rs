@@ -448,6 +448,30 @@ fn a_wallet_that_signs_a_paid_bill_again_answers_with_the_first_payment() {
 }
 
 #[test]
+fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is_back() {
+    let mut rig = Rig::whole();
+    let (other, identity) =
+        (rig.devnet.dir().join("other"), Identity::load(&rig.devnet.wallet("alice")).unwrap());
+    Wallet::create(&other, identity.bank, &identity.key).unwrap();
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let pay = |rig: &Rig, more| {
+        rig.run(&format!("pay --network network.toml --wallet other --to {bob} --json {more}"))
+    };
+    rig.run("wallet balance --network network.toml --wallet other").expect(0);
+    let rent = rig.pay("--amount 100 --reference rent").json();
+    rig.kill(Role::Archive, 0..2);
+
+    pay(&rig, "--amount 150 --reference gas --timeout-s 1").expect(1);
+    // It names no bill, so nothing holds it back.
+    pay(&rig, "--amount 1").expect(0);
+    assert!(pay(&rig, "--amount 100 --reference rent").expect(1).stderr.contains("archive"));
+    rig.restart(Role::Archive, 0..2);
+    rig.wait_ready();
+    rig.assert_spendable("bob", START + 101);
+    assert_eq!(pay(&rig, "--amount 100 --reference rent").json()["id"], rent["id"]);
+}
+
+#[test]
 fn a_wallet_put_back_from_an_old_copy_loses_nothing() {
     let rig = Rig::whole();
     let (log, aside) = (rig.devnet.wallet("alice").join("log"), rig.devnet.dir().join("old"));

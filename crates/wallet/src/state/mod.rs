@@ -40,8 +40,8 @@ pub struct WalletState {
     unchecked: Option<Offset>,
     /// Whether every archive has answered since the wallet was opened, so that what it signs now hides nothing.
     is_checked: bool,
-    /// The first payment that it has signed since it was opened.
-    first_signed: Option<PaymentId>,
+    /// Where the first payment that it has signed since it was opened starts.
+    first_signed: Option<Offset>,
     allowance: Option<Allowance>,
     /// Every point from here on is free.
     next: Offset,
@@ -112,11 +112,14 @@ impl WalletState {
         self.is_checked
     }
 
-    /// The payment that a new bill must not pass while some archive has not answered. An old copy's first payment takes a
+    /// A payment that a new bill must not pass while some archive has not answered. An old copy's first payment takes a
     /// range that has been spent since, and dies. One that went ahead of it could land beyond all that was spent, and confirm.
+    /// That first payment may be from an earlier opening, and so may be any that is unchecked, up to the first of this one.
     pub fn must_not_pass(&self) -> Option<PaymentId> {
-        let highest = self.line.last().map(|&(.., id)| id);
-        self.first_signed.or(highest).filter(|id| !self.is_checked && self.open.contains_key(id))
+        let suspect = self.unchecked?..=self.first_signed.unwrap_or(self.next);
+        let mut open =
+            self.open.iter().filter(|(_, range)| suspect.contains(&range.start)).map(|(&id, _)| id);
+        open.find(|id| self.outgoing[id].state == PaymentState::Pending)
     }
 
     /// The archives' answer to a question about the payments that end above `from`.

@@ -176,7 +176,7 @@ impl WalletState {
             self.record(Entry::Unchecked(Some(self.next)), None);
         }
         let range = Range { start: self.next, end: Offset(self.next.0 + amount.0) };
-        self.sign(now, payee, range, reference).inspect(|&id| _ = self.first_signed.get_or_insert(id))
+        self.sign(now, payee, range, reference).inspect(|_| _ = self.first_signed.get_or_insert(range.start))
     }
 
     /// Races the payment `id` with cancels for whatever of its range is not spent, and returns them. Either

@@ -36,6 +36,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Wallet {
     shared: Arc<Shared>,
+    courier: Courier,
     log: LogReader,
     saved: watch::Receiver<u64>,
     check: Arc<Check>,
@@ -114,6 +115,7 @@ impl Wallet {
         });
         Ok(Self {
             _forwarding: Arc::new(forwarding.unwrap_or_default()),
+            courier: courier.0.clone(),
             log: log.reader(),
             saved,
             check: Arc::new(Check::new(options.check_archives)),

@@ -13,7 +13,7 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::Wallet;
-use crate::inquiry::{PATIENCE, Search};
+use crate::inquiry::{PATIENCE, Search, patiently};
 use crate::retry::PROMISED;
 use crate::{Declined, Error, POLL, WalletState};
 
@@ -75,7 +75,7 @@ impl Wallet {
         let deadline = Instant::now() + PATIENCE;
         let (mut asking, mut asked_for, mut answer) = (None, None, Ok(()));
         let id = loop {
-            let turn = if is_new_bill { Some(self.wait_for_turn().await) } else { None };
+            let turn = if is_new_bill { Some(self.wait_for_turn().await?) } else { None };
             let decision = decide(&mut self.shared.state.lock(), SystemClock.now());
             drop(turn);
             let lack = match decision {
@@ -114,17 +114,27 @@ impl Wallet {
         }
     }
 
-    /// Waits until [`WalletState::must_not_pass`] has ended, or the archives have had their full time. Sign before letting go.
-    async fn wait_for_turn(&self) -> MutexGuard<'_, bool> {
+    /// Waits until [`WalletState::must_not_pass`] has ended, or the archives have had their full time. It fails if none of
+    /// them answers, and validators say that that payment's range is taken. Sign before letting go.
+    async fn wait_for_turn(&self) -> Result<MutexGuard<'_, bool>, Error> {
         let mut holds_back = self.check.holds_back.lock().await;
-        let ahead = self.shared.state.lock().must_not_pass();
-        if let Some(id) = ahead.filter(|_| *holds_back) {
+        let ahead = || self.shared.state.lock().must_not_pass();
+        let hear_from_one = || async {
+            match self.ask_archives(PATIENCE).await {
+                (0, Err(error @ Error::Archive(_))) => Err(error),
+                _ => Ok(()),
+            }
+        };
+        while *holds_back && let Some(id) = ahead() {
             tokio::select! {
-                _ = self.fate(id) => {}
-                _ = self.catch_up() => *holds_back = false,
+                fate = self.fate(id) => drop(fate?),
+                heard = patiently(hear_from_one, |_| !self.courier.overlaps(id)) => match heard {
+                    Err(error) if self.courier.overlaps(id) => return Err(error),
+                    _ => *holds_back = false,
+                },
             }
         }
-        holds_back
+        Ok(holds_back)
     }
 
     /// Also says how many archives answered.

@@ -27,6 +27,8 @@ export interface DeliveryOptions {
   signal?: AbortSignal;
   /** While this is true the payment is not sent, and only archives are asked. */
   withheld?: () => boolean;
+  /** Told when a gateway says that the payment's range is taken. */
+  onOverlap?: () => void;
   /** Sends again the payments in the holes that validators complain of. */
   fill?: (holes: Range[]) => Promise<unknown>;
 }
@@ -113,12 +115,17 @@ export class Courier {
     });
   }
 
-  async #submit({ body, signal, fill }: Delivery, gateway: string, attempt: Attempt): Promise<Uint8Array> {
+  async #submit(
+    { body, signal, fill, onOverlap }: Delivery,
+    gateway: string,
+    attempt: Attempt,
+  ): Promise<Uint8Array> {
     try {
       return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.code === "dead") return fromBase64(error.members.proof);
+      if (error.code === "overlaps") onOverlap?.();
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
         await fill?.(holes.map(({ start, end }) => ({ start: BigInt(start), end: BigInt(end) })));

@@ -72,13 +72,15 @@ export class Wallet {
   /** How many of the archives have listed the key's payments since the wallet was opened. */
   #heard: "none" | "some" | "all" = "none";
   #checking: Promise<void> | undefined;
-  /** The first payment that it has signed since it was opened. */
-  #firstSigned: Hex | undefined;
+  /** Where the first payment that it has signed since it was opened starts. */
+  #firstSigned: bigint | undefined;
   /** The question that a bill which is held back has put to the archives, and whether they have had their full time for it. */
   #asking: Promise<void> | undefined;
   #isExhausted = false;
   /** Wakes the bills that are held back, when a payment ends. */
   readonly #heldBack: (() => void)[] = [];
+  /** The payments whose ranges are said to be taken. */
+  readonly #overlapping = new Set<Hex>();
   #closed = false;
 
   private constructor(options: WalletOptions) {
@@ -181,7 +183,9 @@ export class Wallet {
     const banks = [parseAccount(this.account).bank, parseAccount(bill.payee).bank] as const;
     if (this.#network.refusal(...banks)) await fetchAmendments(this.#network, [...banks], waiting.signal);
     const sign = async () => {
-      while (this.#mustWait() && isNewBill()) await until(this.#turn(), waiting.signal);
+      for (let ahead = this.#ahead(); ahead && isNewBill(); ahead = this.#ahead()) {
+        await until(this.#turn(ahead), waiting.signal);
+      }
       return this.#sign(() => this.#state.pay(Date.now(), bill));
     };
     try {
@@ -260,7 +264,13 @@ export class Wallet {
   async #deliver(id: Hex, signal: AbortSignal): Promise<Fate> {
     const withheld = () => this.#state.isWithheld(id);
     const fill = (holes: Range[]) => this.#fill(holes, signal);
-    const fate = await this.#courier.deliver(this.#state.get(id).payment, { signal, withheld, fill });
+    const onOverlap = () => this.#overlapping.add(id);
+    const fate = await this.#courier.deliver(this.#state.get(id).payment, {
+      signal,
+      withheld,
+      fill,
+      onOverlap,
+    });
     // A rival that the wallet does not know was signed elsewhere. The next payment must start above it.
     const rivals = fate.verdict === "dead" ? fate.rivals : [];
     if (rivals.some(({ terms }) => !this.#state.has(paymentId(this.#network, terms)))) {
@@ -301,17 +311,24 @@ export class Wallet {
    * An old journal's first payment takes a range that has been spent since, and dies. A bill that went ahead of it could
    * land beyond all that was spent, and confirm. So none does, until the archives have answered or had their full time.
    */
-  #mustWait(): boolean {
-    if (this.#heard === "all" || this.#isExhausted || this.#archivePatienceMs === 0) return false;
-    const ahead = this.#firstSigned ? this.#state.get(this.#firstSigned) : this.payments.at(-1);
-    return ahead?.state === "pending";
+  #ahead(): Hex | undefined {
+    const isAsking = this.#archivePatienceMs > 0 && this.#courier.archives.length > 0;
+    const [from, to] = [this.#unchecked, this.#firstSigned ?? this.#state.next];
+    if (!isAsking || from === undefined || this.#isExhausted) return undefined;
+    return this.payments.find(
+      ({ state, payment: { terms } }) => state === "pending" && from <= terms.offset && terms.offset <= to,
+    )?.id;
   }
 
-  async #turn(): Promise<void> {
-    this.#asking ??= this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS)
-      .catch(() => {})
-      .finally(() => {
+  /** It throws if no archive answers, and validators say that the range of the payment `ahead` is taken. */
+  async #turn(ahead: Hex): Promise<void> {
+    this.#asking ??= soon(() => this.#learn(this.#unchecked ?? this.#state.next, PATIENCE_MS))
+      .catch((error) => {
+        if (this.#heard === "none" && this.#overlapping.has(ahead)) throw error;
         this.#isExhausted = true;
+      })
+      .finally(() => {
+        this.#asking = undefined;
       });
     await Promise.race([this.#asking, new Promise<void>((wake) => this.#heldBack.push(wake))]);
   }
@@ -365,7 +382,7 @@ export class Wallet {
     if (this.#heard !== "all" && this.#unchecked === undefined && payment.terms.offset >= next) {
       this.#note({ unchecked: String(next) });
     }
-    if (payment.terms.offset >= next) this.#firstSigned ??= paymentId(this.#network, payment.terms);
+    if (payment.terms.offset >= next) this.#firstSigned ??= next;
     return this.#hold(payment, false);
   }
 
