@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Domain, Offset, Payment, PaymentId, Record, Reference,
-    SealHeader, Sequence, Stamp, Terms, Timestamp, ValidatorIndex, Vote, wire,
+    SealHeader, Sequence, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_store::{Disk, RealDisk};
 
@@ -41,8 +41,9 @@ pub(crate) struct Index {
     awaited: [Table<3, Address>; 2],
     /// Bank, location in an outcome or a report.
     pub exceptions: Table<2, ()>,
-    /// Payer, end of the range, location in a bundle → the range's length, and the payment's floor.
-    pub outgoing: Table<3, (Amount, Offset)>,
+    /// Payer, end of the range, id → the range's length, the payment's floor, and any location that holds it. Anyone can make
+    /// copies of a payment, so they share a row. A payer who finds two ids with one tag hides only a payment of its own.
+    pub outgoing: Table<3, (Amount, Offset, Location)>,
     /// Payee, location in the outcome that confirms the payment.
     pub incoming: Table<2, ()>,
     /// Reference, location in the outcome that confirms the payment. A payment with no reference has no row.
@@ -69,17 +70,17 @@ pub(crate) fn reference_tag(reference: &Reference) -> u64 {
     words(&Domain::Payment.hash(reference).0)[0]
 }
 
+pub(crate) fn id_tag(id: &PaymentId) -> u64 {
+    words(&id.0)[0]
+}
+
 /// Only rows of one validator and sequence number are told apart by this.
 fn awaited_keys(stored @ (_, vote): &(BundleRoot, Vote)) -> [[u64; 3]; 2] {
     let tag = words(&Domain::Vote.hash(stored).0)[0];
     [vote.sequence.0, vote.timestamp.0].map(|due| [vote.validator.0.into(), due, tag])
 }
 
-fn locations<'a>(
-    table: &'a Table<2, ()>,
-    id: &PaymentId,
-) -> impl Iterator<Item = Result<Location>> + use<'a> {
-    let tag = words(&id.0)[0];
+fn locations(table: &Table<2, ()>, tag: u64) -> impl Iterator<Item = Result<Location>> {
     table.walk([tag, 0]..=[tag, u64::MAX]).map(|row| row.map(|([_, location], ())| Location(location)))
 }
 
@@ -133,19 +134,27 @@ impl Index {
         self.tallies.inspect([bundle.0], look)?.ok_or(Error::DamagedIndex)
     }
 
-    /// Every location at which the payment `id` may have a vote.
-    pub fn voted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Location>> + use<'_> {
-        locations(&self.voted, id)
+    /// Every location at which a payment whose id has this tag has a vote.
+    pub fn voted(&self, tag: u64) -> impl Iterator<Item = Result<Location>> {
+        locations(&self.voted, tag)
+    }
+
+    /// Those who voted there.
+    pub fn voters(&self, tag: u64) -> Result<ValidatorSet> {
+        self.voted(tag).try_fold(ValidatorSet::default(), |voters, location| {
+            let location = location?;
+            Ok(voters | self.tally(location.address(), |tally| tally.voters(location.index()))?)
+        })
     }
 
     /// The other locations that may hold it.
     pub fn unvoted(&self, id: &PaymentId) -> impl Iterator<Item = Result<Location>> + use<'_> {
-        locations(&self.unvoted, id)
+        locations(&self.unvoted, id_tag(id))
     }
 
     /// The reports that may be of its death.
     pub fn deaths(&self, id: &PaymentId) -> impl Iterator<Item = Result<Address>> + use<'_> {
-        locations(&self.deaths, id).map(|location| location.map(Location::address))
+        locations(&self.deaths, id_tag(id)).map(|location| location.map(Location::address))
     }
 
     pub fn is_awaited(&self, vote: &(BundleRoot, Vote)) -> Result<bool> {
@@ -186,20 +195,20 @@ impl Index {
     }
 
     /// The tally goes in first, so that whoever finds a payment finds its tally.
-    pub fn add_payments(&self, bundle: Address, payments: &[Payment], tally: Tally) {
+    pub fn add_payments(&self, bundle: Address, payments: &[Payment], ids: &[PaymentId], tally: Tally) {
         self.tallies.insert([([bundle.0], tally)]);
-        let locations = || (0..).map(|index| bundle.location(index).0);
-        let row = |(Payment { terms, .. }, location): (&Payment, _)| {
-            ([account_tag(&terms.payer), terms.range().end.0, location], (terms.amount, terms.floor))
+        let row = |(index, (Payment { terms, .. }, id)): (_, (&Payment, _))| {
+            let key = [account_tag(&terms.payer), terms.range().end.0, id_tag(id)];
+            (key, (terms.amount, terms.floor, bundle.location(index)))
         };
         // The hashing is done before the table is locked.
-        self.outgoing.scatter(payments.iter().zip(locations()).map(row).collect::<Vec<_>>());
+        self.outgoing.scatter(payments.iter().zip(ids).enumerate().map(row).collect::<Vec<_>>());
     }
 
     /// Lets the payments be found by id.
     pub fn add_ids(&self, stamped: &Stamped, id: impl Fn(usize) -> PaymentId) {
         for (table, positions) in [(&self.voted, &stamped.voted), (&self.unvoted, &stamped.unvoted)] {
-            let row = |index| ([words(&id(index).0)[0], stamped.bundle.location(index).0], ());
+            let row = |index| ([id_tag(&id(index)), stamped.bundle.location(index).0], ());
             table.scatter(positions.iter().map(row).collect::<Vec<_>>());
         }
     }
@@ -218,7 +227,7 @@ impl Index {
         terms: &Terms,
     ) -> Result<()> {
         let index = report.copy.index();
-        self.deaths.scatter(report.is_first.then(|| ([words(&id.0)[0], address.location(0).0], ())));
+        self.deaths.scatter(report.is_first.then(|| ([id_tag(id), address.location(0).0], ())));
         self.exceptions.insert([([terms.payer.bank.0.into(), address.location(0).0], ())]);
         self.tallies.update([report.copy.address().0], |Tally { verdicts, .. }| {
             let reported = verdicts.reported.entry(index).or_default();

@@ -48,7 +48,7 @@ impl<const N: usize, V: Clone> Layer<N, V> {
         self.rows += usize::from(self.tree.insert(key, value).is_none());
     }
 
-    /// Adds a row that never changes, and that is looked for only with [`Self::range`].
+    /// Adds a row that is as good as any other with its key, and that is looked for only with [`Self::range`].
     pub fn pile(&mut self, key: [u64; N], value: V) {
         self.piles.resize_with(1 << PILE_BITS, Vec::new);
         let pile = &mut self.piles[pile_of(&key)];

@@ -63,7 +63,7 @@ impl<const N: usize, V: Value> Table<N, V> {
         rows.into_iter().for_each(|(key, value)| layers.open.insert(key, value));
     }
 
-    /// Adds rows whose keys start with a hash, that never change, and that only [`Self::scan`] looks for.
+    /// Adds rows whose keys start with a hash, that are as good as any other with their key, and that only [`Self::scan`] looks for.
     pub fn scatter(&self, rows: impl IntoIterator<Item = ([u64; N], V)>) {
         let mut layers = self.layers.write();
         rows.into_iter().for_each(|(key, value)| layers.open.pile(key, value));

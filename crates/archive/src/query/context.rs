@@ -8,7 +8,7 @@ use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
 use crate::address::{Address, Location};
-use crate::disk::{Entry, Outcome};
+use crate::disk::{Entry, Outcome, id_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy};
 use crate::store::Store;
@@ -156,18 +156,6 @@ impl<'a> QueryContext<'a> {
         Ok(None)
     }
 
-    /// The earliest location of a payment, with or without a vote.
-    pub fn first_copy(&mut self, known: &KnownPayment) -> Result<Option<Location>> {
-        let voted = known.copies.first().map(|copy| copy.location);
-        for location in self.store.index.unvoted(&known.id) {
-            let location = location?;
-            if self.payment(location)?.id(&self.store.network) == known.id {
-                return Ok(voted.into_iter().chain([location]).min());
-            }
-        }
-        Ok(voted)
-    }
-
     /// Gathers the votes of a valid payment, whether or not it has been seen.
     pub fn with_votes(&mut self, payment: Payment) -> Result<KnownPayment> {
         let id = payment.id(&self.store.network);
@@ -209,7 +197,7 @@ impl<'a> QueryContext<'a> {
 
     fn copies(&mut self, id: PaymentId) -> Result<Vec<PaymentCopy>> {
         let mut copies = Vec::new();
-        for location in self.store.index.voted(&id) {
+        for location in self.store.index.voted(id_tag(&id)) {
             let location = location?;
             self.work += 1;
             if self.payment(location)?.id(&self.store.network) == id {

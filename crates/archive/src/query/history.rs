@@ -29,13 +29,9 @@ impl QueryContext<'_> {
         let range = [tag, 0, 0]..=[tag, from.0, from.1];
         let rows = self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
-        for &([_, _, location], _) in unread.by_ref().take(limit) {
-            let terms = self.payment(Location(location))?.terms;
-            let known = self.find(terms.id(&self.store.network))?;
-            // A payment is listed at its first copy, which a copy that arrives between two pages cannot change.
-            if let Some(known) = known.filter(|_| terms.payer == *payer)
-                && self.first_copy(&known)? == Some(Location(location))
-            {
+        for &(_, (.., location)) in unread.by_ref().take(limit) {
+            let terms = self.payment(location)?.terms;
+            if let Some(known) = self.find(terms.id(&self.store.network))?.filter(|_| terms.payer == *payer) {
                 let fate = self.judge(&known)?.fate;
                 payments.push(self.status(&known, fate));
             }
@@ -43,7 +39,7 @@ impl QueryContext<'_> {
                 break;
             }
         }
-        let next = unread.next().map(|&([_, end, location], _)| HistoryCursor(end, location).to_string());
+        let next = unread.next().map(|&([_, end, id], _)| HistoryCursor(end, id).to_string());
         Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
     }
 

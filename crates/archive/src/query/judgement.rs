@@ -9,8 +9,7 @@ use tallyline_protocol::{
 };
 
 use super::QueryContext;
-use crate::address::Location;
-use crate::disk::{Entry, account_tag};
+use crate::disk::{Entry, account_tag, id_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, StoredVote};
 
@@ -89,25 +88,21 @@ impl QueryContext<'_> {
                 return Err(Error::LongSearch);
             }
             self.work += 1;
-            let ([_, end, location], (amount, floor)) = row?;
-            let (location, other) =
-                (Location(location), Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) });
+            let ([_, end, tag], (amount, floor, location)) = row?;
+            let other = Range { start: Offset(end.saturating_sub(amount.0)), end: Offset(end) };
             let Some(obstacle) = Obstacle::to(range, other, floor) else { continue };
             let wanted = match obstacle {
                 Obstacle::Rival => ValidatorSet::all(self.quorum) - opposition.rivals,
                 Obstacle::Floor => may_be_floored - opposition.rivals - opposition.floors,
             };
             // Most rows show no new validator, and then no payment is read.
-            if wanted.is_empty()
-                || known.copies.iter().any(|own| own.location == location)
-                || (index.tally(location.address(), |tally| tally.voters(location.index()))? & wanted)
-                    .is_empty()
-            {
+            if wanted.is_empty() || tag == id_tag(&known.id) || (index.voters(tag)? & wanted).is_empty() {
                 continue;
             }
             let id = self.payment(location)?.id(&self.store.network);
-            let is_other = |other: &KnownPayment| id != known.id && other.payment.terms.payer == terms.payer;
-            let Some(other) = self.find(id)?.filter(is_other) else { continue };
+            let Some(other) = self.find(id)?.filter(|it| it.payment.terms.payer == terms.payer) else {
+                continue;
+            };
             match obstacle {
                 Obstacle::Rival if !(other.voters() & wanted).is_empty() => {
                     opposition.add(obstacle, other.voters());

@@ -212,7 +212,7 @@ impl Indexer {
 
     fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) {
         let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
-        index.add_payments(address, bundle.payments(), tally);
+        index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.store.recent.write().push(address, bundle);
@@ -259,7 +259,7 @@ impl Indexer {
             tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
         }
         let id = receipt.payment().id(&self.store.network);
-        self.store.index.add_payments(source, &[*receipt.payment()], tally);
+        self.store.index.add_payments(source, &[*receipt.payment()], &[id], tally);
         let stamped =
             Stamped { bundle: source, voted: [0].into_iter().collect(), unvoted: Bitmap::default() };
         self.store.index.add_ids(&stamped, |_| id);

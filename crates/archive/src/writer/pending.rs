@@ -28,12 +28,12 @@ impl PaymentStore for QueryContext<'_> {
             let ends = [tag, hole.start.0.saturating_add(1), 0]..=[tag, hole.end.0, u64::MAX];
             rows.extend(self.store.index.outgoing.scan(ends, Direction::Ascending, limit)?);
         }
-        for [.., location] in rows.into_keys() {
+        for (.., location) in rows.into_values() {
             if found.len() == limit || self.work >= MAX_WORK {
                 break;
             }
             // This copy may be a liar's, with the right terms and a wrong signature.
-            let id = self.payment(Location(location))?.id(&self.store.network);
+            let id = self.payment(location)?.id(&self.store.network);
             if let Some(known) = self.find(id)?
                 && known.payment.terms.payer == *payer
                 && known.is_confirmed(self.quorum)

@@ -80,3 +80,16 @@ fn a_receipt_for_a_bundle_that_has_no_vote_yet_is_announced_once() {
     stage.stamp(0..5, &payments);
     assert_eq!(stage.confirmed(), 1);
 }
+
+#[test]
+fn anyones_copies_of_an_accounts_payments_do_not_lengthen_its_history() {
+    let mut stage = Stage::new();
+    let own: Vec<_> = (0..20).map(|offset| stage.sample.payment(0, 1, offset, 1)).collect();
+    stage.stamp(0..5, &own);
+    for offset in 0..50 {
+        stage.stamp_but(0..5, &[&own[..], &[stage.sample.payment(2, 1, offset, 1)]].concat(), 0..20);
+    }
+    let page =
+        QueryContext::new(&stage.writer.store).outgoing(&own[0].terms.payer, Default::default(), 20).unwrap();
+    assert_eq!((page.payments.len(), page.next), (20, None));
+}

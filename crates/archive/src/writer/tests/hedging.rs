@@ -244,7 +244,8 @@ fn every_quorum_is_announced_once_and_every_decided_bundle_is_closed_however_lat
             (voters.iter().count() < sample.network.quorum().size()).then(|| payment.id(&sample.network))
         };
         let undecided = world.payments.iter().filter_map(is_undecided);
-        let copies = undecided.flat_map(|id| writer.store.index.voted(&id).map(Result::unwrap));
+        let copies =
+            undecided.flat_map(|id| writer.store.index.voted(crate::disk::id_tag(&id)).map(Result::unwrap));
         let open = BTreeSet::from_iter(copies.map(Location::address));
         assert_eq!(writer.indexer.review_queue.bundles(), Vec::from_iter(open), "seed {seed}");
     }
