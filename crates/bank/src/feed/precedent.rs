@@ -24,18 +24,20 @@ pub async fn was_sent(http: &Client, archives: &[ServiceInfo], pay_back: &Paymen
 async fn shows(http: &Client, archive: &ServiceInfo, pay_back: &Payment, until: Timestamp) -> bool {
     let url = format!("{}/v1/accounts/{}/payments?direction=outgoing", archive.http, pay_back.terms.payer);
     let (signed, mut backoff, mut has_warned) = (wire::encode(pay_back), Backoff::new(), false);
+    let mut cursor = None;
     loop {
-        match call::<History>(http.get(&url), REQUEST_TIMEOUT).await {
-            Ok(page) if page.payments.iter().any(|listed| listed.payment.0 == signed) => return true,
-            Ok(page) if page.next.is_none() && page.caught_up_to >= until => return false,
-            _ if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(
-                    archive = archive.name,
-                    "credits wait for this archive to say what was paid back"
-                );
-            }
-            _ => {}
+        let page = call::<History>(http.get(&url).query(&[("cursor", &cursor)]), REQUEST_TIMEOUT).await.ok();
+        if page.iter().flat_map(|page| &page.payments).any(|listed| listed.payment.0 == signed) {
+            return true;
         }
-        backoff.wait().await;
+        match page.filter(|page| page.caught_up_to >= until).map(|page| page.next) {
+            Some(None) => return false,
+            // A liar's forgeries in the account's name leave pages empty.
+            Some(next) => cursor = next,
+            None => backoff.wait().await,
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(archive = archive.name, "credits wait for this archive to say what was paid back");
+        }
     }
 }

@@ -8,17 +8,28 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
-use tallyline_protocol::{Account, Allowance, Amount, Offset, SecretKey, Terms};
+use tallyline_protocol::{Account, Allowance, Amount, Bundle, Offset, SecretKey, Terms};
+use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, call};
 
 use crate::amending::keep_paying;
+use crate::client::payer;
+use crate::liar::Liar;
 use crate::power::Power;
 use crate::program::{PATIENCE, TALLYLINE, eventually};
 use crate::rig::Rig;
 
 const ROUNDS: u64 = 24;
 const PER_ROUND: u64 = 8;
+
+/// Opens an account at the second bank, if that answers, and returns its limit.
+fn open(rig: &Rig, account: Account) -> Option<u64> {
+    let request =
+        client::new().unwrap().put(format!("{}/v1/accounts/{account}", rig.node(Bank.node(1)).http));
+    let request = request.bearer_auth(rig.devnet.operator_token(1).unwrap());
+    rig.runtime.block_on(async { call::<AccountState>(request, PATIENCE).await }).ok().map(|it| it.limit)
+}
 
 /// Every amount is paid once, so it names its payment. Odd ones go to Carol, whose account is opened halfway, and even ones to nobody.
 #[test]
@@ -42,11 +53,6 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
         let (network, stop) = (network.clone(), stop.clone());
         std::thread::spawn(move || keep_paying(network, usual, stop))
     };
-    let open_carol = |rig: &Rig| {
-        let request = client::new().unwrap().put(format!("{}/v1/accounts/{carol}", bank.http));
-        let request = request.bearer_auth(rig.devnet.operator_token(1).unwrap());
-        rig.runtime.block_on(async { call::<AccountState>(request, PATIENCE).await }).ok().map(|it| it.limit)
-    };
 
     let folders = [bank.data.clone(), rig.devnet.dir().join("mirrors/bank-1")];
     rig.kill(Bank, 1..2);
@@ -61,7 +67,7 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
             rig.submit(1, &payment).unwrap();
         }
         if round == ROUNDS / 2 {
-            eventually("the account opens", || open_carol(&rig));
+            eventually("the account opens", || open(&rig, carol));
         }
         std::thread::sleep(Duration::from_millis(round * 389 % 1200));
         let other = [Gateway, Archive, Validator][round as usize % 3];
@@ -97,7 +103,7 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
         entries.map(|it| it["amount"].as_u64().unwrap()).collect::<Vec<_>>()
     };
     let (returned, credited) = eventually("all the money is somewhere", || {
-        let (returned, credited) = (returned(&rig), open_carol(&rig)?);
+        let (returned, credited) = (returned(&rig), open(&rig, carol)?);
         (returned.iter().sum::<u64>() + credited >= offset.0).then_some((returned, credited))
     });
     let kept: Vec<_> = (1..=ROUNDS * PER_ROUND).filter(|amount| !returned.contains(amount)).collect();
@@ -105,4 +111,37 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
     assert!(kept.iter().all(|amount| amount % 2 == 1) && returned.contains(&1), "{kept:?}");
     assert!(!returned.iter().any(|&it| it % 2 == 1 && it > (ROUNDS / 2 + 1) * PER_ROUND), "{returned:?}");
     rig.assert_audit(paid_to_bob + ROUNDS * PER_ROUND + returned.len() as u64);
+}
+
+fn history(rig: &Rig, archive: usize, account: Account, direction: &str) -> Option<History> {
+    let url = format!(
+        "{}/v1/accounts/{account}/payments?direction={direction}",
+        rig.node(Archive.node(archive)).http
+    );
+    rig.runtime.block_on(async { call(client::new().unwrap().get(url), PATIENCE).await }).ok()
+}
+
+/// An archive's page of history can be empty without being the last.
+#[test]
+fn forgeries_in_the_name_of_a_pay_back_do_not_stop_a_bank_that_has_lost_its_journal() {
+    let mut rig = Rig::exactly(&Plan::default());
+    let (network, alice) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[0].account);
+    let nobody = rig.terms(0, 1).payee;
+    rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 7")).expect(0);
+    rig.assert_spendable("alice", OPENING_DEPOSIT.0);
+    let pay_back = eventually("the archive has it", || history(&rig, 0, alice, "incoming")?.payments.pop());
+
+    let forge = |at| Terms { payer: pay_back.payer, ..rig.terms(at, 1) }.sign(&network, &payer());
+    let log = [Bundle::new(&network, (0..1000).map(forge).collect())];
+    let _liar = Liar::start(&mut rig, &log, &[]);
+    for archive in 0..2 {
+        eventually("the forgeries fill a page", || history(&rig, archive, pay_back.payer, "outgoing")?.next);
+    }
+    rig.kill(Bank, 1..2);
+    rig.run("pay --dir . --from alice --to bob --amount 3").expect(0);
+    rig.wipe(Bank, 1..2);
+    fs::remove_dir_all(rig.devnet.dir().join("mirrors/bank-1")).unwrap();
+    rig.restart(Bank, 1..2);
+    rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 3);
+    assert_eq!(eventually("the account opens", || open(&rig, nobody)), 0);
 }
