@@ -24,7 +24,7 @@ All sixteen were run, and all fail. The tests that run in their place ask for le
 
 | Test | Why it changed | How it is weaker |
 |---|---|---|
-| The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 fail. In seed 2081 a reader listed a payment as lost, and never confirmed it, although the archive held its receipt. That has [since been fixed](../validators/slim-witness.md#a-payment-that-only-notices-name), and nothing is excused once the archive has a receipt. |
+| The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 failed, and [3 still do](../validators/slim-witness.md#witnesses-take-turns). In seed 2081 a reader listed a payment as lost, and never confirmed it, although the archive held its receipt. That has [since been fixed](../validators/slim-witness.md#a-payment-that-only-notices-name), and nothing is excused once the archive has a receipt. |
 | P3 in the simulator, the lab and the black box | Loss notices | A payment named in a notice counts as listed. The promise was changed to match. |
 | The courier's 14 tests of hedges, budgets and windows | One retry rule replaced those | Four tests of that rule, and loads in the simulator. Nothing bounds second copies when every gateway is slow, where the limit was 4 of 4,000. |
 | Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but nobody is spared in them, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |
@@ -57,7 +57,7 @@ All of these pass.
 | The other relay, stall and crowding tests | They moved into the simulator, with the same limits and rates. Validators that said `Busy` now call bundles bad. A frozen quorum's timeout became an outage of 60 s. |
 | Validators' shedding; a full disk, end to end | Validators no longer shed. A full disk gives no answer in place of `Busy`. |
 | `crashes.rs`, and the black box's `disks` | The faults are as they were. At their low load the witness gets every body, so only the simulator and two end-to-end tests meet a slim one. |
-| Rigs with `pay_back = false` | It keeps their workloads as they were. But banks pay back by default, and only one end-to-end test crashes such a bank, with no load. |
+| Rigs with `pay_back = false` | It keeps their workloads as they were. But banks pay back by default, and only one end-to-end test crashed such a bank, with no load. `paying_back.rs` now does so under load. |
 | Damage to tables, books, tills and the archive's index | Every file is swept, where some were sampled. Three tests of fjall itself went with it. |
 | The planted bug `release-before-fsync` | It became harmless, since the witness gets only synced entries. `witness-before-the-disk` breaks that, and seed 22 catches it. |
 | The reader's recall and jumps, and the checkers' horizon | Readers skip nothing. `missed.rs` requires every payment, and the horizon excuses less. |

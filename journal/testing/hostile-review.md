@@ -30,11 +30,40 @@ through the command line. The TypeScript SDK was read, and had the same faults.
 The first flood does not starve a load as small as the test suite's, so only the lab shows it. A test at 200 payments a second passed without the fix, and gave
 way to one of the rule itself.
 
+## A second review
+
+Someone else, who also wrote none of the code, tried what the first had only reasoned about, and then the newest code. The network was of the same size. Each attack in this table worked before its fix.
+
+| Who | Attack | Outcome | Now |
+|---|---|---|---|
+| A customer | Pays with the merchant's next reference. That request is never paid, and the till is put back from a backup. | The till had reported the payment as unrequested, and now said that it paid the request. | [The till lists such payments.](../wallets/checkout.md#a-payment-that-came-before-its-request) |
+| Nobody | A wallet's disk is put back from a snapshot while the archives are down. Its first bill sticks on a spent range. | The second bill passed it at once, and paid the rent again. | [It waits.](../wallets/frozen-archive.md) |
+| Nobody | Every validator loses its disk under load, before an archive has read it. | Confirmed payments were gone but for their ids. | [Witnesses take turns to keep them.](../validators/slim-witness.md#witnesses-take-turns) |
+| A liar | Stamps 1,000 forgeries in the name of a pay-back's account. Its bank later loses its journal. | The bank asked for the first page of that history for ever, and credited nobody again. | It reads every page. |
+| A customer | Puts another's 100 payments into each of 900 bundles, beside one cent of its own. That took 10 s. | The victim's restore took over 5 s in place of 0.1, and failed once in three. | An archive has one row for a payment, however many copies there are: 0.1 s. |
+| A liar | Names a contested payment in a loss notice. | A reader still showed it as pending after two minutes. | A notice casts doubt on its signer's vote alone. |
+| A liar | Sends notices without end. | Each settlement added 2 MB to that statement and to all later ones. | See below. |
+| A liar | Stamps a forged allowance of an added bank. | It left no evidence. | [It does.](../protocol/amendments.md) |
+
+**Notices in statements.** A statement could carry only its new notices, but its cut could then not be audited alone, and the export's own cut would grow as before. So the limit of 8,192 payments, which was for each run, is now for
+a validator's whole log. That shuts out an honest validator that really loses more, so the warning names it, and the operator can raise the limit. Its votes count through receipts meanwhile.
+
+These attacks failed:
+
+| Who | Attack | Outcome |
+|---|---|---|
+| Anyone | Floods the gateways over HTTP with payments from an unknown bank, at 66,000 and 37,000 a second (`--flood unknown-bank-http`). | All 30,000 honest payments were confirmed, with a p99 of 22 and 54 ms. It was 38 with no flood, on a machine with a load average of 50. |
+| Anyone | The same in bundles, straight at the validators, at over 600,000 a second (`--flood unknown-bank-bundles`). | All were confirmed: 35 and 100 ms. Readers took no more bytes than with no flood. |
+| Nobody | A bank that pays back is killed 24 times under 1,000 payments a second, half of them with a power cut. It loses one copy of its journal four times, and a gateway, an archive or a validator dies with it. | Each of 192 payments to accounts that were not open went back once, or was credited once. |
+
 ## Attacks that still work
 
-- **A liar makes every later statement larger.** Its notices stay in the cut. One liar added 1.97 MB to each of four statements in a row, so the fourth had 7.9 MB.
-  No figure was wrong, and each notice names its signer. A lifetime limit for each validator would in the end shut out an honest one, since a gateway can send it
-  bundles that nobody else holds. A statement that carried only new notices would no longer have a cut that can be audited alone. Neither was built.
+- **A liar pads a wallet's history until it cannot be read.** Archives index a bundle's payments by payer before anyone knows them to be valid, and a liar can name any payer in about
+  1,100 forgeries a second. After 45 s of that, a restore took 1 s in place of 0.1. By that rate a few minutes would use up the wallet's 3 s of patience for good, which stops its restores, refunds and
+  pay-backs. It can still pay, unless it is being restored. Indexing only what an honest stamp or a review has shown to be valid was built, and failed two tests: until that review, an archive that had caught up called a dead payment contested.
+  A wallet that reads on for as long as pages come would instead hang on a lying archive. Neither was kept.
+- **A payment that the till never saw pays a later request.** A merchant who acted on its receipt through `verify` alone [then gives twice](../wallets/checkout.md#a-payment-that-came-before-its-request).
+- **Anyone fills the archives.** Over HTTP, payments from an unknown bank share bundles with honest ones, so their bytes are logged. Beside 5,000 honest payments a second, readers took 3.8 MB/s in place of 1.2.
 - **One customer delays a till's other pay-backs.** After 3,000 payments of the wrong amount, another customer's pay-back took 12 s. A new request was still
   paid within a second, and the merchant could still pay.
 - **A lost body holds up a payment that needs that vote.** Four validators voted in one bundle, the fifth in a bundle of its own before losing its disk, and the sixth for a rival.
@@ -64,9 +93,5 @@ The tests `losses.rs`, `checkout.rs` and `amending.rs` in `crates/cli/tests/end_
 
 ## Only reasoned about
 
-- A restored till cannot tell a guessed reference from its own wrong clock. If an open request was never paid, an earlier payment with that reference and amount then pays it.
-  So does one that the merchant took by its receipt alone, while the till was not running. References that nobody can guess avoid both.
-- A liar's notice can name a contested payment, which readers then go on showing as pending.
 - A gateway believes a client that calls a retry a first attempt. Such a client gets its link's fair share ahead of honest retries, and no more.
 - The payments of a suspended bank's wallets now count towards the flood alarm, so a suspension may keep it raised. New links then share 2,000 payments a second at each gateway until their first receipt.
-- Floods of payments from an unknown bank were not tried over HTTP, or straight at the validators.
