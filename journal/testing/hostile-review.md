@@ -41,9 +41,14 @@ Someone else, who also wrote none of the code, tried what the first had only rea
 | Nobody | Every validator loses its disk under load, before an archive has read it. | Confirmed payments were gone but for their ids. | [Witnesses take turns to keep them.](../validators/slim-witness.md#witnesses-take-turns) |
 | A liar | Stamps 1,000 forgeries in the name of a pay-back's account. Its bank later loses its journal. | The bank asked for the first page of that history for ever, and credited nobody again. | It reads every page. |
 | A customer | Puts another's 100 payments into each of 900 bundles, beside one cent of its own. That took 10 s. | The victim's restore took over 5 s in place of 0.1, and failed once in three. | An archive has one row for a payment, however many copies there are: 0.1 s. |
+| A liar | Stamps forgeries in a wallet's name, at the 1,100 a second that its budget allows. | After 45 s a restore took 1 s in place of 0.1, and each forgery stayed in that history for good. | A checkpoint leaves them out. See below. |
 | A liar | Names a contested payment in a loss notice. | A reader still showed it as pending after two minutes. | A notice casts doubt on its signer's vote alone. |
 | A liar | Sends notices without end. | Each settlement added 2 MB to that statement and to all later ones. | See below. |
 | A liar | Stamps a forged allowance of an added bank. | It left no evidence. | [It does.](../protocol/amendments.md) |
+
+**Forgeries in a history.** An archive indexes a bundle by payer when it arrives, before anyone knows it to be valid. Waiting for an honest stamp or a review was built first, and failed two tests: an archive that had caught up
+called a dead payment contested until that review. A wallet that read on for as long as pages came would hang on a lying archive. So the checkpoint's own thread checks the few bundles that no honest validator is known to have stamped,
+and drops their forgeries' rows. A test in memory shows that, and it has not been timed at the peak.
 
 **Notices in statements.** A statement could carry only its new notices, but its cut could then not be audited alone, and the export's own cut would grow as before. So the limit of 8,192 payments, which was for each run, is now for
 a validator's whole log. That shuts out an honest validator that really loses more, so the warning names it, and the operator can raise the limit. Its votes count through receipts meanwhile.
@@ -58,10 +63,8 @@ These attacks failed:
 
 ## Attacks that still work
 
-- **A liar pads a wallet's history until it cannot be read.** Archives index a bundle's payments by payer before anyone knows them to be valid, and a liar can name any payer in about
-  1,100 forgeries a second. After 45 s of that, a restore took 1 s in place of 0.1. By that rate a few minutes would use up the wallet's 3 s of patience for good, which stops its restores, refunds and
-  pay-backs. It can still pay, unless it is being restored. Indexing only what an honest stamp or a review has shown to be valid was built, and failed two tests: until that review, an archive that had caught up called a dead payment contested.
-  A wallet that reads on for as long as pages come would instead hang on a lying archive. Neither was kept.
+- **Liars pad a wallet's history until the archives' next checkpoint.** At the peak that is a few seconds. On a quiet network it can be a quarter of an hour of forgeries, and a few minutes of them would use up the
+  wallet's 3 s of patience, which stops its restores, refunds and pay-backs meanwhile. Restarting an archive makes a checkpoint, and `checkpoint_kib` makes them more frequent.
 - **A payment that the till never saw pays a later request.** A merchant who acted on its receipt through `verify` alone [then gives twice](../wallets/checkout.md#a-payment-that-came-before-its-request).
 - **Anyone fills the archives.** Over HTTP, payments from an unknown bank share bundles with honest ones, so their bytes are logged. Beside 5,000 honest payments a second, readers took 3.8 MB/s in place of 1.2.
 - **One customer delays a till's other pay-backs.** After 3,000 payments of the wrong amount, another customer's pay-back took 12 s. A new request was still

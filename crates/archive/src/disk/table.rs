@@ -69,6 +69,11 @@ impl<const N: usize, V: Value> Table<N, V> {
         rows.into_iter().for_each(|(key, value)| layers.open.pile(key, value));
     }
 
+    /// Drops some of the rows that are set aside for a checkpoint.
+    pub fn retain_frozen(&self, keep: impl Fn(&V) -> bool) {
+        Arc::make_mut(&mut self.layers.write().frozen).retain(keep);
+    }
+
     pub fn get(&self, key: [u64; N]) -> Result<Option<V>> {
         self.inspect(key, V::clone)
     }

@@ -60,6 +60,8 @@ struct Indexer {
     doubts: Doubts,
     /// Bundles whose tally has changed, or that have gained a copy, since the review queue was last told.
     touched: BTreeSet<Address>,
+    /// The bundles since the last checkpoint that no honest validator is known to have stamped.
+    unvouched: BTreeSet<Address>,
     checkpoint_bytes: u64,
     checkpointed: Address,
     checkpointing: Option<JoinHandle<Result<()>>>,
@@ -214,6 +216,7 @@ impl Indexer {
         let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
         index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
+        self.unvouched.insert(address);
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.store.recent.write().push(address, bundle);
     }
@@ -270,6 +273,9 @@ impl Indexer {
         for bundle in std::mem::take(&mut self.touched) {
             self.store.index.tally(bundle, |tally| {
                 self.splits.handle_ballots(bundle, tally.ballots(), self.store.network.quorum());
+                if tally.is_vouched_for(self.store.network.quorum()) {
+                    self.unvouched.remove(&bundle);
+                }
                 if tally.open().next().is_some() {
                     self.review_queue.handle_stamp(bundle, now);
                 } else {
@@ -299,12 +305,14 @@ impl Indexer {
         let store = self.store.clone();
         let summary = store.summary.read().clone();
         self.checkpointed = summary.end;
+        let unvouched = std::mem::take(&mut self.unvouched);
         let open = self.review_queue.bundles();
         store.index.freeze();
         let save = move || {
             background::lower_priority();
             // First the journal, so that no row on disk ever points at an entry that a crash could take away.
             store.journal.sync()?;
+            store.drop_forgeries(unvouched);
             store.index.save(&Checkpoint { network: store.network.id(), summary, open })
         };
         self.checkpointing = Some(std::thread::Builder::new().name("checkpoint".into()).spawn(save)?);

@@ -53,6 +53,7 @@ impl Writer {
             splits: Splits::default(),
             doubts: Default::default(),
             touched: BTreeSet::new(),
+            unvouched: BTreeSet::new(),
             checkpoint_bytes: checkpoint_kib.max(1) << 10,
             checkpointed: end,
             checkpointing: None,

@@ -1,6 +1,6 @@
 //! One payer tries to decide how much work the archive does. Work is counted, and never timed.
 
-use tallyline_protocol::{BankIndex, Bundle, Receipt};
+use tallyline_protocol::{BankIndex, Bundle, Payment, Receipt, Signature};
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -92,4 +92,20 @@ fn anyones_copies_of_an_accounts_payments_do_not_lengthen_its_history() {
     let page =
         QueryContext::new(&stage.writer.store).outgoing(&own[0].terms.payer, Default::default(), 20).unwrap();
     assert_eq!((page.payments.len(), page.next), (20, None));
+}
+
+#[test]
+fn a_liars_forgeries_leave_a_history_at_the_next_checkpoint_and_take_no_true_payment_with_them() {
+    let mut stage = Stage::new();
+    let [confirmed, lone] = [0, 1].map(|offset| stage.sample.payment(0, 1, offset, 1));
+    let forge = |offset| Payment { signature: Signature([9; 64]), ..stage.sample.payment(0, 1, offset, 1) };
+    let [voted, unvoted] = [0..1000, 1000..1100].map(|offsets| Vec::from_iter(offsets.map(forge)));
+    stage.stamp(0..5, &[confirmed]);
+    stage.stamp([4], &[lone]);
+    stage.stamp([5], &voted);
+    stage.stamp_but([5], &unvoted, 0..100);
+    stage.writer.indexer.start_checkpoint().and_then(|()| stage.writer.indexer.finish_checkpoint()).unwrap();
+    let page =
+        QueryContext::new(&stage.writer.store).outgoing(&lone.terms.payer, Default::default(), 2).unwrap();
+    assert_eq!((page.payments.len(), page.next), (2, None));
 }
