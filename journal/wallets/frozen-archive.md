@@ -31,6 +31,8 @@ The same can happen to a wallet that is not old, if it was killed before it save
 Beyond 3 s it always did.
 
 **Measured.** The black box's `crashes`, run once with debug programs at a load average of 69 on 32 cores, passed all 100 checks. Its slowest `pay` took 882 ms.
+After the review's fix it ran again, side by side with `wallets`, `backups` and `mirrors`, at load averages of up to 88. Nothing was wrong or stuck, but all except `mirrors` missed the second, mostly for payments
+that use no wallet, with the recorder itself up to 1.6 s late. In `crashes`, two `pay` commands took 1,026 ms. The 250 ms that the wait leaves is little on a crowded machine. It has not run on a quiet one.
 
 **Left.** The SDK sends nothing when it is opened, so it hears of no overlap from an earlier run unless `resume` is called. While an archive is frozen, the first bill takes 750 ms and a round trip, and others that are begun together with it take a second round trip. If an earlier payment is stuck,
 one bill still waits 3 s. An archive that lies can stretch the wait by answering slowly, since each page that it lists earns it more time.
