@@ -1,27 +1,28 @@
 //! Getting each bundle to each validator, once for each link.
 //!
 //! Bytes in a socket cannot be taken back, so a validator that falls behind has its queue kept here. A new bundle goes to
-//! all whose window has room, and if those are fewer than a quorum, to as many of the least behind as make one. So when
-//! several validators are slow and only some are needed, they take turns.
+//! the quorum that should answer soonest, and to all the others that have room. So when several validators are slow and
+//! only some are needed, they take turns.
 //!
-//! The others skip it for now. As each answers, it is sent what it has skipped:
+//! The rest skip it for now. As each answers, it is sent what it has skipped:
 //!
-//! 1. whether or not it has room, an unfinished bundle that is late or has lost a voter, since some may be liars;
+//! 1. whether or not it has room, an unfinished bundle that is overdue or has lost a voter, since some may be liars;
 //! 2. if it has room, other unfinished bundles;
 //! 3. and then finished ones, while they are recent, so that readers get a quorum of honest votes even if every liar hides.
+//!    One that has been down is not sent those: it has a hole anyway.
 //!
 //! So a frozen validator wakes to a fraction of a second of traffic, however long it slept.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tallyline_protocol::{BundleRoot, Quorum, Timestamp, ValidatorIndex};
 
-use crate::flight::{FlightId, TIMEOUT};
+use crate::flight::FlightId;
+use crate::link::{Link, SLACK};
 use crate::output::{Measure, Output};
-use crate::window::{LATE, MEMORY, Window};
+use crate::window::{LATE, MEMORY};
 
 #[derive(Debug)]
 struct Outgoing {
@@ -29,6 +30,8 @@ struct Outgoing {
     frame: Bytes,
     cost: usize,
     made_at: Timestamp,
+    /// When the chosen quorum should have answered.
+    due: Timestamp,
     /// How many validators have voted on it, or still may.
     voters: usize,
 }
@@ -36,11 +39,8 @@ struct Outgoing {
 #[derive(Debug)]
 struct Peer {
     index: ValidatorIndex,
-    /// `None` while there is no link.
-    window: Option<Window>,
+    link: Option<Link>,
     skipped: BTreeSet<FlightId>,
-    /// A moving average of how long it takes to answer.
-    round_trip: Duration,
 }
 
 #[derive(Debug)]
@@ -54,7 +54,7 @@ pub(crate) struct FanOut {
 
 impl FanOut {
     pub fn new(quorum: Quorum) -> Self {
-        let peer = |index| Peer { index, window: None, skipped: BTreeSet::new(), round_trip: Duration::ZERO };
+        let peer = |index| Peer { index, link: None, skipped: BTreeSet::new() };
         let peers = (0..quorum.validators() as u16).map(ValidatorIndex).map(peer).collect();
         Self {
             quorum,
@@ -66,21 +66,21 @@ impl FanOut {
     }
 
     pub fn connected(&self) -> usize {
-        self.peers.iter().filter(|peer| peer.window.is_some()).count()
+        self.peers.iter().filter(|peer| peer.link.is_some()).count()
     }
 
     pub fn is_connected(&self, validator: ValidatorIndex) -> bool {
-        self.peers[validator.as_usize()].window.is_some()
+        self.peers[validator.as_usize()].link.is_some()
     }
 
     /// Whether there is no reason to expect an answer soon.
     pub fn is_away(&self, now: Timestamp, validator: usize) -> bool {
-        self.peers[validator].window.as_ref().is_none_or(|window| window.stalled_for(now).is_some())
+        self.peers[validator].link.as_ref().is_none_or(|link| link.is_overdue(now))
     }
 
     /// Whether all validators are taking longer than this to answer, but for as many as a quorum can do without.
     pub fn all_take_over(&self, now: Timestamp, delay: Duration) -> bool {
-        let is_slow = |peer: &&Peer| peer.window.as_ref().is_none_or(|window| window.delay(now) > delay);
+        let is_slow = |peer: &&Peer| peer.link.as_ref().is_none_or(|link| link.delay(now) > delay);
         self.peers.iter().filter(is_slow).count() >= self.quorum.size()
     }
 
@@ -90,12 +90,12 @@ impl FanOut {
 
     /// A link has begun or ended. Either way, what is unanswered on the last one is lost.
     pub fn handle_link(&mut self, now: Timestamp, validator: ValidatorIndex, connected: bool) {
-        self.take_back(now, validator.as_usize(), Timestamp(u64::MAX));
-        self.peers[validator.as_usize()].window = connected.then(Window::for_validator);
+        self.take_back(validator.as_usize(), Timestamp(u64::MAX));
+        self.peers[validator.as_usize()].link = connected.then(|| Link::new(now));
         self.catch_up(now, validator.as_usize());
     }
 
-    /// Sends a new bundle. Writing it out takes milliseconds, so the furthest validators get it first.
+    /// Sends a new bundle. Writing it out takes milliseconds, so the slowest validators get it first.
     pub fn handle_bundle(
         &mut self,
         now: Timestamp,
@@ -104,19 +104,20 @@ impl FanOut {
         frame: Bytes,
         cost: usize,
     ) {
-        let mut bundle = Outgoing { root, frame, cost, made_at: now, voters: 0 };
-        let (mut chosen, mut behind): (Vec<_>, Vec<_>) =
-            self.peers.iter_mut().partition(|peer| peer.has_room(now));
-        behind.sort_by_cached_key(|peer| Reverse(peer.lag(now).unwrap_or(Duration::MAX)));
-        while chosen.len() < self.quorum.size()
-            && let Some(least_behind) = behind.pop_if(|peer| peer.lag(now).is_some())
-        {
-            chosen.push(least_behind);
+        let mut ranked: Vec<_> =
+            self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
+        ranked.sort_by_key(|(forecast, _)| *forecast);
+        let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(LATE);
+        let (mut bundle, mut skipped) = (Outgoing { root, frame, cost, made_at: now, due, voters: 0 }, 0);
+        for (rank, (forecast, peer)) in ranked.into_iter().enumerate().rev() {
+            if rank < self.quorum.size() && forecast < Duration::MAX || peer.has_room(now, SLACK) {
+                self.outputs.push_back(peer.send(now, &mut bundle));
+            } else {
+                peer.skipped.insert(id);
+                skipped += 1;
+            }
         }
-        chosen.sort_by_key(|peer| Reverse(peer.round_trip));
-        self.outputs.extend(chosen.into_iter().map(|peer| peer.send(now, &mut bundle)));
-        self.outputs.extend((!behind.is_empty()).then_some(Output::Measure(Measure::Skipped(behind.len()))));
-        behind.into_iter().for_each(|peer| _ = peer.skipped.insert(id));
+        self.outputs.extend((skipped > 0).then_some(Output::Measure(Measure::Skipped(skipped))));
         self.unfinished.insert(id, bundle);
     }
 
@@ -129,10 +130,13 @@ impl FanOut {
         has_votes: bool,
     ) {
         let peer = &mut self.peers[validator.as_usize()];
-        let Some(window) = &mut peer.window else { return };
-        let Some(sent) = window.handle_answered(root) else { return };
-        window.handle_timed(now, sent);
-        peer.round_trip = (peer.round_trip * 7 + now.since(sent.at)) / 8;
+        let Some(link) = &mut peer.link else { return };
+        if link.is_down(now) {
+            peer.skipped.retain(|id| self.unfinished.contains_key(id));
+        }
+        let Some(sent_at) = link.handle_answered(now, root) else { return };
+        // Answers come nearly in order, so what this one has overtaken by so much is lost.
+        self.take_back(validator.as_usize(), sent_at - LATE);
         if !has_votes && let Some(bundle) = self.unfinished.values_mut().find(|bundle| bundle.root == root) {
             bundle.voters = bundle.voters.saturating_sub(1);
         }
@@ -147,8 +151,7 @@ impl FanOut {
         }
     }
 
-    /// An honest validator answers everything, so the retransmission timeout is only a backstop: without it, one that
-    /// has swallowed a window of bundles would never be sent another.
+    /// Forgets finished bundles that are no longer recent, and probes silent validators.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while let Some(oldest) =
             self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - MEMORY)
@@ -157,60 +160,63 @@ impl FanOut {
             self.peers.iter_mut().for_each(|peer| _ = peer.skipped.remove(&id));
         }
         for validator in 0..self.peers.len() {
-            if self.take_back(now, validator, now - TIMEOUT) && self.peers[validator].has_room(now) {
+            if let Some(root) = self.peers[validator].link.as_mut().and_then(|link| link.poll_probe(now)) {
+                self.count_as_skipped(validator, root);
                 self.catch_up(now, validator);
             }
         }
     }
 
-    /// Counts what left before `cutoff` and is unanswered as skipped, and returns whether there was any.
-    fn take_back(&mut self, now: Timestamp, validator: usize, cutoff: Timestamp) -> bool {
-        let Peer { window: Some(window), skipped, .. } = &mut self.peers[validator] else { return false };
-        let mut any = false;
-        while let Some(sent) = window.forget_oldest(now, cutoff) {
-            any = true;
-            if let Some((&id, bundle)) = self.unfinished.iter_mut().find(|(_, it)| it.root == sent.bundle) {
-                skipped.insert(id);
-                bundle.voters = bundle.voters.saturating_sub(1);
-            }
+    /// Gives up on what left before `cutoff` and is unanswered.
+    fn take_back(&mut self, validator: usize, cutoff: Timestamp) {
+        while let Some(root) = self.peers[validator].link.as_mut().and_then(|link| link.poll_lost(cutoff)) {
+            self.count_as_skipped(validator, root);
         }
-        any
     }
 
-    /// Finished bundles go one for each answer, so that catching up gathers speed without putting a long queue in front
-    /// of new traffic.
+    fn count_as_skipped(&mut self, validator: usize, root: BundleRoot) {
+        if let Some((&id, bundle)) = self.unfinished.iter_mut().find(|(_, bundle)| bundle.root == root) {
+            self.peers[validator].skipped.insert(id);
+            bundle.voters = bundle.voters.saturating_sub(1);
+        }
+    }
+
+    /// Catching up may use only half the slack, or a slow validator would always be too full for new bundles. Finished ones
+    /// go two for each answer, which gathers speed no faster than the forecast learns of it.
     fn catch_up(&mut self, now: Timestamp, validator: usize) {
         let peer = &mut self.peers[validator];
         if peer.skipped.is_empty() {
             return;
         }
         for (id, bundle) in &mut self.unfinished {
-            let is_needed = bundle.voters < self.quorum.size() || now.since(bundle.made_at) > LATE;
-            if (peer.has_room(now) || is_needed && peer.lag(now).is_some()) && peer.skipped.remove(id) {
+            let is_needed = bundle.voters < self.quorum.size() || now > bundle.due;
+            let may_send = peer.has_room(now, SLACK / 2) || is_needed && peer.forecast(now).is_some();
+            if may_send && peer.skipped.remove(id) {
                 self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
             }
         }
-        if peer.has_room(now)
-            && let Some(id) = peer.skipped.pop_first()
-        {
-            let bundle = self.finished.get_mut(&id).expect("there was room for all that are unfinished");
-            self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
+        for _ in 0..2 {
+            if peer.has_room(now, SLACK / 2)
+                && let Some(id) = peer.skipped.pop_first()
+            {
+                let bundle = self.finished.get_mut(&id).expect("there was room for all that are unfinished");
+                self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
+            }
         }
     }
 }
 
 impl Peer {
-    fn has_room(&self, now: Timestamp) -> bool {
-        self.window.as_ref().is_some_and(|window| window.room(now) > 0)
+    fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
+        self.link.as_ref().is_some_and(|link| link.has_room(now, slack))
     }
 
-    /// How far behind it is, or `None` if nothing more can be sent to it.
-    fn lag(&self, now: Timestamp) -> Option<Duration> {
-        self.window.as_ref().filter(|window| window.has_credit()).map(|window| window.lag(now))
+    fn forecast(&self, now: Timestamp) -> Option<Duration> {
+        self.link.as_ref()?.forecast(now)
     }
 
     fn send(&mut self, now: Timestamp, bundle: &mut Outgoing) -> Output {
-        self.window.as_mut().expect("only a link has room").handle_sent(now, bundle.root, bundle.cost);
+        self.link.as_mut().expect("only a link has room").handle_sent(now, bundle.root, bundle.cost);
         bundle.voters += 1;
         Output::Send(self.index, bundle.frame.clone())
     }

@@ -25,6 +25,7 @@ mod fetch;
 mod flight;
 mod intake;
 mod job;
+mod link;
 mod output;
 mod shelf;
 mod shell;

@@ -15,7 +15,7 @@ struct Path {
 impl Path {
     fn new() -> Self {
         let now = Timestamp(1 << 40);
-        Self { window: Window::for_quorum(), now, free_at: now, returning: VecDeque::new() }
+        Self { window: Window::new(), now, free_at: now, returning: VecDeque::new() }
     }
 
     /// Offers a bundle each millisecond for a second. Returns how many payments were answered, and the longest delay in ms.

@@ -65,13 +65,13 @@ fn a_longer_pause_of_a_needed_validator_or_its_witness_is_soon_made_up() {
 }
 
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.8 s and one of 2 s costs 5.5 s, and payments are shed meanwhile"]
+#[ignore = "missed: a pause of 1 s costs 1.5 s and one of 2 s costs 3.6 s, and payments are shed and sent again meanwhile"]
 fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen, for_ms));
 }
 
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 5.0 s, and payments are shed meanwhile"]
+#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 3.4 s, and payments are shed and sent again meanwhile"]
 fn so_does_its_witness() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
 }
@@ -149,22 +149,11 @@ fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
     }
 }
 
-fn on_stuttering_machines() -> Figures {
-    let figures = run(Load { seed: 2, ..stuttering(uneven(&[120; 4], 3000), 2, 60) });
-    assert!(figures.latency_ms(100, ..) < 1000);
-    assert!(copies(&figures) < figures.due(..) / 100);
-    figures
-}
-
 #[test]
 fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
-    on_stuttering_machines();
-}
-
-#[test]
-#[ignore = "missed: p99 is 340 ms"]
-fn stuttering_machines_stay_within_the_latency_target() {
-    assert!(on_stuttering_machines().latency_ms(99, ..) < 300);
+    let figures = run(Load { seed: 2, ..stuttering(uneven(&[120; 4], 3000), 2, 60) });
+    assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
+    assert!(copies(&figures) < figures.due(..) / 100);
 }
 
 #[test]
@@ -195,7 +184,7 @@ fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotte
 }
 
 #[test]
-#[ignore = "missed: new payments alone fill the network, so 9,400 of 3,080,000 receipts have to come from an archive"]
+#[ignore = "missed: new payments alone fill the network, so 10,200 of 3,080,000 receipts have to come from an archive"]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
     assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }

@@ -28,8 +28,8 @@ fn a_false_signature_spoils_one_batch() {
     assert!(world.checked_votes() <= 120 * world.bundles().len() + 30);
 }
 
-/// Returns how many payments it was sent in all.
-fn frozen_for_a_while() -> usize {
+#[test]
+fn a_frozen_validator_is_sent_little_and_is_used_again_when_it_wakes() {
     let mut world = World::new(6);
     world.corrupt_nearest(1, &Conduct::Silent);
     world.stream(1, 5000);
@@ -40,19 +40,7 @@ fn frozen_for_a_while() -> usize {
     world.set_conduct(1, Conduct::Silent);
     world.stream(1, 500);
     world.expect_confirmed(6700, 110);
-    world.received(0)
-}
-
-#[test]
-fn a_frozen_validator_is_sent_little_and_is_used_again_when_it_wakes() {
-    frozen_for_a_while();
-}
-
-#[test]
-#[ignore = "missed: it is sent 3,700 payments, since it is caught up on the last 2 s for the sake of readers"]
-fn a_validator_that_wakes_is_not_sent_the_backlog() {
-    let sent = frozen_for_a_while();
-    assert!(sent < 2600, "{sent}");
+    assert!(world.received(0) < 2600, "{}", world.received(0));
 }
 
 #[test]
@@ -85,48 +73,25 @@ fn what_a_broken_link_swallowed_is_sent_again() {
 }
 
 /// An honest validator answers everything, so this takes more liars than the promises allow.
-fn losing_answers(limit_ms: u64) {
+#[test]
+fn answers_lost_on_a_live_link_are_soon_asked_for_again() {
     let mut world = World::new(6);
     world.corrupt_nearest(2, &Conduct::Silent);
     world.stream(1, 100);
     world.run(100);
     world.corrupt_nearest(2, &Conduct::Honest);
-    world.expect_confirmed(100, limit_ms);
+    world.expect_confirmed(100, 1300);
 }
 
 #[test]
-fn answers_lost_on_a_live_link_are_asked_for_again() {
-    losing_answers(6000);
-}
-
-#[test]
-#[ignore = "missed: the slowest takes 5,147 ms, which is the retransmission timeout"]
-fn answers_lost_on_a_live_link_are_soon_asked_for_again() {
-    losing_answers(1300);
-}
-
-fn needing_a_stalled_validator() -> World {
+fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
     let mut world = World::new(6);
     world.set_conduct(0, Conduct::Silent);
     world.stall(1, ms(1500));
     world.set_cost_us([1], 100);
     world.stream(1, 400);
-    world.settle();
-    world
-}
-
-#[test]
-fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
-    let world = needing_a_stalled_validator();
+    world.expect_confirmed(400, 1600);
     assert!(world.received(1) < 450, "{}", world.received(1));
-    assert!(world.replies.len() == 400 && world.replies.iter().all(|reply| reply.after_ms <= 1600));
-    assert!(world.failures().iter().all(|failure| matches!(failure, Failure::Busy { .. })));
-}
-
-#[test]
-#[ignore = "missed: 63 of the 400 are answered busy, since a stall closes the window after 350 ms"]
-fn nothing_is_shed_in_the_first_400_ms_of_a_stall() {
-    needing_a_stalled_validator().expect_confirmed(400, 1600);
 }
 
 #[test]

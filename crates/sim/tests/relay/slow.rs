@@ -37,32 +37,26 @@ fn a_few_who_are_late_miss_nothing_while_plenty_are_prompt() {
     assert!(world.all_received(800));
 }
 
-fn stalling_at_random(limit_ms: u64) {
+/// A stall holds up what the validator has in hand until it ends, and later stalls do not add to that.
+#[test]
+fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_quorum() {
     let mut world = World::among(150, 150);
     (0..150).for_each(|validator| world.validator(validator).round_trip += ms(18));
+    let mut free_at_ms = [0; 150];
     for at_ms in 0..4000 {
-        for index in 0..150 {
+        for (index, free_at_ms) in (0..).zip(&mut free_at_ms) {
             let (one_in, longest_ms) = if index % 7 == 0 { (100, 350) } else { (50, 100) };
             let luck = scramble(150 * at_ms + index);
             if luck.is_multiple_of(one_in) {
-                world.stall(index as usize, ms(scramble(luck) % longest_ms));
+                *free_at_ms = (at_ms + scramble(luck) % longest_ms).max(*free_at_ms);
             }
+            world.set_conduct(index as usize, Conduct::Late(ms(free_at_ms.saturating_sub(at_ms))));
         }
         world.stream(1, 1);
     }
-    world.expect_confirmed(4000, limit_ms);
+    world.corrupt(0..150, &Conduct::Honest);
+    world.expect_confirmed(4000, 75 + 160);
     assert!((0..150).map(|validator| world.received(validator)).sum::<usize>() > 145 * 4000);
-}
-
-#[test]
-fn validators_that_stall_at_random_are_seldom_spared_and_cost_no_payment_its_second() {
-    stalling_at_random(1000);
-}
-
-#[test]
-#[ignore = "missed: the slowest takes 300 ms"]
-fn among_validators_that_stall_at_random_the_quickest_make_a_quorum() {
-    stalling_at_random(75 + 160);
 }
 
 #[test]
@@ -73,24 +67,14 @@ fn forty_slow_validators_take_turns_though_none_is_down() {
     world.expect_confirmed(5000, 350);
 }
 
-fn coming_to_need_slow_validators(limit_ms: u64) {
+#[test]
+fn a_quorum_that_comes_to_need_slow_validators_inherits_no_backlog() {
     let mut world = World::new(150);
     world.set_cost_us(146..150, 1050);
     world.stream(1, 5000);
     world.corrupt(0..29, &Conduct::Silent);
     world.stream(1, 1500);
-    world.expect_confirmed(6500, limit_ms);
-}
-
-#[test]
-fn a_quorum_that_comes_to_need_slow_validators_costs_no_payment_its_second() {
-    coming_to_need_slow_validators(1000);
-}
-
-#[test]
-#[ignore = "missed: the slowest takes 601 ms"]
-fn a_quorum_that_comes_to_need_slow_validators_inherits_no_backlog() {
-    coming_to_need_slow_validators(300);
+    world.expect_confirmed(6500, 300);
 }
 
 #[test]
