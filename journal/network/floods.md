@@ -108,6 +108,18 @@ A budget for each address would multiply the CPU that strangers can take. Servin
 small bundles now have an express batch that goes ahead of the debt but is charged to it, and addresses with no forgery go first. The same trial then gave 43 to 108 ms
 in 50 payments, half of them from the attacker's address, on a shared machine. `an_honest_stranger_gets_past_forgers…` also tries forgers who pick their size to suit.
 
+## A new link for every forgery
+
+The check from outside saw `pay` take 0.3, 0.9 and then 2.1 s as `forged-churn` went on. The attacker's address had nothing to do with it. A link with no reputation paused for its share of 2,000
+payments a second, and that pause grows with the number of links that are pausing. Since gateways began to give signs of life, each attacker had a frame to read at once, and left for a new link. Its old one
+stayed in the queue, unread, until all 4,096 slots were taken: 4,096 ÷ 2,000 is the 2 s. Any attacker could have done the same by holding links open.
+
+Noticing closed links sooner would beat only this flood. Instead a link's first payment never waits, since a handshake costs about what finding a forgery does, and a pause ends when the link is judged. So a lone payer
+is not slowed at all, and a forger's link moves to the blamed at once. The slowest `pay` of 14 under that flood then took 222 ms, in one run on a busy machine.
+
+That also answers a worry of the hostile review, that a suspended bank's wallets keep the alarm raised. They may, and their refusals must count, since each first attempt costs every validator a check. But a raised
+alarm now costs only a new link with many payments, whose speed multiplies by eight with each round trip.
+
 ## What remains
 
 - Strangers' links are bounded to one thread of a validator, but that thread has the same priority as the rest. Readers are

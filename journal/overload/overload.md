@@ -62,5 +62,4 @@ payments pass the wallets' 600 ms deadline, their copies take the processors, an
 The simulator did not show it, since it charges nothing for packets. The likely mend needs no new rule: keep a bundle in the window until its votes have been checked, so that the door sheds
 copies when they are what is slow. It has not been built, and a contested payment, which keeps its bundle open for seconds, must not then hold room.
 
-On one machine two things are worse than before, and neither is explained. [A backlog waits over twice as long](../measurements/one-machine-0.1.md), though new payments recover sooner.
-And under a tight quota, [6% of payments took over a second at half that quota](../testing/independent-check.md).
+On one machine one thing is worse than before. [A backlog waits over twice as long](../measurements/one-machine-0.1.md), though new payments recover sooner.

@@ -97,4 +97,4 @@ The tests `losses.rs`, `checkout.rs` and `amending.rs` in `crates/cli/tests/end_
 ## Only reasoned about
 
 - A gateway believes a client that calls a retry a first attempt. Such a client gets its link's fair share ahead of honest retries, and no more.
-- The payments of a suspended bank's wallets now count towards the flood alarm, so a suspension may keep it raised. New links then share 2,000 payments a second at each gateway until their first receipt.
+- The payments of a suspended bank's wallets now count towards the flood alarm, so a suspension may keep it raised. New links then share 2,000 payments a second at each gateway until their first receipt. [Their first payment no longer waits](../network/floods.md#a-new-link-for-every-forgery).

@@ -75,13 +75,13 @@ All 20 scenarios ran twice. The first time, on `c4d06a2`, other work took the lo
 In `overload`, 34 of the crowd's 32,000 then had no receipt when it gave up. One finding was the checker's own: its "sound" frame to a gateway had an old format.
 
 The second time was on `48542cb`, at load averages of 12 to 40 on 32 cores, with priority over the other work. It recorded 33,583 payments in full among 247,412, and verified 114,118 proofs and 500,299 seals.
-Nothing was wrong or stuck, and 17 scenarios passed every check. **These three missed P4**, with the recorder on time, and are not mended:
+Nothing was wrong or stuck, and 17 scenarios passed every check. **These three missed P4**, with the recorder on time:
 
 | Scenario | Miss | Cause |
 |---|---|---|
 | `crashes`, both times | `tallyline pay` took 3.0 s while one archive was frozen. | A wallet that has just been opened waits that long for every archive, in case it is an old snapshot. [Since fixed](../wallets/frozen-archive.md). |
-| `overload`, both times | At **half** the validators' quota, with no fault, 3 of the checker's payments took 1.1 to 1.2 s, and 96 of the lab's 1,600 up to 2.7 s. The scenario's median is 369 ms, and was 72 ms at `cb7a3dd`. | Not established. The quota counts a bundle as 16 payments, so a guess is that gateways no longer fill bundles when bundles are what is scarce. |
-| `floods`, the second time | One `pay` took 2.1 s as `forged-churn` ended. | Not established. It came from the attacker's own address. |
+| `overload`, both times | At **half** the validators' quota, with no fault, 3 of the checker's payments took 1.1 to 1.2 s, and 96 of the lab's 1,600 up to 2.7 s. The scenario's median is 369 ms, and was 72 ms at `cb7a3dd`. | The quota counts a bundle as 16 payments, and gateways cut as many bundles as ever when bundles were what was scarce. [Since mended](../gateways/self-clocking.md): the slowest of the 1,600 took 244 ms. |
+| `floods`, the second time | One `pay` took 2.1 s as `forged-churn` ended. | It waited its turn among 4,096 links that the attackers had left. [Since mended](../network/floods.md#a-new-link-for-every-forgery). |
 
 ## Not checked
 

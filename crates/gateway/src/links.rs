@@ -35,6 +35,7 @@ struct Wallet {
     alarm: Arc<Mutex<Alarm>>,
     reputation: Mutex<Reputation>,
     submitted: Notify,
+    judged: Notify,
 }
 
 /// Serves links until it is dropped.
@@ -49,7 +50,8 @@ pub(crate) async fn serve(listener: Listener, relay: &Relay, monitor: &Monitor) 
     loop {
         tokio::select! {
             link = listener.accept() => {
-                let wallet = Wallet { alarm: alarm.clone(), reputation: Mutex::default(), submitted: Notify::new() };
+                let (reputation, submitted, judged) = Default::default();
+                let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged };
                 links.spawn(wallet.serve(link, relay.session(), rates.clone()));
             }
             Some(_ended) = links.join_next() => {}
@@ -87,10 +89,14 @@ impl Wallet {
     async fn submit(&self, submitter: &Submitter, rates: &Rates, attempt: Attempt, payments: Vec<Payment>) {
         let mut rest = &payments[..];
         while !rest.is_empty() && self.alarm.lock().is_raised(Instant::now()) {
+            let judged = self.judged.notified();
             let covered = self.reputation.lock().spend(attempt, rest.len());
             if covered == 0 {
                 let rate = if self.reputation.lock().is_blamed() { &rates.blamed } else { &rates.doubted };
-                rate.spend(1).await;
+                tokio::select! {
+                    () = rate.spend(1) => {}
+                    () = judged => continue,
+                }
             }
             let admitted;
             (admitted, rest) =
@@ -119,7 +125,7 @@ impl Wallet {
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Alive => {}
+            FromGateway::Alive => return,
             FromGateway::Receipts(batch) => {
                 let new = self.alarm.lock().handle_receipts(Instant::now(), batch);
                 self.reputation.lock().handle_receipts(new);
@@ -130,6 +136,7 @@ impl Wallet {
                 self.handle_waste(count(is_waste), count(|why| matches!(why, Failure::Invalid(_))));
             }
         }
+        self.judged.notify_waiters();
     }
 
     fn handle_waste(&self, waste: usize, invalid: usize) {

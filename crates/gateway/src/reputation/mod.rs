@@ -5,7 +5,9 @@
 //! So while such waste is pouring in, a link must have earned its speed with new receipts, and all others share a
 //! small rate. At any other time nobody waits, so that an honest burst on a new link pays nothing for this.
 //!
-//! Links that are known to bring waste have a rate of their own, so a new link does not wait its turn among them.
+//! A link's first payment never waits, since its handshake has already cost about as much as finding a forgery. So a payer
+//! with one payment pays nothing for a flood, and any link soon shows what it is. Those that bring waste then have a rate of
+//! their own, so that no other waits its turn among them.
 //!
 //! A payment that is declared a retry is served after all first attempts, so it can do little harm, and costs little
 //! here. Otherwise the retries that follow an outage would be taken for a flood, and hold up new payments behind them.
@@ -49,6 +51,7 @@ pub(crate) struct Reputation {
     points: usize,
     /// Whether the link has brought waste, and nothing new since.
     blamed: bool,
+    has_spent: bool,
 }
 
 impl Alarm {
@@ -123,11 +126,11 @@ impl Reputation {
         self.blamed |= waste > 0;
     }
 
-    /// How many of `wanted` payments it covers.
+    /// How many of `wanted` payments it covers, of which there is at least one.
     pub(crate) fn spend(&mut self, attempt: Attempt, wanted: usize) -> usize {
         let covered = wanted.min(self.points / price(attempt));
         self.points -= covered * price(attempt);
-        covered
+        if std::mem::replace(&mut self.has_spent, true) { covered } else { covered.max(1) }
     }
 
     /// How many first attempts it covers.

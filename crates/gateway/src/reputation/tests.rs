@@ -18,7 +18,7 @@ fn the_alarm_is_raised_by_a_flood_and_not_by_a_trickle() {
 #[test]
 fn reputation_is_earned_by_receipts_and_a_forgery_undoes_many() {
     let mut reputation = Reputation::default();
-    assert_eq!(reputation.spend(Attempt::First, 1), 0);
+    assert_eq!([reputation.spend(Attempt::Retry, 5), reputation.spend(Attempt::First, 1)], [1, 0]);
     reputation.handle_receipts(1);
     assert_eq!([reputation.spend(Attempt::First, 5), reputation.spend(Attempt::First, 5)], [5, 3]);
     reputation.handle_receipts(30);
