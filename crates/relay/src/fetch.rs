@@ -3,6 +3,7 @@
 //! Any validator that cites a bundle should have it, and the first to answer is usually the nearest. But it may
 //! be frozen, or a liar that withholds. So each round asks four times as many as the last, which reaches past
 //! any 29 liars in four rounds, and whoever serves us is asked first from then on.
+//! While bodies are still arriving for older requests, the delay is a queue, and another round would only lengthen it.
 //!
 //! A bundle that more than β validators cite is real. One that fewer cite may be a liar's way of making us
 //! decode rubbish, so those are charged to a budget of the validator that is asked.
@@ -25,6 +26,7 @@ const REQUEST_BYTES: u64 = 4000;
 #[derive(Debug)]
 struct Fetch {
     started: Timestamp,
+    asked_at: Timestamp,
     next_round: Timestamp,
     doubtful: bool,
     /// Who has been asked, and whether their answer is still to come.
@@ -52,11 +54,15 @@ pub(crate) struct Fetches {
     byzantine: usize,
     fetches: BTreeMap<BundleRoot, Fetch>,
     holders: Vec<Holder>,
+    /// When the last body came, and the newest request that one has come for.
+    served_at: Timestamp,
+    served_up_to: Timestamp,
 }
 
 impl Fetches {
     pub fn new(validators: usize, byzantine: usize) -> Self {
-        Self { byzantine, fetches: BTreeMap::new(), holders: vec![Holder::default(); validators] }
+        let (holders, never) = (vec![Holder::default(); validators], Timestamp::ZERO);
+        Self { byzantine, fetches: BTreeMap::new(), holders, served_at: never, served_up_to: never }
     }
 
     /// Whom to ask now for a bundle that these `votes` are on, among those who are `reachable`.
@@ -68,7 +74,12 @@ impl Fetches {
         reachable: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<(ValidatorIndex, Sequence)> {
         let known = self.fetches.get(&root);
-        if known.is_some_and(|fetch| now < fetch.next_round) {
+        let is_queued = |fetch: &Fetch| {
+            now < self.served_at + ROUND
+                && self.served_up_to < fetch.asked_at + ROUND / 2
+                && fetch.asked.values().any(|&awaited| awaited)
+        };
+        if known.is_some_and(|fetch| now < fetch.next_round || is_queued(fetch)) {
             return Vec::new();
         }
         let doubtful = voters(votes) <= self.byzantine;
@@ -89,9 +100,10 @@ impl Fetches {
         chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].rank(now));
         chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
         if !chosen.is_empty() {
-            let fresh = Fetch { started: now, next_round: now, doubtful, asked: BTreeMap::new() };
+            let fresh =
+                Fetch { started: now, asked_at: now, next_round: now, doubtful, asked: BTreeMap::new() };
             let fetch = self.fetches.entry(root).or_insert(fresh);
-            (fetch.next_round, fetch.doubtful) = (now + ROUND, doubtful);
+            (fetch.asked_at, fetch.next_round, fetch.doubtful) = (now, now + ROUND, doubtful);
             for &(validator, _) in &chosen {
                 fetch.asked.insert(validator, true);
                 let holder = &mut self.holders[validator.as_usize()];
@@ -115,8 +127,9 @@ impl Fetches {
             return false;
         }
         let holder = &mut self.holders[from.as_usize()];
-        if bytes.is_none() {
-            holder.service = Service::Failed;
+        match bytes {
+            Some(_) => (self.served_at, self.served_up_to) = (now, self.served_up_to.max(fetch.asked_at)),
+            None => holder.service = Service::Failed,
         }
         holder.charge(now, fetch.doubtful, bytes.unwrap_or(0) as u64);
         fetch.next_round = if bytes.is_some() { now + ROUND } else { now };
