@@ -43,3 +43,9 @@ since the longest hold still allows 58 bundles a second and the quota pays for 5
 
 **The 60 ms is a constant, and the tests are sensitive to it.** At 80, one of the four gateways under the quota saw no queue, and the slowest payment took 320 ms against a limit of 300.
 A network whose nearest fifth is further away than that is always self-clocked, so a third tiny bundle within a round trip waits.
+
+## Runs of payments
+
+A small gateway that gets 64 payments at a time, and lone ones between, cut 20.6 bundles a second against a budget of 13.3. A large bundle was priced by the time since the last cut
+of any size, so one that followed a lone payment was nearly free, and the next lone payment could then afford a cut too. It is now priced by the time since the last *large* cut, and one
+cut may be owed. Neither change does it alone (20.2 and 19.1 in a model). Together they give about 14, with no rule for finding the end of a run. Letting a stream owe a cut too made its last payments wait 17 ms, not 8, and failed a fault test.

@@ -115,7 +115,6 @@ Each is an ignored test with its limit unchanged, and its scenario runs in anoth
 | Too many validators drop bundles on a live link | 1.3 s | 5.1 s |
 | Too many call every bundle bad | 1,700 payments sent | 8,853 |
 | A frozen validator wakes | 2,600 payments sent | 3,700 |
-| A small gateway gets runs of payments | 15 bundles a second | 20.6 |
 
 Two named loads are also slow. When a fifth of the validators withhold votes for 300 ms in each second and another fifth can check only 103,000 a second, the
 slowest payment takes 9.6 s. And a network that is 300 ms further away takes seconds to learn it, and its slowest takes 9.7 s.

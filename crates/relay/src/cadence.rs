@@ -47,6 +47,7 @@ pub(crate) struct Cadence {
     most_unanswered: usize,
     slow_at: Timestamp,
     last_cut: Timestamp,
+    last_worthy_cut: Timestamp,
     /// When the bucket will be full again.
     paid_until: Timestamp,
 }
@@ -58,7 +59,14 @@ impl Cadence {
         let price = share.clamp(3 * INTERVAL, 12 * INTERVAL);
         let most_unanswered = (UNANSWERED_BUNDLES / gateways.max(1)).max(LEAST_UNANSWERED);
         let never = Timestamp::ZERO;
-        Self { price, most_unanswered, slow_at: never, last_cut: never, paid_until: never }
+        Self {
+            price,
+            most_unanswered,
+            slow_at: never,
+            last_cut: never,
+            last_worthy_cut: never,
+            paid_until: never,
+        }
     }
 
     pub fn longest_wait(&self) -> Duration {
@@ -69,8 +77,8 @@ impl Cadence {
         self.most_unanswered
     }
 
-    /// When to cut a bundle of so many payments.
-    pub fn due(&self, payments: usize, Unanswered { all, tiny }: Unanswered) -> Timestamp {
+    /// When to cut a bundle of so many payments, of which the first came at `oldest`.
+    pub fn due(&self, payments: usize, oldest: Timestamp, Unanswered { all, tiny }: Unanswered) -> Timestamp {
         let of_all = (all + 1).saturating_sub(self.most_unanswered);
         let of_tiny = if payments < LEAST_COST { (tiny + 1).saturating_sub(LEAST_UNANSWERED) } else { 0 };
         let held_until = match of_all.max(of_tiny) as u32 {
@@ -80,7 +88,9 @@ impl Cadence {
         held_until.max(if payments >= ENOUGH {
             self.last_cut + INTERVAL
         } else {
-            (self.paid_until - self.price * SAVED_CUTS).max(self.last_cut + INTERVAL / 2)
+            (self.paid_until - self.price * SAVED_CUTS)
+                .min(oldest + self.price)
+                .max(self.last_cut + INTERVAL / 2)
         })
     }
 
@@ -88,11 +98,15 @@ impl Cadence {
         self.slow_at = now;
     }
 
-    /// A bundle that is worth its votes costs only a little more time than it took to gather. So a stream is never cut
-    /// short, and its last payments wait no longer than the others.
+    /// A bundle that is worth its votes costs only a little more than the time since the last such. So a stream is never
+    /// cut short, and its last payments wait no longer than the others. Any other cut may be owed, so that a lone payment
+    /// between two runs joins the second.
     pub fn handle_cut(&mut self, now: Timestamp, payments: usize) {
-        let gathered_in = now.since(std::mem::replace(&mut self.last_cut, now));
-        let price = if payments >= ENOUGH { self.price.min(gathered_in * 9 / 8) } else { self.price };
-        self.paid_until = self.paid_until.clamp(now, now + self.price * SAVED_CUTS) + price;
+        let mut price = self.price;
+        if payments >= ENOUGH {
+            price = price.min(now.since(std::mem::replace(&mut self.last_worthy_cut, now)) * 9 / 8);
+        }
+        let depth = self.price * (SAVED_CUTS + u32::from(price == self.price));
+        (self.paid_until, self.last_cut) = (self.paid_until.clamp(now, now + depth) + price, now);
     }
 }

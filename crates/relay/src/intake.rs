@@ -110,10 +110,13 @@ impl Intake {
 
     /// When the next bundle of those payments should be cut, if there are any.
     pub fn due(&self, line: Line, last: Attempt, unanswered: Unanswered) -> Option<Timestamp> {
+        let lanes =
+            self.queues[line as usize][..=last as usize].iter().flat_map(|queue| queue.lanes.values());
         let due = match self.waiting(line, last) {
-            0 => return None,
             waiting if waiting >= line.full_bundle() => Timestamp::ZERO,
-            waiting => self.cadences[line as usize].due(waiting, unanswered),
+            waiting => {
+                self.cadences[line as usize].due(waiting, lanes.map(|lane| lane[0].since).min()?, unanswered)
+            }
         };
         Some(if line == Line::Suspect { due.max(self.suspects_rest_until) } else { due })
     }

@@ -44,7 +44,6 @@ fn a_run_of_payments_does_not_wait() {
 }
 
 #[test]
-#[ignore = "missed: up to 20.6 bundles a second"]
 fn a_run_of_payments_makes_one_bundle() {
     assert!(runs().iter().all(|&(per_s, _)| per_s <= 15.0));
 }
