@@ -1,6 +1,6 @@
 # A gateway with more than it can send
 
-Superseded by [One design for overload](overload.md): a wallet now leaves a gateway only on a refusal, silence or its deadline.
+The first rule here went with [One design for overload](overload.md). [A smaller one](#a-window-for-each-route) has taken its place.
 
 ## The problem
 
@@ -39,3 +39,23 @@ gateway ends up with about two thirds of what it could send. Stand-alone wallets
 
 That any rise in the time for a receipt is a queue. A small gateway makes payments wait up to 75 ms for their bundle, which is
 why the time between batches is allowed for.
+
+## A window for each route
+
+With no rule at all, a crowded gateway's queue grows until its own window sheds, at 350 ms. Two simulated tests then missed their limits. Fewer bundles cannot help, since it is bytes that are short.
+
+A courier now holds a route that is over 30 ms slower than the next to what it delivers in that one's time, and sends the rest by the next. It is one window, with no shares, rates of growth or probing.
+Cells are p99 in ms, simulated from one seed.
+
+| The gateway is offered | Of all payments | No rule | Window | Limit |
+|---|---|---|---|---|
+| 1.2 times what it can send | a sixth | 450 | 153 | 160 |
+| 1.2 times | all | 485 | 148 | 220 |
+| 4 times | a sixth | 695 | 108 | 200 |
+
+- With a margin of 24 ms, over half of the payments left a gateway that could have sent five in six.
+- A limit that ended a second after the last slow receipt let the queue come back, and p99 was 251. It now lasts while it binds.
+- A next route that takes payments and delivers nothing must not look quick, so its delay is at least the time since its last receipt.
+
+**The price** is that noise moves some payments too, and the courier then checks two gateways' votes. With 30 simulated validators and a nearly final rule, p99 was 199 against 197 with no fault, 332 against 320
+with a fifth frozen, and 258 against 266 with 150 gateways. **It has not been run against a real full link.** A stand-alone wallet sees too few receipts for any of this.

@@ -107,7 +107,6 @@ Each is an ignored test with its limit unchanged, and its scenario runs in anoth
 | Its witness does | The same | 1.4 and 5.0 s |
 | The first 400 ms of a stall | Nothing shed | 63 of 400 |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
-| A crowded gateway, two tests | p99 160 to 220 ms | 450 to 695 ms |
 | Four validators with 20% to spare stutter | p99 300 ms | 340 ms |
 | Validators stall at random | Slowest 235 ms | 300 ms |
 | The quorum comes to need slow validators | Slowest 300 ms | 601 ms |

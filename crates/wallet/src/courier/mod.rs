@@ -9,6 +9,7 @@ mod dispatcher;
 mod route;
 mod routes;
 mod timers;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

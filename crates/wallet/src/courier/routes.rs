@@ -1,4 +1,4 @@
-//! Which route a payment takes: any that is connected and has not fallen silent.
+//! Which route a payment takes: any that is connected, has not fallen silent, and has room in its window.
 //!
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
@@ -6,6 +6,7 @@
 use tallyline_protocol::Timestamp;
 use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 
+use super::window::{Departure, Window};
 use crate::retry;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,6 +15,7 @@ struct Link {
     /// When it counts as silent, unless it is heard from first.
     heard_by: Option<Timestamp>,
     silent: bool,
+    window: Window,
 }
 
 #[derive(Debug)]
@@ -44,8 +46,14 @@ impl Routes {
         self.links[route] = Link { connected, ..Link::default() };
     }
 
-    pub fn handle_sent(&mut self, now: Timestamp, route: usize) {
+    pub fn handle_sent(&mut self, now: Timestamp, route: usize) -> Departure {
         self.links[route].heard_by.get_or_insert(now + retry::SILENCE);
+        self.links[route].window.handle_sent(now)
+    }
+
+    pub fn handle_confirmed(&mut self, now: Timestamp, route: usize, newest: Departure) {
+        let elsewhere = self.after(route).and_then(|next| self.links[next].window.delay(now));
+        self.links[route].window.handle_confirmed(now, newest, elsewhere);
     }
 
     pub fn handle_heard(&mut self, route: usize) {
@@ -69,7 +77,9 @@ impl Routes {
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
-        usable.or_else(|| self.starting_at(turn, None))
+        let route = usable.or_else(|| self.starting_at(turn, None))?;
+        let is_full = named.is_none() && self.links[route].window.is_full(now);
+        is_full.then(|| self.after(route)).flatten().filter(|&next| self.is_usable(next)).or(Some(route))
     }
 
     /// The route after `last`, or that one again if there is no other.
