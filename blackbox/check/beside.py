@@ -18,7 +18,7 @@ from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Vote
 from ..protocol.wire import decode
 from ..record.beside import PREFIX
-from ..watch import CLOCKS_DIFFER
+from ..watch import CLOCKS_DIFFER, TIMEOUT_S
 from . import finality, liveness, money, validators, wallets  # noqa: F401 (their checks)
 from .history import History, indexes
 from .ledger import rival_pairs
@@ -31,6 +31,7 @@ evidence_verifies_and_names_only_liars whoever_forks_is_caught nothing_is_stampe
 nothing_hopeless_is_confirmed nothing_is_both_dead_and_confirmed refusals_are_true_and_say_whether_to_retry
 a_wallet_pays_each_bill_once a_till_shows_only_real_payments_and_each_once""".split()
 BESIDE: dict[str, Check] = {name: CHECKS[name] for name in SHARED}
+ON_TIME = (TIMEOUT_S + 0.25) * SECOND
 STOPS = {"kill", "pause", "power_loss", "old_disk", "empty_disk"}
 
 
@@ -122,8 +123,12 @@ class Sample(History):
 
 
 def _certainly_away(polls: list[dict]):
-    """From the end of one poll that was refused or unanswered, to the beginning of a later one."""
-    for away, run in itertools.groupby(polls, lambda poll: poll["state"] in ("refused", "silent")):
+    """From the end of one poll that was refused or unanswered, to the beginning of a later one.
+
+    A time-out that came late is the recorder's own stall, and says nothing either way.
+    """
+    telling = (poll for poll in polls if poll["state"] != "silent" or poll["at"] - poll["asked"] < ON_TIME)
+    for away, run in itertools.groupby(telling, lambda poll: poll["state"] in ("refused", "silent")):
         run = list(run)
         start, end = run[0]["at"] + CLOCKS_DIFFER, run[-1]["asked"] - CLOCKS_DIFFER
         if away and start < end:

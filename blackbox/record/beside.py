@@ -40,8 +40,8 @@ POLL_S = 0.5
 AT_RISK = 30
 LOOKUPS_AT_ONCE = 32
 PAGE = 300
-# How long after the load the wallet, its till and the audits may hold up the end.
-GRACE_S = 3
+# How long after the load the wallet and its till may hold up the end, and how long the audits may.
+GRACE_S, AUDITS_GRACE_S = 3, 8
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
@@ -335,7 +335,7 @@ async def reader(session: Session, name: str, validators: list[int], audit_at_s:
             while follow.returncode is None and _past_perfect(file) < until:
                 await asyncio.sleep(0.1)
             await _archives_have_passed(session, until)
-            async with _softly(session, "an audit", until + GRACE_S * SECOND):
+            async with _softly(session, "an audit", until + AUDITS_GRACE_S * SECOND):
                 await asyncio.gather(*audits)
         await logs.catch_up()
         await _await_receipts(session, file)
