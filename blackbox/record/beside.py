@@ -40,8 +40,8 @@ POLL_S = 0.5
 AT_RISK = 30
 LOOKUPS_AT_ONCE = 32
 PAGE = 300
-# How long after the load the wallet and its till may hold up the end, and how long the audits may.
-GRACE_S, AUDITS_GRACE_S = 3, 8
+# How long after the load the wallet may hold up the end, and how long its till or an audit may after that.
+GRACE_S, LAST_STEPS_S = 3, 8
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
@@ -283,7 +283,7 @@ async def customers(session: LargeSession, faults: list[dict], seconds: float, r
         await _archives_have_passed(session, now())
         await actors.ask_about_everything()
         journal.write("finished")
-        async with _softly(session, "the archive's evidence, or the till", now() + GRACE_S * SECOND):
+        async with _softly(session, "the archive's evidence, or the till", now() + LAST_STEPS_S * SECOND):
             await save_evidence(session)
             await actors.wallets.close()
     finally:
@@ -335,10 +335,11 @@ async def reader(session: Session, name: str, validators: list[int], audit_at_s:
             while follow.returncode is None and _past_perfect(file) < until:
                 await asyncio.sleep(0.1)
             await _archives_have_passed(session, until)
-            async with _softly(session, "an audit", until + AUDITS_GRACE_S * SECOND):
+            async with _softly(session, "an audit", until + LAST_STEPS_S * SECOND):
                 await asyncio.gather(*audits)
         await logs.catch_up()
-        await _await_receipts(session, file)
+        async with _softly(session, "the wait for receipts"):
+            await _await_receipts(session, file)
         session.journal.write("read", name=name, code=follow.returncode, took=now() - until)
     finally:
         with contextlib.suppress(ProcessLookupError):
