@@ -37,9 +37,9 @@ pub(super) struct Chain {
     /// The sequence number that the validator had reached when it was last greeted.
     backlog_end: Sequence,
     /// The oldest record that the validator says it retains.
-    retained_from: Sequence,
-    /// Whether the validator has ended its stream for that reason.
-    was_pruned: bool,
+    pub(super) retained_from: Sequence,
+    /// Whether it has been asked for its log on this link, and has not ended that stream by pruning.
+    pub(super) has_stream: bool,
     /// The start, if it has been moved up. The votes of records up to then are not needed, and nor are their bodies.
     unneeded_until: Option<Timestamp>,
     /// Whether it has yet to answer a bundle that was submitted to it.
@@ -88,7 +88,7 @@ impl Chain {
             stream: 0,
             backlog_end: Sequence(u64::MAX),
             retained_from: Sequence(0),
-            was_pruned: false,
+            has_stream: false,
             unneeded_until: None,
             owes_answer: false,
             accepted: None,
@@ -116,16 +116,9 @@ impl Chain {
         self.queue.clear();
     }
 
-    /// Notes a welcome, and returns where the stream must start.
-    pub(super) fn welcomed(&mut self, next: Sequence, now: Timestamp) -> Start {
+    pub(super) fn welcomed(&mut self, next: Sequence, now: Timestamp) {
         (self.link, self.backlog_end, self.heard_at, self.moved_at) = (Link::Up, next, now, now);
-        self.owes_answer = false;
-        self.to_receive
-    }
-
-    pub(super) fn set_retained_from(&mut self, first: Sequence) {
-        self.retained_from = first;
-        self.was_pruned = self.is_pruned();
+        (self.owes_answer, self.has_stream) = (false, false);
     }
 
     /// Whether the validator has pruned the record that is needed next.
@@ -272,14 +265,14 @@ impl Chain {
         Some(record)
     }
 
-    /// Where to ask for the stream again, if it has gone quiet, or an archive has supplied all that was pruned.
+    /// Where to ask for the stream, if it has gone quiet, or there is none and the validator has what is needed next.
     pub(super) fn handle_timeout(&mut self, now: Timestamp) -> Option<Start> {
         if self.link != Link::Up || !self.has_room() || now < self.held_down_until {
             self.heard_at = now;
         }
-        let can_resume = self.was_pruned && !self.is_pruned() && self.link == Link::Up;
-        (can_resume || now.since(self.heard_at) >= REQUEST_TIMEOUT).then(|| {
-            (self.heard_at, self.was_pruned) = (now, self.is_pruned());
+        let can_start = !self.has_stream && !self.is_pruned() && self.link == Link::Up;
+        (can_start || now.since(self.heard_at) >= REQUEST_TIMEOUT).then(|| {
+            (self.heard_at, self.has_stream) = (now, !self.is_pruned());
             self.to_receive
         })
     }

@@ -127,13 +127,14 @@ impl Follower {
                 if first == Sequence(0) && self.opening.start() == Timestamp::ZERO {
                     chain.open_at_beginning();
                 }
-                let start = chain.welcomed(next, now);
-                if !self.handle_pruned(validator, first, now) {
-                    self.transmits.push_back((validator, ToValidator::Follow(start)));
-                }
+                chain.welcomed(next, now);
+                self.handle_pruned(validator, first, now);
             }
             (Link::Up, FromValidator::Record(record)) => self.handle_record(validator, *record, now),
-            (Link::Up, FromValidator::Pruned(first)) => _ = self.handle_pruned(validator, first, now),
+            (Link::Up, FromValidator::Pruned(first)) => {
+                chain.has_stream = false;
+                self.handle_pruned(validator, first, now);
+            }
             (Link::Up, FromValidator::Body(root, body)) => {
                 if body.is_none() {
                     chain.denied(&root, now);
@@ -373,19 +374,17 @@ impl Follower {
         }
     }
 
-    /// Whether a log that starts at `first` has lost what is needed next.
-    fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence, now: Timestamp) -> bool {
+    /// Notes that a log starts at `first`, and so may have lost what is needed next.
+    fn handle_pruned(&mut self, validator: ValidatorIndex, first: Sequence, now: Timestamp) {
         let chain = &mut self.chains[validator.as_usize()];
-        chain.set_retained_from(first);
+        chain.retained_from = first;
         self.bodies.sources.get(Peer::Validator(validator)).retained_from = first;
-        let is_pruned = chain.is_pruned();
-        if is_pruned {
+        if chain.is_pruned() {
             self.followed.push_back(Followed::Pruned(validator, first));
             if self.skip_holes {
                 self.jump(validator, first, now);
             }
         }
-        is_pruned
     }
 
     fn jump(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {

@@ -84,15 +84,15 @@ impl Counter {
         }
     }
 
-    /// Does the first three steps of a turn, in the order that [`super`] gives.
-    pub(super) fn handle_timeout(&mut self, catching_up: bool, now: Timestamp) {
+    /// Does the first three steps of a turn, in the order that [`super`] gives. It has `backlog` turns' input too much.
+    pub(super) fn handle_timeout(&mut self, backlog: u32, now: Timestamp) {
         let horizon = self.horizon();
         self.coverage.heads.refresh(horizon);
         self.coverage.lost_votes.handle_horizon(horizon);
         self.report.raise_horizon(horizon);
         let mut checked = 0;
         while checked < CHECKS_PER_TURN
-            && let Some(bundle) = self.unchecked.poll(&self.store, catching_up, now)
+            && let Some(bundle) = self.unchecked.poll(&self.store, backlog, now)
         {
             checked += self.check(bundle);
         }

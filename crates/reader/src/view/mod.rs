@@ -53,8 +53,8 @@ use crate::follow::Followed;
 use crate::options::Options;
 use crate::resend::Resend;
 
-/// A turn narrows ranges only if fewer bundles than this have come, and then makes up the number. At the peak they come
-/// in 12 ms, so a reader whose turns are longer spends nothing on it.
+/// What a reader that keeps up takes in a turn: at the peak, they come in 12 ms. A turn with fewer makes up the number
+/// by narrowing ranges. One with more narrows none, and puts off checking signatures.
 const BUNDLES_PER_TURN: usize = 24;
 
 /// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
@@ -151,9 +151,8 @@ impl View {
 
     /// Does all the work that is due. `now` need only be steady, not right.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.counter.handle_timeout(self.catching_up, now);
-        let spare =
-            if self.catching_up { 0 } else { BUNDLES_PER_TURN.saturating_sub(self.counter.arrived.len()) };
+        let input = if self.catching_up { usize::MAX } else { self.counter.arrived.len() };
+        self.counter.handle_timeout((input / BUNDLES_PER_TURN).try_into().unwrap_or(u32::MAX), now);
         self.counter.arrived.drain(..).for_each(|bundle| self.retention.handle_arrival(bundle, now));
         for bundle in self.counter.counted.drain(..) {
             let Some(remembered) = self.counter.store.get(bundle) else { continue };
@@ -165,7 +164,9 @@ impl View {
         if let Some(round) = self.reviews.poll(&self.counter.store, !self.catching_up, now) {
             self.review(&round, now);
         }
-        for bundle in std::iter::from_fn(|| self.to_narrow.pop_first()).take(spare) {
+        for bundle in
+            std::iter::from_fn(|| self.to_narrow.pop_first()).take(BUNDLES_PER_TURN.saturating_sub(input))
+        {
             self.counter.report_bounds(bundle, self.counter.store[bundle].confirmed());
         }
         if let Some(resender) = &mut self.recovery.resender {

@@ -30,10 +30,11 @@ impl Unchecked {
         self.0.push_back(Waiting { bundle, since: now, floor });
     }
 
-    /// The next bundle that has waited long enough to be checked. Logs with a backlog are only roughly in step.
-    pub(super) fn poll(&mut self, store: &Store, catching_up: bool, now: Timestamp) -> Option<BundleKey> {
+    /// The next bundle that has waited long enough to be checked. The farther behind a reader is, the less its logs are
+    /// in step, and the less it can afford checks that the next stamps would have made needless.
+    pub(super) fn poll(&mut self, store: &Store, backlog: u32, now: Timestamp) -> Option<BundleKey> {
         self.drop_settled(store);
-        let wait = if catching_up { REQUEST_TIMEOUT } else { HEARTBEAT };
+        let wait = HEARTBEAT.saturating_mul(backlog.saturating_add(1)).min(REQUEST_TIMEOUT);
         self.0.pop_front_if(|oldest| now.since(oldest.since) >= wait).map(|oldest| oldest.bundle)
     }
 
