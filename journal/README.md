@@ -86,6 +86,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [Following](readers/reader-following.md): 150 logs in step, and whom to ask for a body. *Partly superseded.*
 - [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
 - [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
+- [The work that can wait](readers/work-that-can-wait.md): why payees fell a second behind when hidden logs came back, and limits by the turn in place of limits by the second.
 - [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them.
 - [Votes by bundle](readers/reader-votes-by-bundle.md): 18 million votes a second, with liars who exclude at random.
 - [The pipeline](readers/reader-pipeline.md): keeping up on real machines. *Partly superseded.*

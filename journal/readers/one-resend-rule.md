@@ -26,7 +26,7 @@ Nothing in it measures the network. Each of the two supplies only a way to read 
 ## What it costs
 
 - An archive re-sends at most 1,024 payments a second, where it sent 4,096. That is 3.7 million in the hour before a floor can rule them out.
-- A payee whose payment rests on hidden votes waits a little over a second, where haste sometimes made it half a second. A receipt from the payer avoids the wait.
+- A payee whose payment rests on hidden votes waits a little over a second, where haste sometimes made it half a second. A receipt from the payer avoids the wait. (Readers have since got [a narrow early re-send](work-that-can-wait.md#reviews) back.)
 - A re-send is a new bundle, so logs gain a body. The old rule sent the first bundle again, with all its confirmed payments.
 
 ## Not built

@@ -1,6 +1,6 @@
 # Why liars slowed payees and not payers
 
-Superseded by [A reader misses nothing](reader-misses-nothing.md): there is no early re-send, and narrowing has no budget of its own.
+Superseded by [A reader misses nothing](reader-misses-nothing.md) and [The work that can wait](work-that-can-wait.md), which has the present rules for narrowing and the early re-send.
 
 With 150 validators at 120,000 a second and 29 liars, payers' p99 was 191 ms. Payees' was 1.3 s at one reader and 10.9 s at the other.
 

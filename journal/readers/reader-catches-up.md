@@ -46,7 +46,7 @@ In the next run, still on two cores, payers' p99 was 172 ms and the payees' 420 
 - While the liars hid, a payee's p99 was about 220 ms in most seconds, and a payer's 140 to 190. That is what payers get with 29 validators frozen, and very likely for the same reason:
   the payer counts the liars' votes, and the payee has to wait for nearly every honest one. No reader can mend that. The votes would have to come from the payer, as a receipt, or from its gateway.
 - In the two seconds in which the hidden logs came back and the forks began, p99 was 390 to 640 ms, and the reader took 1.5 of its two cores. Reading those logs still more slowly would help here, and
-  would delay a stalled honest log that a quorum needs. It was not tried.
+  would delay a stalled honest log that a quorum needs. It was not tried then. [It has been since](work-that-can-wait.md), and the limit of five times the peak is gone.
 
 The first run showed a check gone empty. The lab asks a reader who voted for a double spend 3 s afterwards, and the reader remembered votes for 2.8 s. Recent votes now have
 half of 1,200 MiB, where they had a third of 900. Letting them borrow the share of undecided payments was tried first, and failed a test: the reader then

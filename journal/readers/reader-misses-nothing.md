@@ -61,4 +61,4 @@ Six of 11 validators were killed for 8 s, with 80,000 payments a second offered 
 
 If no archive has a pruned stretch, that log waits for good and counts as down; with more than n − α of them the reader stops, and warns. Start it again
 later in the log. A log that trails by more than about eight minutes at the peak, at the archives too, is read only as fast as its budget for bodies allows.
-A death or an overlapping vote is reported at the next review, which may be 2 s away.
+A death or an overlapping vote was reported at the next review, up to 2 s away. [It now takes about 300 ms](work-that-can-wait.md#reviews), and a narrow early re-send is back.

@@ -17,7 +17,7 @@ All sixteen were run, and all fail. The tests that run in their place ask for le
 | A crowded gateway, and one cut off from its quorum | p99 160 to 300 ms | 450 to 707 ms |
 | Stuttering machines | p99 300 ms | 340 ms. The move changed its generator, and its seed from 2 to 1, which gave 321 ms. The seed has been put back. |
 | *Not among the sixteen:* the only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
-| *Nor:* a payment that may be final is re-sent early, three tests | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). |
+| *Nor:* an archive re-sends a payment that may be final early | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). The reader's two tests of this are back. |
 | *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, as readers no longer skip. Three of the reader's own tests catch it. Since this review, [a variant of the seeds](simulator.md#a-bug-that-no-seed-reached) does too, at seed 569. |
 
 ## Weaker, and left so
@@ -28,10 +28,6 @@ All sixteen were run, and all fail. The tests that run in their place ask for le
 | P3 in the simulator, the lab and the black box | Loss notices | A payment named in a notice counts as listed. The promise was changed to match. |
 | The courier's 14 tests of hedges, budgets and windows | One retry rule replaced those | Four tests of that rule, and loads in the simulator. Nothing bounds second copies when every gateway is slow, where the limit was 4 of 4,000. |
 | Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but nobody is spared in them, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |
-| The reader's model test, and its tests of deaths and double votes | Disputes are found in periodic reviews | They allow 2.5 s, where they allowed 0.5 s. |
-| `trailing_logs_cost_a_busy_reader…` | Narrowing has no budget of its own | It had 600 bundles and required a re-send under a backlog. It has two, and requires none. |
-| The reader's two tests of liars who name holes, at 5,000 and 16,000 payments | The budgets are gone | One case of 300 payments. The work that a liar causes is no longer counted. |
-| `a_log_waits_at_a_missing_body…` | A body can no longer be handed in | 4 s to resume, where it was 10 ms. The 90 s wait is the same. |
 | The archive's `every_fate_is_announced_once…` | Banks get void votes, not proofs of death | Repeats of those in the feed are not counted. The archive's total of deaths is. |
 | A merge on a full disk | The store's own index replaced fjall | The full disk is simulated. Tills and wallets still fill a real one. |
 
@@ -47,6 +43,10 @@ All of these pass.
 | Planted bugs | Two quoted code that was gone even at `53a01c0`, so `cargo xtask bugs` stopped at the third. | Both are mended, and a test checks every quotation. 19 of 20 are caught, the slowest at seed 2,230. |
 | `contested_payments_cannot_fill_the_relay` | Its load was five times the relay's room, and had become a third of it. | Five times. |
 | A flooding sender at a validator | Credit replaced the bound on its queue, and had no test. | A test of the credit. |
+| The reader's model test, and its tests of deaths and double votes | They allowed 2.5 s. | 0.5 s again, since [reviews follow news](../readers/work-that-can-wait.md#reviews). |
+| `trailing_logs_cost_a_busy_reader…`, and the reader's two tests of the early re-send | 600 bundles had become two. The other two were removed. | As they were. |
+| The reader's two tests of liars who name holes | 5,000 and 16,000 payments had become 300. | The same workloads. Bundles are no longer decoded on demand, so the second counts searches of memory: one for 16 requests, where it allowed nine decodings. |
+| `a_log_waits_at_a_missing_body…` | 10 ms to resume had become 4 s. | 10 ms once the consumer holds the body. The 4 s case, in which the validator relents, is kept beside it. |
 | Two tests of sparing | The assertion that somebody is spared | Restored. |
 | A small gateway's wait is not crowding | Its bursts every 80 ms | Both bursts and an even load. |
 

@@ -2,17 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread;
-use std::time::Instant;
 
-use tallyline_link::{Backoff, Error, Outbox, connect, outbox};
+use tallyline_link::{Error, Outbox, connect, outbox};
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES};
 use tallyline_protocol::{Bundle, Network, SecretKey, Timestamp};
-use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::dialer::{Arrivals, OUTBOX_BYTES};
+use super::dialer::{Arrivals, OUTBOX_BYTES, redial, spawn};
 use crate::follow::{Follower, Peer};
 use crate::timing::IDLE_TIMEOUT;
 
@@ -55,19 +52,10 @@ impl ArchiveLinks {
             archives.push((inbox, None));
             if Some(info.link_key) != identity.map(SecretKey::public) {
                 let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
-                dialers.push(Dialer { network, archive, identity, news, arrivals });
+                dialers.push(Dialer { network, archive, identity, news, arrivals }.run());
             }
         }
-        let (stop, stopped) = oneshot::channel();
-        let work = move || {
-            let runtime = Builder::new_current_thread().enable_all().build();
-            runtime.expect("a runtime can be started").block_on(async {
-                dialers.into_iter().for_each(|dialer| drop(tokio::spawn(dialer.run())));
-                _ = stopped.await;
-            });
-        };
-        thread::Builder::new().name("reader-archives".into()).spawn(work).expect("a thread can be started");
-        Self { archives, _dialing: stop }
+        Self { archives, _dialing: spawn("reader-archives", || {}, dialers) }
     }
 
     pub(super) fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
@@ -95,18 +83,12 @@ impl ArchiveLinks {
 
 impl Dialer {
     async fn run(self) {
-        let mut backoff = Backoff::new();
-        loop {
-            let started = Instant::now();
-            if let Err(error) = self.session().await {
-                tracing::debug!(archive = self.archive, %error, "the link to an archive ended");
-            }
+        let session = || async {
+            let ended = self.session().await;
             _ = self.news.send(News::Link(None)).await;
-            if started.elapsed() > IDLE_TIMEOUT {
-                backoff.reset();
-            }
-            backoff.wait().await;
-        }
+            ended
+        };
+        redial(Peer::Archive(self.archive), session).await;
     }
 
     async fn session(&self) -> tallyline_link::Result<()> {

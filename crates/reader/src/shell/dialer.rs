@@ -17,6 +17,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::follow::Peer;
 use crate::timing::{BATCH_INTERVAL, IDLE_TIMEOUT};
 
 pub(super) const QUEUED_RECORDS: usize = 64;
@@ -60,38 +61,52 @@ pub(super) struct Dialer {
     pub(super) arrivals: Arc<Arrivals>,
 }
 
-/// Runs `dialers` on a new thread, until what is returned is dropped.
-pub(super) fn spawn(dialers: Vec<Dialer>) -> oneshot::Sender<()> {
-    thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
-    let gather = || {
-        thread::sleep(BATCH_INTERVAL.saturating_sub(LOOKED_AT.get().elapsed()));
-        LOOKED_AT.set(Instant::now());
-    };
+/// Runs `tasks` on a new thread, until what is returned is dropped. It calls `on_idle` before it waits for its sockets.
+pub(super) fn spawn(
+    name: &str,
+    on_idle: fn(),
+    tasks: Vec<impl Future<Output = ()> + Send + 'static>,
+) -> oneshot::Sender<()> {
     let (stop, stopped) = oneshot::channel();
     let work = move || {
-        let runtime = Builder::new_current_thread().enable_all().on_thread_park(gather).build();
+        let runtime = Builder::new_current_thread().enable_all().on_thread_park(on_idle).build();
         runtime.expect("a runtime can be started").block_on(async {
-            dialers.into_iter().for_each(|dialer| drop(tokio::spawn(Arc::new(dialer).run())));
+            tasks.into_iter().for_each(|task| drop(tokio::spawn(task)));
             _ = stopped.await;
         });
     };
-    thread::Builder::new().name("reader-links".into()).spawn(work).expect("a thread can be started");
+    thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
     stop
 }
 
-impl Dialer {
-    async fn run(self: Arc<Self>) {
-        let mut backoff = Backoff::new();
-        loop {
-            let started = Instant::now();
-            if let Err(error) = self.session().await {
-                tracing::debug!(validator = %self.validator, %error, "the link to a validator ended");
-            }
-            if started.elapsed() > IDLE_TIMEOUT {
-                backoff.reset();
-            }
-            backoff.wait().await;
+/// Lets input gather, so that this thread reads its sockets at most once in a [`BATCH_INTERVAL`].
+pub(super) fn gather() {
+    thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
+    thread::sleep(BATCH_INTERVAL.saturating_sub(LOOKED_AT.get().elapsed()));
+    LOOKED_AT.set(Instant::now());
+}
+
+/// Runs one session with `peer` after another.
+pub(super) async fn redial<F: Future<Output = tallyline_link::Result<()>>>(
+    peer: Peer,
+    session: impl Fn() -> F,
+) {
+    let mut backoff = Backoff::new();
+    loop {
+        let started = Instant::now();
+        if let Err(error) = session().await {
+            tracing::debug!(?peer, %error, "a link ended");
         }
+        if started.elapsed() > IDLE_TIMEOUT {
+            backoff.reset();
+        }
+        backoff.wait().await;
+    }
+}
+
+impl Dialer {
+    pub(super) async fn run(self: Arc<Self>) {
+        redial(Peer::Validator(self.validator), || self.session()).await;
     }
 
     async fn session(self: &Arc<Self>) -> tallyline_link::Result<()> {

@@ -43,7 +43,7 @@ impl Links {
         let peer = |(validator, _)| {
             let (opened, sessions) = mpsc::channel(1);
             let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
-            dialers.push(Dialer { network, validator, identity, opened, arrivals });
+            dialers.push(Arc::new(Dialer { network, validator, identity, opened, arrivals }).run());
             Peer { sessions, session: None }
         };
         let peers = network.validators().map(peer).collect();
@@ -55,7 +55,7 @@ impl Links {
             started: (now, SystemClock.now()),
             last_turn: now,
             checkers,
-            _dialing: dialer::spawn(dialers),
+            _dialing: dialer::spawn("reader-links", dialer::gather, dialers),
         }
     }
 

@@ -283,6 +283,21 @@ fn trailing_logs_cost_a_busy_reader_no_narrowing_and_hold_up_no_resend() {
 }
 
 #[test]
+fn a_busy_reader_puts_off_checking_a_bundle_that_few_have_stamped_but_not_for_long() {
+    let mut stage = Stage::new();
+    let lone = stage.bundle(&[stage.sample.payment(1, 0, 0, 10)]);
+    stage.seal([0], at(1), &[stamp(&lone, &[])]);
+    let is_listed = |turn: u64| {
+        let new = (0..100).map(|at| stage.bundle(&[stage.sample.payment(2, 0, 100 * turn + at, 1)]));
+        let stamps: Vec<_> = new.map(|bundle| stamp(&bundle, &[])).collect();
+        stage.now = stage.now + Duration::from_millis(200);
+        stage.seal(0..9, at(1), &stamps);
+        !stage.story(lone.ids()[0]).is_empty()
+    };
+    assert_eq!([0, 1, 2].map(is_listed), [false, false, true]);
+}
+
+#[test]
 fn a_payment_that_is_far_from_a_quorum_waits_a_second_to_be_resent_too() {
     let mut stage = Stage::new();
     let bundle = stage.bundle(&[stage.sample.payment(1, 2, 0, 10)]);

@@ -1,6 +1,7 @@
 //! The follower against validators that are slow, lossy or lying.
 
 use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{Bundle, Sequence, Signature, ValidatorIndex};
 use tallyline_reader::{Begin, Followed, Options};
 
@@ -221,6 +222,19 @@ fn a_pruned_log_is_skipped_or_waits_to_be_resumed() {
         }
         assert_eq!(rig.taken(0), [3, 4]);
     }
+}
+
+/// As when an archive has already supplied the part that was pruned.
+#[test]
+fn a_stream_that_ends_for_pruning_is_asked_for_again_at_once_if_nothing_needed_is_gone() {
+    let mut rig = live(&Options::default());
+    (0..5).for_each(|second| rig.seal([0], at(second), &[]));
+    rig.run(ms(20));
+    (rig.validators[0].first, rig.validators[0].cursor) = (3, None);
+    rig.core.follower.handle_message(ValidatorIndex(0), FromValidator::Pruned(Sequence(3)), rig.now);
+    rig.seal([0], at(5), &[]);
+    rig.run(ms(30));
+    assert_eq!(rig.taken(0), [0, 1, 2, 3, 4, 5]);
 }
 
 #[test]
