@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tallyline_link::{Listener, Outbox, outbox};
-use tallyline_protocol::sample::{self, Sample};
-use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex};
 use tallyline_reader::{Options, Reader};
 use tokio::runtime::{Builder, Runtime};
@@ -90,16 +90,10 @@ fn cpu_time(counts: impl Fn(&str) -> bool) -> Duration {
 
 /// A sample network whose validators' addresses are listened on.
 async fn listen(scenario: Scenario, requests: mpsc::Sender<Request>) -> Sample {
-    let mut sample = Sample::new(1, scenario.validators.into());
-    let mut file = sample.network.file().clone();
-    for (index, info) in (0..).zip(&mut file.validators) {
-        let key = sample::key(1, "validator-link", u64::from(index));
-        let listener =
-            Listener::bind(([127, 0, 0, 1], 0).into(), &key, MAX_FRAME_BYTES).await.expect("a port");
-        info.address = listener.local_addr().to_string();
+    let (sample, listeners) = tallyline_stand_in::listen(1, scenario.validators.into()).await;
+    for (index, listener) in (0..).zip(listeners) {
         tokio::spawn(accept(ValidatorIndex(index), listener, requests.clone()));
     }
-    sample.network = Network::new(file).expect("only addresses changed");
     sample
 }
 

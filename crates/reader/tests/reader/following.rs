@@ -4,8 +4,9 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{Bundle, Sequence, Signature, ValidatorIndex};
 use tallyline_reader::{Begin, Followed, Options};
+use tallyline_stand_in::Conduct;
 
-use crate::rig::{Rig, Serves, live, ms};
+use crate::rig::{Rig, live, ms};
 use crate::stage::{VALIDATORS, at, stamp};
 
 #[test]
@@ -27,9 +28,9 @@ fn each_body_is_fetched_once_and_at_first_sight() {
 
 #[test]
 fn liars_who_withhold_bodies_delay_one_bundle_and_are_then_passed_over() {
-    for serves in [Serves::Nothing, Serves::Rubbish] {
+    for conduct in [Conduct::WithholdsBodies, Conduct::FalseBodies] {
         let mut rig = live(&Options::default());
-        (0..2).for_each(|liar| rig.validators[liar].serves = serves);
+        (0..2).for_each(|liar| rig.validators[liar].conduct = conduct.clone());
         for (round, allowed) in [(0, 200), (1, 200), (2, 20), (3, 20)] {
             let stamps = [rig.stamp(round)];
             rig.seal(0..VALIDATORS, at(round), &stamps);
@@ -44,7 +45,7 @@ fn liars_who_withhold_bodies_delay_one_bundle_and_are_then_passed_over() {
 fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
     for is_on_disk in [true, false] {
         let mut rig = live(&Options::default());
-        rig.validators[0].serves = Serves::Nothing;
+        rig.validators[0].conduct = Conduct::WithholdsBodies;
         let secret = rig.stamp(1);
         rig.seal([0], at(1), std::slice::from_ref(&secret));
         rig.seal(0..VALIDATORS, at(2), &[]);
@@ -58,7 +59,7 @@ fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
             rig.core.follower.hold(secret.bundle);
             rig.run(ms(10));
         } else {
-            rig.validators[0].serves = Serves::Honestly;
+            rig.validators[0].conduct = Conduct::Honest;
             rig.run(ms(4000));
         }
         assert_eq!(rig.taken(0), [0, 1]);
@@ -68,7 +69,7 @@ fn a_log_waits_at_a_missing_body_and_holds_up_no_other() {
 #[test]
 fn a_log_that_stays_stuck_is_skipped_if_that_is_allowed() {
     let mut rig = live(&Options { skip_holes: true, ..Options::default() });
-    rig.validators[0].serves = Serves::Nothing;
+    rig.validators[0].conduct = Conduct::WithholdsBodies;
     let secret = rig.stamp(1);
     rig.seal([0], at(1), &[secret]);
     rig.run(ms(61_000));
@@ -284,7 +285,7 @@ fn a_slow_clock_does_not_hold_up_a_backlog_when_every_log_is_needed() {
 #[test]
 fn a_stalled_source_is_soon_replaced_and_is_not_asked_again_meanwhile() {
     let mut rig = live(&Options::default());
-    rig.validators[0].serves = Serves::Nothing;
+    rig.validators[0].conduct = Conduct::WithholdsBodies;
     for round in 0..10 {
         let stamps = [rig.stamp(round)];
         rig.seal(0..VALIDATORS, at(round), &stamps);

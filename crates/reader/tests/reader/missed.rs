@@ -134,7 +134,7 @@ fn votes_that_no_log_shows_come_from_an_archive_in_receipts_however_late() {
             rig.run(ms(100));
             assert!(rig.core.view.memory_bytes() <= SMALL);
         }
-        assert_eq!((confirmed(&rig).len(), rig.validators[9].submitted), (0, 1));
+        assert_eq!((confirmed(&rig).len(), rig.validators[9].submitted.len()), (0, 1));
         rig.receipts = receipts;
         rig.run(ms(70_000));
         assert_eq!(confirmed(&rig).len(), 1200);
@@ -156,7 +156,7 @@ fn pay_and_lose(rig: &mut Rig, number: u64, size: u64, stampers: std::ops::Range
         let (validator, sequence) = (record.seal.header.validator, record.seal.header.sequence);
         votes.push(record.vote(0));
         let lost = LostBody { validator, sequence, timestamp, bundle: stamp.bundle, ids: ids.clone() };
-        rig.validators[stamper].losses.push(lost.sign(network, &rig.sample.validators[stamper]));
+        rig.validators[stamper].lose(lost);
     }
     let mut receipt = rig.sample.receipt(&bundle, 0);
     receipt.0.parts[0].votes = votes;

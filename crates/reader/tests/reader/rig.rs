@@ -1,16 +1,15 @@
 //! A reader, and validators and archives that answer it in virtual time.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{FromArchive, FromValidator, Start, ToArchive, ToValidator};
-use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, LossNotice, Receipt, Record, SealHeader, Sequence, Signature, Stamp,
-    Timestamp, ValidatorIndex,
-};
+use tallyline_protocol::wire::{FromArchive, FromValidator, ToArchive, ToValidator};
+use tallyline_protocol::{Body, Bundle, BundleRoot, Receipt, Signature, Stamp, Timestamp, ValidatorIndex};
 use tallyline_reader::{Core, Followed, Follower, Line, Options};
+use tallyline_stand_in::{Conduct, Cursor, Liar, Signer, Validator};
 
 use crate::stage::{VALIDATORS, at, stamp};
 
@@ -24,7 +23,7 @@ pub struct Rig {
     pub receipts: Vec<Receipt>,
     pub receipts_asked: usize,
     pub lines: Vec<Line>,
-    pub validators: Vec<Validator>,
+    pub validators: Vec<Peer>,
     pub bodies: HashMap<BundleRoot, Body>,
     pub followed: Vec<Followed>,
     pub now: Timestamp,
@@ -33,25 +32,19 @@ pub struct Rig {
     pub on_the_way: VecDeque<(Timestamp, ValidatorIndex, FromValidator)>,
 }
 
-#[derive(Clone, Default)]
-pub struct Validator {
-    pub log: Vec<Record>,
-    pub first: usize,
-    /// The next record to send, once it is followed.
-    pub cursor: Option<usize>,
-    /// How many it sends in a tick.
+/// A scripted validator, and its link to the reader.
+pub struct Peer {
+    validator: Validator,
+    liar: Liar,
+    pub conduct: Conduct,
+    pub cursor: Cursor,
+    /// How many records it sends in a tick.
     pub speed: usize,
-    pub serves: Serves,
-    /// What it sends in place of bodies.
-    pub losses: Vec<LossNotice>,
-    pub bodies_asked: usize,
-    /// It answers none of these.
-    pub submitted: usize,
 }
 
-#[derive(Clone, Copy, Default)]
+/// What an archive does.
+#[derive(Clone, Copy)]
 pub enum Serves {
-    #[default]
     Honestly,
     Nothing,
     Rubbish,
@@ -68,7 +61,7 @@ impl Rig {
         let sample = Sample::new(7, VALIDATORS.into()).with_archives(archives.len() as u64);
         let mut core = Core::new(Arc::new(sample.network.clone()), options, at(0));
         (0..archives.len()).for_each(|archive| core.follower.set_archive_link(archive, true));
-        let validators = vec![Validator { speed: 100, ..Validator::default() }; VALIDATORS.into()];
+        let validators = Signer::all(&sample).map(Peer::new).collect();
         let (bodies, receipts, followed, lines, delay, on_the_way) = Default::default();
         Self {
             sample,
@@ -103,7 +96,9 @@ impl Rig {
             }
             (_, Serves::Nothing) => Vec::new(),
             (ToArchive::Records(validator, from), _) => page(validator, from.0 as usize),
-            (ToArchive::RecordsSince(validator, time), _) => page(validator, before(log(validator), time)),
+            (ToArchive::RecordsSince(validator, time), _) => {
+                page(validator, self.validators[validator.as_usize()].before(time))
+            }
             (ToArchive::Bodies(roots), Serves::Honestly) => roots
                 .into_iter()
                 .map(|root| FromArchive::Body(root, self.bodies.get(&root).cloned()))
@@ -146,18 +141,13 @@ impl Rig {
         stamps: &[Stamp],
     ) {
         for validator in validators {
-            let log = &mut self.validators[usize::from(validator)].log;
-            log.push(self.sample.record(validator, log.last(), timestamp, stamps.to_vec()));
+            self.validators[usize::from(validator)].seal(timestamp, stamps.to_vec());
         }
     }
 
     /// A heartbeat that declares all the time since the validator's last seal a gap.
     pub fn wake(&mut self, validator: u16, to: Timestamp) {
-        self.seal([validator], to, &[]);
-        let [.., last, new] = &mut self.validators[usize::from(validator)].log[..] else { unreachable!() };
-        let header =
-            SealHeader { gap: Some(Gap { from: last.seal.header.timestamp, to }), ..new.seal.header };
-        new.seal = header.sign(&self.sample.network, &self.sample.validators[usize::from(validator)]);
+        self.validators[usize::from(validator)].wake(to);
     }
 
     pub fn run(&mut self, length: Duration) {
@@ -175,21 +165,12 @@ impl Rig {
             }
             for (from, validator) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
                 for _ in 0..validator.speed {
-                    let Some(cursor) =
-                        validator.cursor.as_mut().filter(|_| self.core.follower.wants_records(from))
+                    let Some(record) =
+                        self.core.follower.wants_records(from).then(|| validator.poll()).flatten()
                     else {
                         break;
                     };
-                    let Some(record) = validator.log.get(*cursor).filter(|_| *cursor >= validator.first)
-                    else {
-                        break;
-                    };
-                    *cursor += 1;
-                    self.core.follower.handle_message(
-                        from,
-                        FromValidator::Record(Box::new(record.clone())),
-                        self.now,
-                    );
+                    self.core.follower.handle_message(from, record, self.now);
                 }
             }
             while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
@@ -233,42 +214,36 @@ impl Rig {
     }
 }
 
-impl Validator {
-    fn answer(&mut self, message: ToValidator, bodies: &HashMap<BundleRoot, Body>) -> Vec<FromValidator> {
-        let (first, next) = (Sequence(self.first as u64), Sequence(self.log.len() as u64));
-        match message {
-            ToValidator::Greeting(_) => return vec![FromValidator::Welcome { first, next }],
-            ToValidator::Follow(Start::At(from)) if from < first => {
-                return vec![FromValidator::Pruned(first)];
-            }
-            ToValidator::Follow(Start::At(from)) => self.cursor = Some(from.0 as usize),
-            ToValidator::Follow(Start::Before(time)) => {
-                self.cursor = Some(before(&self.log, time).max(self.first))
-            }
-            ToValidator::Submit(..) => self.submitted += 1,
-            ToValidator::GetBodies(wanted) => {
-                self.bodies_asked += wanted.len();
-                let body = |(sequence, root): (Sequence, BundleRoot)| match self.serves {
-                    Serves::Honestly if sequence < first => Some(FromValidator::Body(root, None)),
-                    Serves::Honestly => Some(FromValidator::Body(root, bodies.get(&root).cloned())),
-                    Serves::Nothing => None,
-                    Serves::Rubbish => Some(FromValidator::Body(root, Some(Body(vec![1, 2, 3].into())))),
-                };
-                let is_wanted = |it: &&LossNotice| wanted.contains(&(it.lost.sequence, it.lost.bundle));
-                let notices = self.losses.iter().filter(is_wanted).cloned().map(Box::new);
-                return notices
-                    .map(FromValidator::Lost)
-                    .chain(wanted.iter().copied().filter_map(body))
-                    .collect();
-            }
-            _ => {}
-        }
-        Vec::new()
+impl Peer {
+    fn new(signer: Signer) -> Self {
+        let (validator, liar) = (Validator::new(signer.clone()), Liar::new(signer));
+        Self { validator, liar, conduct: Conduct::Honest, cursor: None, speed: 100 }
+    }
+
+    fn answer(&mut self, request: ToValidator, bodies: &HashMap<BundleRoot, Body>) -> Vec<FromValidator> {
+        let answers = self.validator.answer(request, &mut self.cursor, |root| bodies.get(root).cloned());
+        answers.into_iter().filter_map(|answer| self.liar.tell(&self.conduct, answer)).collect()
+    }
+
+    /// If it has pruned what it was about to send, it falls silent and does not say why.
+    fn poll(&mut self) -> Option<FromValidator> {
+        self.cursor.filter(|&next| next >= self.first)?;
+        self.validator.poll(&mut self.cursor)
     }
 }
 
-fn before(log: &[Record], time: Timestamp) -> usize {
-    log.partition_point(|record| record.seal.header.timestamp < time).saturating_sub(1)
+impl Deref for Peer {
+    type Target = Validator;
+
+    fn deref(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+impl DerefMut for Peer {
+    fn deref_mut(&mut self) -> &mut Validator {
+        &mut self.validator
+    }
 }
 
 pub fn ms(milliseconds: u64) -> Duration {
