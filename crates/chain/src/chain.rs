@@ -128,7 +128,12 @@ impl Chain {
     }
 
     /// Drops the entries from `next` on. The caller answers for none of them having been signed.
+    /// A partly resynced copy that would then end in a skipped entry starts afresh, as it does when it is opened.
     pub fn truncate(&mut self, next: Sequence) -> Result<(), Error> {
+        let Extent { first, owed, .. } = self.extent();
+        if first < next && next < owed && self.history.head_if_whole(Sequence(next.0 - 1))?.is_none() {
+            return self.reset(first);
+        }
         self.history.patches.discard_from(next)?;
         self.log.truncate(next.0)?;
         self.find_tip()

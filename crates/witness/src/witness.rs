@@ -98,7 +98,7 @@ impl Witness {
     }
 
     fn resync(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {
-        if source.reach() <= self.chain.extent().reach() {
+        if source.reach() <= self.chain.extent().reach().max(source.needed) {
             return Ok(FromWitness::OutOfStep);
         }
         self.chain.prepare_resync(source)?;
