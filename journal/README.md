@@ -123,7 +123,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
-- [Three ways to test the whole](testing/ways-of-testing.md): which scripts, liars and imitations of power loss stay, and why.
+- [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
 - [Load](testing/lab-load.md): a generator that cannot flatter.
 - [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.

@@ -100,3 +100,8 @@ and 303 ms after it was started.
 A [packed range table](../validators/holes.md#cost) then made a start take 9.7 s with a warm cache, and [that was mended](../validators/restart-time.md). The whole outage was run a third time at `e7a6768`, **on one shared machine**
 with four validators and no added delay (`bench/long-outage.py`, [report](runs/long-outage-one-machine.json)). The validator **voted 2.0 s after its process started**, with 13.9 million accounts and its log out of the page cache, and declared its gap.
 All 101.3 million payments were confirmed. The slowest took 395 ms while it was down, and 132 ms in the 15 s after its start. Before the kill one took 874 ms, and p99 over the whole run was 399 ms, with the load generator itself up to 421 ms late.
+
+At `250dfad` it was tried on a 32-core machine without IFMA, cut to 790 s, and was stopped after 900 s with no report. `restart-empty_disk` there showed why it might be: the load generator needed 114 µs a payment
+and ran 24 s late, and 2.8 of 17.4 million payments had no receipt at the end, with no violation. Even so the emptied validator voted after 3.5 s.
+At half the peak (`--rate 60000 --seconds 385`, with a `reboot` at 245 s for 120 s) all 23.1 million were confirmed, at a p99 of 107 ms. The validator voted after **4.6 s** and the reader showed its gap.
+The mean of the four validators' peak memory was 602 MiB.

@@ -73,7 +73,7 @@ Somebody else, who also wrote none of them, read the later changes up to `431310
 | Test | Was the old one wrong? | Verdict |
 |---|---|---|
 | The black box hands a double spend's receipt to the archives | No, but it excused readers where a liar could hide a vote. | **Stricter there, and weaker elsewhere.** It hands the receipt in even where honest logs suffice, which could hide a reader that cannot confirm the winner from logs alone. It should do so only where they may not, and now does. |
-| The fuzz target `witness_link` | Yes. A resync drops a copy that ends before all that is needed, and skipped entries read as damaged. | **A little weaker than it need be.** Any request to resync earns both excuses, even one that the witness refuses. Only an accepted one should. |
+| The fuzz target `witness_link` | Yes. A resync drops a copy that ends before all that is needed, and skipped entries read as damaged. | **A little weaker than it need be.** Any request to resync earns both excuses, even one that the witness refuses. Only an accepted one should. [Since done](fuzzing.md#before-the-first-release). |
 | The fuzz target `tables` | Yes. Nothing tells a folder that lost every file from a new one. | As strict while any file is left. With none, the tables must behave as new ones. |
 | The witness's test of joining requests | Yes. It had 8 written in, and `MAX_UNSIGNED` became 16 in `2600877`. | As strict: it still crosses the bound by two. It follows the constant, so it would not notice another change to it. |
 | The simulator's `--holes` | Nothing was replaced. | Only the reader that skips is excused, only from liveness, and only in this variant. Its test does not assert that a hole was made; the planted bug shows that. |

@@ -103,3 +103,7 @@ their own checks were wrong:
   fetch. Those entries, and no others, may now read as damaged.
 
 Both then ran for 75 s with no finding. They, `replay` and `log_recovery` ran for 60 s more at `5f0f180`, also with none.
+
+`witness_link` then excused too much: any request to resync or discard, even a refused one. Now only an accepted one does. After a million runs it found a bug that has nothing to do with
+the excuses. A witness that was told to discard back into entries that a resync had skipped took them for a failed disk, and stopped. It now starts its copy afresh, as a restart
+would have made it do, and refuses a resync that would skip everything. 28 million more runs found nothing.

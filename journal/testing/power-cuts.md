@@ -2,7 +2,7 @@
 
 Superseded in part by [The index on disk](../archives/index-on-disk.md), as to fjall, which is no longer used.
 
-**Problem.** Their tests used `kill -9`, which loses nothing, since the kernel has the writes. The store's `MemoryDisk`
+**Problem.** Their tests used `kill -9`, which loses nothing, since the kernel has the writes. The store's `MemoryDisk` (now `FaultyDisk`)
 loses unsynced writes, but the till and the bank's books are partly in fjall, which opens real files.
 
 **Options.** A device mapper or FUSE needs root. Giving each part a `Disk` would leave fjall out. Chosen: a preloaded library

@@ -7,7 +7,7 @@ Superseded by [A witness that keeps no payments](slim-witness.md) for the spacin
 A validator with 14 million accounts must vote within 10 s of starting. [The packed table](holes.md) took that from 4.1 s to 9.7 under load, and to half a minute
 for one that had missed a third of the last hour. Its profile showed one thread adding accounts one at a time.
 
-Figures here are from `bench/restart.sh`, which starts a real validator and witness on a made-up log of one whole checkpoint cycle, with no load. The validator had four cores of a
+Figures here are from `bench/restart.sh` ([since removed](../testing/ways-of-testing.md#scripts)), which started a real validator and witness on a made-up log of one whole checkpoint cycle, with no load. The validator had four cores of a
 heavily shared machine, on which the same start varied by half.
 
 ## Where the time went
