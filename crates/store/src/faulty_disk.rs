@@ -1,7 +1,7 @@
 //! A disk that is as unkind as the [crash model](crate::Disk) allows, with its files in memory or in a real folder.
 //!
 //! Each change keeps the bytes that it replaces until a sync has *returned*. A power cut undoes those changes, and
-//! puts back the sectors that happen to survive. So it holds only what is unsynced, and can keep up with the peak.
+//! puts back the sectors that happen to survive. So over real files it holds only what is unsynced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
