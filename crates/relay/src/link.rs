@@ -72,8 +72,8 @@ impl Link {
     /// Whether to send it a bundle that the quorum does not need of it, if its queue may be as long as `slack`.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
         let is_limited = now < self.limited_until || self.is_overdue(now);
-        let fits = |forecast| !is_limited || forecast <= self.path + slack;
-        now >= self.probe_at || self.forecast(now).is_some_and(fits)
+        let fits = |forecast| !is_limited || forecast <= self.path + slack || now >= self.probe_at;
+        self.forecast(now).is_some_and(fits)
     }
 
     /// Whether its oldest bundle should have been answered by now.
