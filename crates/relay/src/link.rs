@@ -14,9 +14,9 @@ use crate::window::{LATE, MEMORY, WIDEST};
 /// need that validator. It binds only once a bundle has waited twice as long, so noise and bursts spare nobody.
 pub(crate) const SLACK: Duration = Duration::from_millis(50);
 
-/// An honest validator answers everything. One that has answered nothing for this long is sent one more bundle, or it
-/// could swallow its queue and never be tried again.
-const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// A validator could swallow its queue and never be tried again. So a link that is quiet for [`LATE`] has room for one
+/// more bundle, and if there is none for this long, the newest is sent again.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Sent {
@@ -39,7 +39,8 @@ pub(crate) struct Link {
     answered_at: Timestamp,
     took: Duration,
     limited_until: Timestamp,
-    probe_at: Timestamp,
+    /// When anything last passed, either way.
+    quiet_since: Timestamp,
 }
 
 impl Link {
@@ -53,7 +54,7 @@ impl Link {
             answered_at: now,
             took: Duration::ZERO,
             limited_until: Timestamp::ZERO,
-            probe_at: now,
+            quiet_since: now,
         }
     }
 
@@ -72,7 +73,7 @@ impl Link {
     /// Whether to send it a bundle that the quorum does not need of it, if its queue may be as long as `slack`.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
         let is_limited = now < self.limited_until || self.is_overdue(now);
-        let fits = |forecast| !is_limited || forecast <= self.path + slack || now >= self.probe_at;
+        let fits = |forecast| !is_limited || forecast <= self.path + slack || now >= self.quiet_since + LATE;
         self.forecast(now).is_some_and(fits)
     }
 
@@ -89,7 +90,7 @@ impl Link {
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) {
         self.unanswered.push_back(Sent { bundle, at: now, cost, was_alone: self.load == 0 });
         self.load += cost;
-        self.probe_at = now + PROBE_AFTER;
+        self.quiet_since = now;
     }
 
     /// Learns from an answer, and returns when its bundle left.
@@ -103,7 +104,7 @@ impl Link {
         }
         self.busy = self.busy * 7 / 8 + self.busy_with(&sent, now);
         self.served = self.served * 7 / 8 + sent.cost;
-        (self.answered_at, self.took, self.probe_at) = (now, took, now + PROBE_AFTER);
+        (self.answered_at, self.took, self.quiet_since) = (now, took, now);
         Some(sent.at)
     }
 
@@ -113,9 +114,10 @@ impl Link {
         self.remove(0).map(|sent| sent.bundle)
     }
 
-    /// Gives up on the newest bundle if a probe is due, to make room for it.
+    /// Gives up on the newest bundle if it is time to send that again.
     pub fn poll_probe(&mut self, now: Timestamp) -> Option<BundleRoot> {
-        let newest = self.unanswered.len().checked_sub(1).filter(|_| now >= self.probe_at)?;
+        let newest =
+            self.unanswered.len().checked_sub(1).filter(|_| now >= self.quiet_since + RESEND_AFTER)?;
         self.remove(newest).map(|sent| sent.bundle)
     }
 
