@@ -1,0 +1,66 @@
+# Stalls and slow validators
+
+**Problem.** [One design for overload](overload.md) used one congestion window for the quorum and the same for each validator. It missed limits that the design before it had met,
+and three tests of slow validators passed at a threshold of 200 ms and at no other. All figures here are simulated, from one seed.
+
+## The cause was one misreading
+
+The window took its size from the last late bundle: its load over its delay. That is a lower bound on the path's rate, and a poor one when little was offered or the bundle met a stall.
+So every stall was read as a loss of capacity. With liars who withheld for 300 ms in each second, gateways shed a quarter of the load while validators were 40% busy.
+
+| The quorum's window, 20 validators | Confirmed at twice capacity | |
+|---|---|---|
+| As it was | 229,000 | |
+| A moving average of the delivered rate | 245,000 | It grows back too slowly on a slow path, unless it overshoots. |
+| The best rate of each half second, as in BBR | 246,000, and then 175,000 | Every bundle stays late, so after 11 s a real queue passed for a slow path. |
+| The same, counting cuts in a row that gain nothing | 219,000 to 248,000 | Each setting either did that too, or never learned of a slow path. |
+| **The best rate ever, cut only by a late bundle that left after the first one returned** | 248,000 | It is TCP's rule of one reaction for each round trip. |
+
+Two tests caught faults in the last. The first rush of an overload counted as the load from which the window had dwindled. And a cut closed the window for over 100 ms, which shed a modest
+client, so now half of each answer's room is given out again. A gateway also takes its idea of late from its first bundle, so a distant network needs no time to be learned. The risk is that
+one which starts behind a full link allows up to 700 ms until it sees a quicker bundle.
+
+## A forecast for each validator
+
+A validator needs no window, only an answer to "how long would one more bundle take?". That is its path, or its queue at the pace it has lately kept, plus its present silence.
+
+| Tried | Result |
+|---|---|
+| Behind if no answer has been prompt for 200 ms, as in CoDel | Slow validators fill and drain together, and the quorum gets them at their fullest. Hundreds were shed. |
+| Rank by the age of the oldest bundle, or by average delay over average load | 337 to 416 ms with forty slow validators, against 297. |
+| All who have room, and then the least behind up to a quorum | A silent or lying validator with room is counted on, and the bundle waits 350 ms for the rest. |
+| **The quorum with the best forecasts, and all others who have room** | The bundle is overdue 50 ms after its own forecast. |
+| Catching up may use all of a validator's room | A slow one is then always three bundles behind, and skips every new one: 365 ms. With half the room, 214. |
+| Probe a silent validator after 1 s | Liars who withheld now and then were never tried while they answered: 8.2 s. |
+| Probe after 350 ms, with a duplicate | Under a quota the duplicates used it up, and 189 payments were never confirmed. So the early probe is a new bundle. |
+
+The tests of slow validators passed with an allowed queue of 40, 50 and 60 ms, and one failed at 70. It is 50. The 5 s retransmission timeout is gone: a bundle is lost when a much later one has been answered.
+
+## Asking again made the queue
+
+After an outage with a rebound, the network fell to a third of its capacity for 2 s with every processor idle. The first guess, that all gateways fetched earlier bundles from the same few validators,
+was wrong: spreading the requests changed nothing. The gateways' own inbound links were full of those bundles, and each fetch that took 120 ms asked four times as many validators. Now nobody else
+is asked while older requests are still being served. With 75 validators, the two worst seconds confirmed 95,000 and 122,000 before any of this, 116,000 and 64,000 with the new window alone, and 161,000 and 222,000 with both.
+
+## Before and after
+
+| | Limit | Before | After |
+|---|---|---|---|
+| The quorum comes to need slow validators | 300 ms | 601 | 214 |
+| Four with 20% to spare stutter, p99 | 300 ms | 340 | 279 |
+| Bundles dropped on a live link | 1.3 s | 5.1 | Met |
+| A frozen validator wakes | 2,600 payments | 3,700 | Met |
+| The first 400 ms of a stall | Nothing shed | 63 | Met, but only since that gateway is new. Another sheds from about 475 ms. |
+| 150 validators, fickle liars and weak ones | 1 s | 9.6 | 0.6 |
+| 150 validators, all 300 ms further away | 1 s | 9.7 | 0.53 |
+
+Those liars could still stay silent for good. The weak validators are then needed, and cannot carry the load.
+
+**One test was wrong.** Validators that stall at random took 287 ms against a limit of 235 even when all were sent everything. In moving to this simulator, its stalls had come to prolong one another for
+a bundle that was already waiting. With the original's stalls it takes 215 ms.
+
+## Not built
+
+Holding payments through a stall, where now they are shed, might bring a pause of 2 s down from 3.7 s to 2.3. But it needs a fourth queue, delays every payment of a gateway that alone is cut off, and would
+still miss those tests, which allow copies of only 2% of payments. A wallet that distrusts its gateway must send a copy within its second. Telling a cut gateway from a stalled network within 300 ms
+took the courier's scouts, which a wallet with one payment cannot have.
