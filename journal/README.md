@@ -42,6 +42,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 - [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 - [Overload in the simulator](overload/overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
+- [Stalls and slow validators](overload/stalls-and-slow-validators.md): why a stall was taken for a loss of capacity, and a forecast in place of a window for each validator.
 - [A gateway under overload](overload/gateway-overload.md): what is shed and when; stragglers and forgers. *Partly superseded.*
 - [The courier](overload/courier.md): hedging past a bad gateway without feeding an overload. *Superseded.*
 - [Needless hedges](overload/needless-hedges.md): how hedging turned stuttering validators into an overload. *Superseded.*

@@ -99,24 +99,16 @@ that it took, so the end of a stream waits 9 ms and not 24. A validator's first 
 
 ## Limits that the old design met and this one misses
 
-Each is an ignored test with its limit unchanged, and its scenario runs in another test against what still holds. No constant that we tried meets them, and we added no mechanism for them.
+Sixteen were missed at first. [Later work](stalls-and-slow-validators.md) met ten, and found one test wrong. Each of these five is still an ignored test with its limit unchanged, and its
+scenario runs in another test against what holds. All need more than f faults, or more load than the network can carry, except the cut gateway, which keeps the promised second.
 
 | Scenario | Limit | Now |
 |---|---|---|
-| A needed validator pauses for 1 or 2 s | 1.3 and 2.3 s, nothing shed | 1.8 and 5.5 s |
-| Its witness does | The same | 1.4 and 5.0 s |
-| The first 400 ms of a stall | Nothing shed | 63 of 400 |
+| A needed validator pauses for 1 or 2 s | 1.3 and 2.3 s, nothing shed, hardly a copy | 1.5 and 3.7 s |
+| Its witness does | The same | 1.4 and 3.5 s |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
-| Four validators with 20% to spare stutter | p99 300 ms | 340 ms |
-| Validators stall at random | Slowest 235 ms | 300 ms |
-| The quorum comes to need slow validators | Slowest 300 ms | 601 ms |
-| A gateway dies in a lasting overload | No receipt from an archive | 0.3% |
-| Too many validators drop bundles on a live link | 1.3 s | 5.1 s |
+| A gateway dies in a lasting overload | No receipt from an archive | 0.1% |
 | Too many call every bundle bad | 1,700 payments sent | 8,853 |
-| A frozen validator wakes | 2,600 payments sent | 3,700 |
-
-Two named loads are also slow. When a fifth of the validators withhold votes for 300 ms in each second and another fifth can check only 103,000 a second, the
-slowest payment takes 9.6 s. And a network that is 300 ms further away takes seconds to learn it, and its slowest takes 9.7 s.
 
 ## What the simulator hides
 

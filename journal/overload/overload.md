@@ -12,7 +12,7 @@ as a shortage and cut further, while wallets sent more copies.
 ## The design
 
 [The architecture](../../docs/architecture.md#overload) has its four rules. There is one controller, a congestion window at the gateway, which is used once for the
-quorum and once for each validator. Validators drop nothing, and wallets keep no statistics. The first commit added 2,475 lines and removed 5,054.
+quorum and once for each validator ([since replaced](stalls-and-slow-validators.md) by a forecast). Validators drop nothing, and wallets keep no statistics. The first commit added 2,475 lines and removed 5,054.
 
 | Option | Why not |
 |---|---|

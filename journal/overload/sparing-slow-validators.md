@@ -1,6 +1,6 @@
 # Sharing the one vote that a quorum can spare
 
-Superseded by [One design for overload](overload.md). Slow validators still take turns, but a congestion window for each now decides who is behind.
+Superseded by [One design for overload](overload.md). Slow validators still take turns, but [a forecast for each](stalls-and-slow-validators.md) now decides who is behind.
 
 ## The problem
 
