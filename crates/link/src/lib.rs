@@ -31,4 +31,4 @@ pub use outbox::{Drain, Outbox, PushError, outbox};
 pub use receiver::Receiver;
 pub use sender::Sender;
 pub use shared_rate::SharedRate;
-pub use slots::{Slot, Slots, affordable, source};
+pub use slots::{Slot, Slots, source};

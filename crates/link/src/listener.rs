@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::link::{PATIENCE, prepare};
-use crate::{Error, Link, Result, Slots, affordable, tcp, tls};
+use crate::{Error, Link, Result, Slots, tcp, tls};
 
 const MAX_STRANGERS: usize = 4096;
 /// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
@@ -89,7 +89,7 @@ impl Listener {
             tls: tls::server(identity).into(),
             max_frame,
             listed: access_list.listed.into_iter().map(own_slots).collect(),
-            strangers: Slots::idle_after(affordable(access_list.strangers, 4), STRANGER_IDLE),
+            strangers: Slots::within_descriptors(access_list.strangers, 4, STRANGER_IDLE),
             window_bytes: if is_for_anyone { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES },
             home: Handle::current(),
             links,
@@ -134,7 +134,7 @@ async fn start_thread(stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
 }
 
 async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
-    let pending = Slots::idle_after(affordable(MAX_PENDING_HANDSHAKES, 16), Duration::ZERO);
+    let pending = Slots::within_descriptors(MAX_PENDING_HANDSHAKES, 16, Duration::ZERO);
     loop {
         let accepted = poll_fn(|cx| listener.lock().as_ref().map_or(Poll::Pending, |it| it.poll_accept(cx)));
         let (socket, address) = match accepted.await {

@@ -25,6 +25,8 @@ pub struct Slots(Arc<Table>);
 #[derive(Debug)]
 struct Table {
     capacity: usize,
+    /// The most for one remote address.
+    share: usize,
     idle: Duration,
     opened: Instant,
     taken: Mutex<Taken>,
@@ -72,31 +74,32 @@ pub fn source(address: IpAddr) -> IpAddr {
     }
 }
 
-/// As many of `wanted` connections as fit in one of so many `parts` of this process's descriptors. Clients must never take them
-/// all, or a node could neither open a file nor reach its peers again, just when an outage has brought a crowd.
-pub fn affordable(wanted: usize, parts: u64) -> usize {
-    let part = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| (limit / parts) as usize);
-    if part < wanted {
-        tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
-    }
-    wanted.min(part)
-}
-
 impl Slots {
-    /// Room for `capacity` connections.
+    /// Room for `capacity` HTTP connections, in half of this process's descriptors.
     pub fn new(capacity: usize) -> Self {
-        Self::idle_after(capacity, IDLE)
+        Self::within_descriptors(capacity, 2, IDLE)
     }
 
     /// Room in which a connection that has been quiet for `idle` gives way to any newcomer.
     pub fn idle_after(capacity: usize, idle: Duration) -> Self {
-        Self(Arc::new(Table { capacity, idle, opened: Instant::now(), taken: Mutex::default() }))
+        Self::within_descriptors(capacity, 1, idle)
+    }
+
+    /// The same, but in one of so many `parts` of this process's descriptors. Clients must never take them all, or a node
+    /// could neither open a file nor reach its peers again, just when an outage has brought a crowd.
+    pub(crate) fn within_descriptors(wanted: usize, parts: u64, idle: Duration) -> Self {
+        let part = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| (limit / parts) as usize);
+        if part < wanted {
+            tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
+        }
+        let (capacity, share) = (wanted.min(part), wanted.div_ceil(4));
+        Self(Arc::new(Table { capacity, share, idle, opened: Instant::now(), taken: Mutex::default() }))
     }
 
     /// A place for a connection from `address`, unless nobody has to give way to it.
     pub fn take(&self, address: IpAddr) -> Option<Slot> {
         let (table, address) = (&self.0, source(address));
-        let share = if address.is_loopback() { table.capacity } else { table.capacity.div_ceil(4) };
+        let share = if address.is_loopback() { table.capacity } else { table.share };
         let mut taken = table.taken.lock();
         let held = taken.by_address.get(&address).map_or(0, |held| held.slots.len());
         if held >= share || taken.total >= table.capacity {

@@ -14,7 +14,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tallyline_link::{Slot, Slots, affordable, tcp};
+use tallyline_link::{Slot, Slots, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -55,7 +55,7 @@ impl Server {
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
         let guard = Arc::new(Guard::new(routes, &self.config)?);
-        let slots = Slots::new(affordable(self.config.max_connections, 2));
+        let slots = Slots::new(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
             while connections.try_join_next().is_some() {}
