@@ -26,6 +26,9 @@ const DISTRUST: Duration = Duration::from_secs(30);
 /// In payments: about 150 MB. Beyond it, flights that only contested payments keep open end early.
 const MAX_WEIGHT: usize = 1 << 18;
 
+/// About 50 ms of work.
+const MAX_QUEUED_EARLIER: usize = 128;
+
 /// What the rest of the relay must hear of.
 #[derive(Debug)]
 pub(crate) enum Progress {
@@ -95,6 +98,11 @@ impl Collector {
             }
             Some(Work::Decode { from, root, body })
         })
+    }
+
+    /// Whether the processors are behind with earlier bundles. Each costs a quorum of signatures, perhaps for one copy.
+    pub fn is_behind_with_copies(&self) -> bool {
+        self.earlier_checks.len() + self.bodies.len() > MAX_QUEUED_EARLIER
     }
 
     pub fn launch(&mut self, flight: Flight) -> FlightId {

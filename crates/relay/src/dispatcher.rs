@@ -238,7 +238,8 @@ impl Dispatcher {
 
     /// The last kind of attempt for which a bundle is cut.
     fn last_served(&self) -> Attempt {
-        if self.window.room_for_backlog() > self.packing { Attempt::Backlog } else { Attempt::Retry }
+        let has_room = self.window.room_for_backlog() > self.packing;
+        if has_room && !self.collector.is_behind_with_copies() { Attempt::Backlog } else { Attempt::Retry }
     }
 
     fn launch(&mut self, now: Timestamp, packed: Packed) {
