@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 pub(crate) use tallyline_protocol::PROMISED;
+use tallyline_protocol::Timestamp;
 use tallyline_protocol::wire::{Attempt, LONGEST_RETRY_AFTER};
 
 /// Longer than an overloaded gateway takes to answer, and short enough to leave a second gateway time to keep the promise.
@@ -45,4 +46,10 @@ pub fn pause(refused: Attempt, age: Duration, asked: Duration, random: u8) -> Du
     let age = age.max(FIRST_DEADLINE / 8);
     let pause = asked.clamp(age / 8, age).min(LONGEST_RETRY_AFTER);
     pause * (256 + u32::from(random)) / 512
+}
+
+/// Where a backlog goes that was `first` sent to that gateway, counting round the list. It moves on by the clock, whatever
+/// each payment's age. So payments that shared a bundle come again together, and one gateway checks that bundle's votes.
+pub fn backlog_gateway(first: usize, now: Timestamp) -> usize {
+    first + (now.0 / LONGEST_RETRY_AFTER.as_micros() as u64) as usize
 }

@@ -6,6 +6,7 @@
 //! Most payments go through the product's own [`Courier`], which checks a bundle's votes once for all its payments.
 //! The rest are [`standalone`] wallets. Both make [`inquiries`] of the archives when gateways bring no receipt.
 
+mod connections;
 mod holes;
 mod inquiries;
 mod news;

@@ -11,28 +11,23 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use reqwest::Url;
-use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use tallyline_protocol::wire::{self, Attempt};
+use tallyline_protocol::wire::Attempt;
 use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
-use tallyline_service::api::BINARY;
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::gateway::SubmitQuery;
+use tallyline_service::Problem;
 use tallyline_wallet::{Fate, Finding, Inquirer, retry};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
+use super::connections::{Connections, Reply};
 use super::news::Finality;
 use super::votes::CheckedVotes;
 use super::{News, inquiries};
 use crate::clock;
 use crate::report::Tally;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// The most requests under way for payments in their first second, and for the backlog. Real wallets have sockets of their
 /// own, so the backlog of an outage must neither use up this machine's nor keep a new payment waiting for one.
 const MAX_NEW_REQUESTS: usize = 6000;
@@ -49,9 +44,7 @@ pub struct Standalone {
 
 struct Wallets {
     network: Arc<Network>,
-    client: reqwest::Client,
-    /// Where each gateway takes payments.
-    urls: Vec<Url>,
+    connections: Connections,
     new_requests: Arc<Semaphore>,
     backlog_requests: Arc<Semaphore>,
     checked: CheckedVotes,
@@ -80,10 +73,8 @@ impl Standalone {
             .thread_name("standalone")
             .enable_all()
             .build()?;
-        let urls = network.file().gateways.iter().map(|it| format!("{}/v1/payments", it.http).parse());
         let wallets = Arc::new(Wallets {
-            client: client::new()?,
-            urls: urls.collect::<Result<_, _>>()?,
+            connections: Connections::new(&network),
             new_requests: Semaphore::new(MAX_NEW_REQUESTS).into(),
             backlog_requests: Semaphore::new(MAX_BACKLOG_REQUESTS).into(),
             checked: CheckedVotes::default(),
@@ -137,15 +128,15 @@ impl Drop for Standalone {
 
 impl Wallets {
     /// Follows the [`retry`] rule.
-    async fn deliver(&self, payment: &Payment, mut gateway: usize) -> News {
+    async fn deliver(self: &Arc<Self>, payment: &Payment, first_gateway: usize) -> News {
         let age = || clock::now().since(payment.terms.issued_at);
         let (mut copies, mut unrefused) = (FuturesUnordered::new(), Vec::<Timestamp>::new());
         // The newest copy: when it left, and as what.
         let mut newest = None;
-        let mut was_lost = false;
+        let (mut gateway, mut was_busy, mut was_lost) = (first_gateway, false, false);
         let mut next_copy = pin!(self.turn(payment, Duration::ZERO));
         loop {
-            let (sent, answer) = tokio::select! {
+            let (sent, reply) = tokio::select! {
                 // On a busy machine both may be ready, and a wallet that has its answer sends no copy.
                 biased;
                 Some(answered) = copies.next() => answered,
@@ -155,40 +146,55 @@ impl Wallets {
                         Some((sent, _)) => {
                             let is_hedge = unrefused.contains(&sent);
                             if is_hedge { &self.counts.hedges } else { &self.counts.retries }.fetch_add(1, Relaxed);
-                            retry::attempt(age(), was_lost)
+                            let attempt = retry::attempt(age(), was_lost);
+                            gateway = match attempt {
+                                Attempt::Backlog if was_busy => retry::backlog_gateway(first_gateway, clock::now()),
+                                _ => gateway + 1,
+                            };
+                            attempt
                         }
                     };
-                    let (sent, attempt) = *newest.insert((clock::now(), attempt));
+                    let (sent, wallets, copy) = (clock::now(), self.clone(), *payment);
+                    (newest, was_busy) = (Some((sent, attempt)), false);
                     unrefused.push(sent);
-                    copies.push(self.post(payment, gateway, attempt, turn).map(move |answer| (sent, answer)));
-                    gateway += 1;
+                    copies.push(async move {
+                        let _turn = turn;
+                        (sent, wallets.connections.post(gateway, attempt, &copy).await)
+                    });
                     next_copy.set(self.turn(payment, retry::patience(age())));
                     continue;
                 }
             };
-            let error = match self.accept(payment, answer).await {
-                Ok(news) => {
-                    // Dropping a request would close its connection, and keep that port from use for a minute.
-                    if !copies.is_empty() {
-                        tokio::spawn(copies.count());
+            let problem = match &reply {
+                Reply::Receipt(file) => match self.verify(payment, file).await {
+                    Ok(finality) => {
+                        // Dropping a request would close its connection.
+                        if !copies.is_empty() {
+                            tokio::spawn(copies.count());
+                        }
+                        let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
+                        return News {
+                            receipt_bytes: Some(file.len()),
+                            admitted_at: unrefused.into_iter().min(),
+                            ..news
+                        };
                     }
-                    return News { admitted_at: unrefused.into_iter().min(), ..news };
-                }
-                Err(error) => error,
+                    Err(error) => {
+                        tracing::debug!("a stand-alone wallet was sent a false receipt: {error}");
+                        None
+                    }
+                },
+                Reply::Problem(json) => serde_json::from_slice::<Problem>(json).ok(),
+                Reply::NotConnected | Reply::Broken | Reply::TimedOut => None,
             };
-            tracing::debug!("a stand-alone wallet has no receipt yet: {error}");
-            was_lost |= matches!(&error, CallError::Unreachable(error) if !error.is_connect());
-            let (is_timeout, asked_ms) = match error {
-                CallError::Unreachable(error) => (error.is_timeout() && !error.is_connect(), None),
-                CallError::Refused(problem) => {
-                    self.counts.busy.fetch_add(u64::from(problem.code == "busy"), Relaxed);
-                    (false, problem.extensions.get("retry_after_ms").and_then(|ms| ms.as_u64()))
-                }
-                CallError::Malformed(_) => (false, None),
-            };
-            unrefused.retain(|&other| is_timeout || other != sent);
+            let is_busy = problem.as_ref().is_some_and(|problem| problem.code == "busy");
+            self.counts.busy.fetch_add(is_busy.into(), Relaxed);
+            was_lost |= matches!(reply, Reply::Broken | Reply::TimedOut);
+            unrefused.retain(|&other| matches!(reply, Reply::TimedOut) || other != sent);
             if let Some((_, attempt)) = newest.filter(|&(newest, _)| newest == sent) {
+                let asked_ms = problem.and_then(|problem| problem.extensions.get("retry_after_ms")?.as_u64());
                 let asked = Duration::from_millis(asked_ms.unwrap_or(0));
+                was_busy = is_busy;
                 next_copy.set(self.turn(payment, retry::pause(attempt, age(), asked, rand::random())));
             }
         }
@@ -231,33 +237,6 @@ impl Wallets {
         };
         let id = payment.id(&self.network);
         News { from_archives: true, ..News::new(id, clock::now(), confirmation) }
-    }
-
-    fn post(
-        &self,
-        payment: &Payment,
-        gateway: usize,
-        attempt: Attempt,
-        turn: OwnedSemaphorePermit,
-    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        let request = (self.client.post(self.urls[gateway % self.urls.len()].clone()))
-            .query(&SubmitQuery { attempt })
-            .header(CONTENT_TYPE, BINARY)
-            .header(ACCEPT, BINARY)
-            .body(wire::encode(payment))
-            .timeout(REQUEST_TIMEOUT);
-        async move {
-            let _turn = turn;
-            Ok(client::open(request).await?.bytes().await?)
-        }
-    }
-
-    async fn accept(&self, payment: &Payment, answer: Result<Bytes, CallError>) -> Result<News, CallError> {
-        let bytes = answer?;
-        let finality =
-            self.verify(payment, &bytes).await.map_err(|error| CallError::Malformed(error.to_string()))?;
-        let news = News::new(payment.id(&self.network), clock::now(), Some(finality));
-        Ok(News { receipt_bytes: Some(bytes.len()), ..news })
     }
 
     async fn verify(&self, payment: &Payment, file: &[u8]) -> Result<Finality> {

@@ -4,7 +4,6 @@
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
 
 use tallyline_protocol::Timestamp;
-use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 
 use super::window::{Departure, Window};
 use crate::retry;
@@ -87,9 +86,9 @@ impl Routes {
         self.starting_at(last + 1, Some(last))
     }
 
-    /// The route for the backlog of those that `first` went by one route. It moves on together, whatever each one's age.
+    /// The route for the backlog of those that `first` went by one route.
     pub fn for_backlog(&self, now: Timestamp, first: usize, unanswered: Option<usize>) -> Option<usize> {
-        self.starting_at(first + (now.0 / LONGEST_RETRY_AFTER.as_micros() as u64) as usize, unanswered)
+        self.starting_at(retry::backlog_gateway(first, now), unanswered)
     }
 
     fn starting_at(&self, start: usize, last: Option<usize>) -> Option<usize> {
