@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tallyline_protocol::wire::{Answer, Attempt, Failure, FromValidator, LONGEST_RETRY_AFTER};
+use tallyline_protocol::wire::{Answer, Attempt, Failure, FromValidator, LONGEST_BACKOFF};
 use tallyline_protocol::{LEAST_COST, Network, Payment, Timestamp, ValidatorIndex};
 
 use crate::cadence::{Cadence, INTERVAL, PROMPT, Unanswered};
@@ -263,8 +263,8 @@ impl Dispatcher {
     /// In a stall nothing is served and nobody knows for how long, so the wait goes by how long it has lasted.
     fn book(&mut self, now: Timestamp, payments: usize) -> Failure {
         let booked_until = self.booked_until.max(now) + self.window.time_for(now, payments);
-        let longest = self.window.stalled_for(now).map_or(LONGEST_RETRY_AFTER, |so_far| so_far / 2);
-        self.booked_until = booked_until.min(now + longest.min(LONGEST_RETRY_AFTER));
+        let longest = self.window.stalled_for(now).map_or(LONGEST_BACKOFF, |so_far| so_far / 2);
+        self.booked_until = booked_until.min(now + longest.min(LONGEST_BACKOFF));
         Failure::Busy { retry_after_ms: self.booked_until.since(now).as_millis() as u16 }
     }
 

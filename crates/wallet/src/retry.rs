@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub(crate) use tallyline_protocol::PROMISED;
 use tallyline_protocol::Timestamp;
-use tallyline_protocol::wire::{Attempt, LONGEST_RETRY_AFTER};
+use tallyline_protocol::wire::{Attempt, LONGEST_BACKOFF, LONGEST_RETRY_AFTER};
 
 /// Longer than an overloaded gateway takes to answer, and short enough to leave a second gateway time to keep the promise.
 const FIRST_DEADLINE: Duration = Duration::from_millis(600);
@@ -32,7 +32,7 @@ pub fn attempt(age: Duration, was_lost: bool) -> Attempt {
 
 /// How long to wait for the answer to a copy that leaves now, before trying another gateway as well.
 pub fn patience(age: Duration) -> Duration {
-    age.clamp(FIRST_DEADLINE, LONGEST_RETRY_AFTER)
+    age.clamp(FIRST_DEADLINE, LONGEST_BACKOFF)
 }
 
 /// How long to wait before trying another gateway, after the newest copy was refused or its connection broke.
@@ -44,12 +44,12 @@ pub fn pause(refused: Attempt, age: Duration, asked: Duration, random: u8) -> Du
         return Duration::ZERO;
     }
     let age = age.max(FIRST_DEADLINE / 8);
-    let pause = asked.clamp(age / 8, age).min(LONGEST_RETRY_AFTER);
+    let pause = asked.clamp(LONGEST_BACKOFF.min(age / 8), age).min(LONGEST_RETRY_AFTER);
     pause * (256 + u32::from(random)) / 512
 }
 
 /// Where a backlog goes that was `first` sent to that gateway, counting round the list. It moves on by the clock, whatever
 /// each payment's age. So payments that shared a bundle come again together, and one gateway checks that bundle's votes.
 pub fn backlog_gateway(first: usize, now: Timestamp) -> usize {
-    first + (now.0 / LONGEST_RETRY_AFTER.as_micros() as u64) as usize
+    first + (now.0 / LONGEST_BACKOFF.as_micros() as u64) as usize
 }

@@ -11,9 +11,12 @@ use crate::hash::PaymentId;
 use crate::payment::{Invalid, Payment};
 use crate::range::Range;
 
-/// No gateway asks a wallet to wait longer than this, and no wallet does. It bounds what a liar can cost, and how long
-/// a backlog takes to notice that an outage is over.
-pub const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(4);
+/// The longest that a payment usually waits between copies. It bounds how long a backlog takes to notice that an outage is over.
+pub const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
+
+/// No gateway asks a wallet to wait longer than this, and no wallet does, so it bounds what a liar can cost. A gateway goes
+/// beyond the backoff only for a backlog so large that refusing it that often would take the room for serving it.
+pub const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(30);
 
 /// The longest that a gateway leaves a submission on a link without a word. Any reply will do.
 pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);

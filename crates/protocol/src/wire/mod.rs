@@ -5,7 +5,9 @@ mod gateway;
 mod validator;
 
 pub use archive::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
-pub use gateway::{Attempt, Failure, FromGateway, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway};
+pub use gateway::{
+    Attempt, Failure, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER, ToGateway,
+};
 pub use validator::{
     Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, Refusal, STRANGER_CREDIT,
     Start, ToValidator,

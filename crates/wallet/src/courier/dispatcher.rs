@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_protocol::wire::{Attempt, Failure, LONGEST_BACKOFF};
 use tallyline_protocol::{
     BatchPlace, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId, ReceiptBatch, Timestamp, VerifiedBatch,
 };
@@ -184,7 +184,7 @@ impl Dispatcher {
                 }
                 // Another copy is unlikely to help, so it gets the longest pause that the rule allows.
                 Failure::Overlaps if !self.stop_on_overlaps => {
-                    (flight.overlaps_on, asked) = (Some(route), Duration::MAX)
+                    (flight.overlaps_on, asked) = (Some(route), LONGEST_BACKOFF)
                 }
                 Failure::Overlaps => {
                     let seconded = flight.overlaps_on.replace(route).is_some_and(|first| first != route);
@@ -332,7 +332,8 @@ impl Dispatcher {
         let age = now.since(flight.submitted);
         flight.is_stranded = route.is_none();
         let Some(route) = route else {
-            return self.schedule(id, now + retry::pause(Attempt::Retry, age, age, jitter(now, id)));
+            return self
+                .schedule(id, now + retry::pause(Attempt::Retry, age, LONGEST_BACKOFF, jitter(now, id)));
         };
         let attempt = if flight.copy.is_none() {
             retry::first_attempt(age)
