@@ -41,6 +41,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 ## Overload
 
 - [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
+- [Why stand-alone wallets did not recover](overload/stand-alone-collapse.md): descriptors, pruned bundles and a storm of refusals, and not the cause that we had blamed.
 - [Overload in the simulator](overload/overload-in-the-simulator.md): where work went in the old collapse, three more that were found, and the limits that are missed.
 - [Stalls and slow validators](overload/stalls-and-slow-validators.md): why a stall was taken for a loss of capacity, and a forecast in place of a window for each validator.
 - [A gateway under overload](overload/gateway-overload.md): what is shed and when; stragglers and forgers. *Partly superseded.*

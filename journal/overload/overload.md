@@ -52,7 +52,9 @@ credit is ever sent, for the reason in the second row, and HTTP has no signs of 
 | Stand-alone wallets: p99, ms | 7,373 | 241, 238 | 1,835 | 300 |
 | Stand-alone wallets, outage and rebound | | | **Did not recover** | 5 s |
 
-## What is still wrong
+## What was still wrong
+
+*The explanation below was mostly wrong. The causes were found later, for [stand-alone wallets](stand-alone-collapse.md) and for [many gateways](../gateways/self-clocking.md).*
 
 **The window is freed when a quorum has answered, and a copy's real work begins only then.** Validators answer a copy with their votes on the first bundle. The gateway
 fetches that bundle and checks 120 more signatures, for what may be one payment. While validators are the bottleneck this does no harm. When the gateway's own processors are, it is a loop:

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::body::Bytes;
 use axum::extract::{ConnectInfo, FromRequest, Query, Request, State};
@@ -14,7 +14,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
-use tallyline_protocol::wire::{self, Attempt, Failure, LONGEST_RETRY_AFTER};
+use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{Network, Payment, ProofFile, Retry};
 use tallyline_relay::{Origin, Relay};
 use tallyline_service::Problem;
@@ -24,10 +24,7 @@ use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
 use crate::archives::{Archives, Busy};
-
-/// A refusal over HTTP takes as many packets as a receipt. Unpaced, an outage's backlog would ask often enough to fill the
-/// gateway's network with them, and so never drain.
-const BACKLOG_REFUSALS_PER_S: u32 = 4000;
+use crate::refusals::RefusalPace;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Tallyline gateway"), paths(submit, describe_network), components(schemas(Hole)))]
@@ -38,8 +35,7 @@ struct Api {
     relay: Relay,
     archives: Archives,
     origins: RandomState,
-    /// When the backlog that has been refused so far would all have come back, at that pace.
-    paced_until: Mutex<Instant>,
+    refusals: Mutex<RefusalPace>,
 }
 
 /// A payment that was posted, in JSON or bare, and whether its receipt is wanted bare.
@@ -57,7 +53,7 @@ pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives) ->
             relay,
             archives,
             origins: RandomState::default(),
-            paced_until: Instant::now().into(),
+            refusals: RefusalPace::new(Instant::now()).into(),
         }))
         .merge(tallyline_service::http::openapi(Document::openapi()))
 }
@@ -95,7 +91,8 @@ async fn submit(
         Ok(batch) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Err(Failure::Overlaps) => api.receipt_from_archives(&payment).await?.encode(&api.network),
         Err(Failure::Busy { retry_after_ms }) if attempt == Attempt::Backlog => {
-            return Err(problem(&Failure::Busy { retry_after_ms: retry_after_ms.max(api.pace_ms()) }));
+            let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
+            return Err(problem(&Failure::Busy { retry_after_ms }));
         }
         Err(failure) => return Err(problem(&failure)),
     };
@@ -143,14 +140,6 @@ impl Api {
     /// Requests come and go, so forgeries are blamed on the address.
     fn origin(&self, address: IpAddr) -> Origin {
         Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
-    }
-
-    /// How long one more refused payment of the backlog should stay away.
-    fn pace_ms(&self) -> u16 {
-        let (now, mut until) = (Instant::now(), self.paced_until.lock());
-        *until = (now.max(*until) + Duration::from_secs(1) / BACKLOG_REFUSALS_PER_S)
-            .min(now + LONGEST_RETRY_AFTER);
-        (*until - now).as_millis() as u16
     }
 
     async fn receipt_from_archives(&self, payment: &Payment) -> Result<ProofFile, Problem> {

@@ -8,6 +8,7 @@ mod config;
 mod http;
 mod links;
 mod metrics;
+mod refusals;
 mod reputation;
 
 use std::sync::Arc;

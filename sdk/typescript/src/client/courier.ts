@@ -11,7 +11,7 @@ import { Payment, verifyPayment } from "../protocol/payment.js";
 import { type Fate, verifyFate } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { call, fromBase64, post } from "./http.js";
-import { type Attempt, attemptAt, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
+import { type Attempt, attemptAt, backlogGateway, FIRST_DEADLINE_MS, patienceMs, pauseMs } from "./retry.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
@@ -83,12 +83,12 @@ export class Courier {
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
-  /** Follows the retry rule. Each copy goes to the next gateway, and earlier ones may still bring the proof. */
+  /** Follows the retry rule. Earlier copies may still bring the proof. */
   #send(delivery: Delivery): Promise<Fate> {
     const [gateways, started] = [this.#gateways, performance.now()];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    let wasLost = false;
+    let [turn, wasBusy, wasLost] = [-1, false, false];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -99,7 +99,8 @@ export class Courier {
         schedule(patienceMs(age()));
         if (delivery.withheld?.()) return;
         const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age(), wasLost)] as const;
-        const gateway = gateways[copy % gateways.length] ?? "";
+        [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
+        const gateway = gateways[turn % gateways.length] ?? "";
         try {
           resolve(verifyFate(this.network, delivery.id, await this.#submit(delivery, gateway, attempt)));
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
@@ -108,7 +109,9 @@ export class Courier {
           wasLost ||=
             error instanceof TallylineError && error.code === "unreachable" && !error.members.unsent;
           const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
-          if (copy === copies - 1) schedule(pauseMs(attempt, age(), askedMs));
+          if (copy !== copies - 1) return;
+          wasBusy = error instanceof TallylineError && error.code === "busy";
+          schedule(pauseMs(attempt, age(), askedMs));
         }
       };
       if (!delivery.signal.aborted) send();

@@ -4,7 +4,8 @@ export type Attempt = "first" | "retry" | "backlog";
 
 const PROMISED_MS = 1000;
 export const FIRST_DEADLINE_MS = 600;
-const LONGEST_MS = 4000;
+const LONGEST_BACKOFF_MS = 4000;
+const LONGEST_RETRY_AFTER_MS = 30_000;
 
 const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
 
@@ -15,13 +16,22 @@ export function attemptAt(ageMs: number, wasLost: boolean): Attempt {
 
 /** How long to wait for the answer to a copy that leaves now, before trying another gateway as well. */
 export function patienceMs(ageMs: number): number {
-  return clamp(ageMs, FIRST_DEADLINE_MS, LONGEST_MS);
+  return clamp(ageMs, FIRST_DEADLINE_MS, LONGEST_BACKOFF_MS);
 }
 
 /** How long to wait after the newest copy was refused. `askedMs` is whatever the gateway said. */
 export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): number {
   if (refused === "first") return 0;
   const age = Math.max(ageMs, FIRST_DEADLINE_MS / 8);
-  const believed = clamp(typeof askedMs === "number" ? askedMs : 0, age / 8, age);
-  return Math.min(believed, LONGEST_MS) * (0.5 + Math.random() / 2);
+  const believed = clamp(
+    typeof askedMs === "number" ? askedMs : 0,
+    Math.min(age / 8, LONGEST_BACKOFF_MS),
+    age,
+  );
+  return Math.min(believed, LONGEST_RETRY_AFTER_MS) * (0.5 + Math.random() / 2);
+}
+
+/** Where a backlog goes that was told `busy`, counting round the list. It moves on by the clock, so that it keeps together. */
+export function backlogGateway(): number {
+  return Math.floor(Date.now() / LONGEST_BACKOFF_MS);
 }
