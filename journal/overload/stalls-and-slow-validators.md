@@ -1,7 +1,7 @@
 # Stalls and slow validators
 
 **Problem.** [One design for overload](overload.md) used one congestion window for the quorum and the same for each validator. It missed limits that the design before it had met,
-and three tests of slow validators passed at a threshold of 200 ms and at no other. All figures here are simulated, from one seed.
+and three tests of slow validators passed at a threshold of 200 ms and at no other. Figures are simulated, from one seed, unless they say otherwise.
 
 ## The cause was one misreading
 
@@ -41,6 +41,8 @@ The tests of slow validators passed with an allowed queue of 40, 50 and 60 ms, a
 After an outage with a rebound, the network fell to a third of its capacity for 2 s with every processor idle. The first guess, that all gateways fetched earlier bundles from the same few validators,
 was wrong: spreading the requests changed nothing. The gateways' own inbound links were full of those bundles, and each fetch that took 120 ms asked four times as many validators. Now nobody else
 is asked while older requests are still being served. With 75 validators, the two worst seconds confirmed 95,000 and 122,000 before any of this, 116,000 and 64,000 with the new window alone, and 161,000 and 222,000 with both.
+A smaller network exaggerates this, since its gateways' links are scaled down. With 150 the old code had no such dip, and the gain is only in the first second: 169,000 against 127,000. **New payments
+still take over a second during the rebound itself,** when they and their copies exceed capacity.
 
 ## Before and after
 
@@ -58,6 +60,8 @@ Those liars could still stay silent for good. The weak validators are then neede
 
 **One test was wrong.** Validators that stall at random took 287 ms against a limit of 235 even when all were sent everything. In moving to this simulator, its stalls had come to prolong one another for
 a bundle that was already waiting. With the original's stalls it takes 215 ms.
+
+**On real processes** there was one run, on a busy machine, with 11 validators and 15,000 a second, and before the last change to probes. Six were killed for 8 s. Every payment was confirmed, the slowest in 10.4 s.
 
 ## Not built
 
