@@ -47,7 +47,7 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 - [A gateway under overload](overload/gateway-overload.md): what is shed and when; stragglers and forgers. *Partly superseded.*
 - [The courier](overload/courier.md): hedging past a bad gateway without feeding an overload. *Superseded.*
 - [Needless hedges](overload/needless-hedges.md): how hedging turned stuttering validators into an overload. *Superseded.*
-- [A crowded gateway](overload/crowded-gateway.md): moving load off it before anything is late. *Partly superseded.*
+- [A crowded gateway](overload/crowded-gateway.md): moving load off it before anything is late. *Superseded.*
 - [Rationing](overload/rationing.md): why a relay collapsed under a quota, and how it now keeps to one. *Superseded.*
 - [Who waits in an overload](overload/retry-order.md): how much of a long wait is the backlog, and how much the order of retries. *Superseded.*
 - [Sparing slow validators](overload/sparing-slow-validators.md): sharing the one vote that a quorum can do without. *Superseded.*

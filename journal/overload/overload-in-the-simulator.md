@@ -107,6 +107,7 @@ scenario runs in another test against what holds. All need more than f faults, o
 | A needed validator pauses for 1 or 2 s | 1.3 and 2.3 s, nothing shed, hardly a copy | 1.5 and 3.7 s |
 | Its witness does | The same | 1.4 and 3.5 s |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
+| A crowded gateway, two tests. [A rule that meets them](crowded-gateway.md#a-window-for-each-route) was taken out again. | p99 160 to 220 ms | 450 to 695 ms |
 | A gateway dies in a lasting overload | No receipt from an archive | 0.1% |
 | Too many call every bundle bad | 1,700 payments sent | 8,853 |
 

@@ -88,11 +88,7 @@ impl Bench {
                 places: vec![BatchPlace { certificate: 0, place: part.place }],
             }],
         };
-        self.dispatcher.handle_receipts(
-            self.now,
-            route,
-            &Arc::new(batch.verify(&self.sample.network).unwrap()),
-        );
+        self.dispatcher.handle_receipts(route, &Arc::new(batch.verify(&self.sample.network).unwrap()));
     }
 
     fn fail(&mut self, route: usize, payments: &[Payment], failure: Failure) {

@@ -16,7 +16,6 @@ use tallyline_protocol::{
 use super::delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 use super::routes::Routes;
 use super::timers::Timers;
-use super::window::Departure;
 use crate::retry;
 
 /// How many timers one call looks at, so that a backlog never keeps new payments or receipts waiting.
@@ -49,7 +48,6 @@ struct Sent {
     first_route: usize,
     attempt: Attempt,
     is_open: bool,
-    departure: Departure,
 }
 
 /// A courier without its I/O. Routes are numbered from zero and start disconnected. Times are from any clock
@@ -148,13 +146,10 @@ impl Dispatcher {
     }
 
     /// Receipts came by `route`.
-    pub fn handle_receipts(&mut self, now: Timestamp, route: usize, batch: &Arc<VerifiedBatch>) {
+    pub fn handle_receipts(&mut self, route: usize, batch: &Arc<VerifiedBatch>) {
         self.routes.handle_heard(route);
-        let mut newest = None;
         for (number, entry) in batch.entries.iter().enumerate() {
             let Some(flight) = self.flights.remove(&entry.id) else { continue };
-            let first = flight.copy.filter(|copy| copy.route == route && copy.attempt == Attempt::First);
-            newest = newest.max(first.map(|copy| copy.departure));
             // The id leaves out the signature, so ours may be a forged copy of the payment that is final.
             let is_ours = |placed: &BatchPlace| placed.place.signature == flight.payment.signature;
             let forged =
@@ -166,9 +161,6 @@ impl Dispatcher {
                 flight,
                 forged.flatten().map_or(Outcome::Confirmed(confirmed), Outcome::Invalid),
             );
-        }
-        if let Some(newest) = newest {
-            self.routes.handle_confirmed(now, route, newest);
         }
     }
 
@@ -341,9 +333,9 @@ impl Dispatcher {
             retry::attempt(age, flight.was_lost)
         };
         let first_route = flight.copy.map_or(route, |copy| copy.first_route);
-        let departure = self.routes.handle_sent(now, route);
-        flight.copy = Some(Sent { route, first_route, attempt, is_open: true, departure });
+        flight.copy = Some(Sent { route, first_route, attempt, is_open: true });
         self.outgoing.entry((attempt, route)).or_default().push(*flight.payment);
+        self.routes.handle_sent(now, route);
         self.schedule(id, now + retry::patience(age));
     }
 

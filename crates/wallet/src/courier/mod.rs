@@ -9,7 +9,6 @@ mod dispatcher;
 mod route;
 mod routes;
 mod timers;
-mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

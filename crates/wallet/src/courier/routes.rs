@@ -1,11 +1,10 @@
-//! Which route a payment takes: any that is connected, has not fallen silent, and has room in its window.
+//! Which route a payment takes: any that is connected and has not fallen silent.
 //!
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
 
 use tallyline_protocol::Timestamp;
 
-use super::window::{Departure, Window};
 use crate::retry;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,7 +13,6 @@ struct Link {
     /// When it counts as silent, unless it is heard from first.
     heard_by: Option<Timestamp>,
     silent: bool,
-    window: Window,
 }
 
 #[derive(Debug)]
@@ -45,14 +43,8 @@ impl Routes {
         self.links[route] = Link { connected, ..Link::default() };
     }
 
-    pub fn handle_sent(&mut self, now: Timestamp, route: usize) -> Departure {
+    pub fn handle_sent(&mut self, now: Timestamp, route: usize) {
         self.links[route].heard_by.get_or_insert(now + retry::SILENCE);
-        self.links[route].window.handle_sent(now)
-    }
-
-    pub fn handle_confirmed(&mut self, now: Timestamp, route: usize, newest: Departure) {
-        let elsewhere = self.after(route).and_then(|next| self.links[next].window.delay(now));
-        self.links[route].window.handle_confirmed(now, newest, elsewhere);
     }
 
     pub fn handle_heard(&mut self, route: usize) {
@@ -76,9 +68,7 @@ impl Routes {
         let turn = self.turn(now);
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
-        let route = usable.or_else(|| self.starting_at(turn, None))?;
-        let is_full = named.is_none() && self.links[route].window.is_full(now);
-        is_full.then(|| self.after(route)).flatten().filter(|&next| self.is_usable(next)).or(Some(route))
+        usable.or_else(|| self.starting_at(turn, None))
     }
 
     /// The route after `last`, or that one again if there is no other.
