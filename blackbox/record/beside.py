@@ -46,6 +46,7 @@ GRACE_S, LAST_STEPS_S = 3, 8
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
 FIRST_WAIT_S, LONGEST_WAIT_S, LEAST_AGE_S = 0.6, 4, 0.075
+LONGEST_PAUSE_S, BACKLOG_MOVES_S = 30, 4
 
 
 class LargeSession(Session):
@@ -62,7 +63,7 @@ class LargeSession(Session):
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
-        began, copies, failures, broken = now(), [], 0, False
+        began, copies, failures, broken, busy, first = now(), [], 0, False, False, gateway
 
         async def send(gateway: int, attempt: str):
             answer = await self.submit(payment, gateway, attempt)
@@ -78,14 +79,18 @@ class LargeSession(Session):
         try:
             while not done.is_set():
                 attempt = "first" if not copies else "retry" if broken or age_s() < 1 else "backlog"
-                copies.append(newest := asyncio.create_task(send(gateway + len(copies), attempt)))
+                if busy and attempt == "backlog":
+                    gateway = first + now() // (BACKLOG_MOVES_S * SECOND)
+                copies.append(newest := asyncio.create_task(send(gateway, attempt)))
+                gateway, busy = gateway + 1, False
                 wait_s = min(max(age_s(), FIRST_WAIT_S), LONGEST_WAIT_S)
                 await asyncio.wait([newest, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if newest.done() and not done.is_set():
                     answer, failures = newest.result(), failures + 1
-                    broken |= not answer.status
+                    broken, busy = broken or not answer.status, answer.body.get("code") == "busy"
                     asked_s, age = answer.body.get("retry_after_ms", 0) / 1000, max(age_s(), LEAST_AGE_S)
-                    pause_s = min(max(asked_s, age / 8), age, LONGEST_WAIT_S) * self.random.uniform(0.5, 1)
+                    pause_s = min(max(asked_s, min(age / 8, LONGEST_WAIT_S)), age, LONGEST_PAUSE_S)
+                    pause_s *= self.random.uniform(0.5, 1)
                     await asyncio.wait([finished], timeout=pause_s if failures > 1 else 0)
         finally:
             for task in [*copies, finished]:

@@ -113,23 +113,23 @@ time-outs fired late. Such a poll now counts for nothing. The earlier records fr
 
 ### What the exemptions excuse
 
-Each verdict now counts the cases that pass only by an exemption. These are from nine scenarios on `3342a01`, with 20,111 payments of the checker's own.
+Each verdict now counts the cases that pass only by an exemption. These are from all 22 scenarios on `3342a01`, with 38,285 payments of the checker's own.
 **P1, P3, P4, P5 and P7 each needed one at least once.**
 
 | | Exemption | Cases |
 |---|---|---|
 | P1 | Honest logs could not confirm a double spend's winner, and its receipt had to be handed in | 4. No reader lacked one that was shown to nobody. |
-| P1 | A reader that started late lacks an earlier payment | 9,975 |
-| P3 | A reader had listed a payment as pending, and confirmed it below its past-perfect time | 19,407, over three readers. This is routine whenever votes are slow, so P3 holds only if "appears" means "is first listed". |
+| P1 | A reader that started late lacks an earlier payment | 19,069 |
+| P3 | A reader had listed a payment as pending, and confirmed it below its past-perfect time | 22,639, over three readers. This is routine whenever votes are slow, so P3 holds only if "appears" means "is first listed". |
 | P4 | Overload | 406, up to 50 s |
 | P4 | No gateway could reach a quorum | 112, up to 4.8 s |
 | P4 | Witnesses were down, and their validators were not | 55, up to 5.1 s |
-| P4 | A payer's clock was 33 s fast | 93 |
+| P4 | A payer's clock was 33 s fast | 196 |
 | P5 | Both disks were rolled back, and the log lacks a vote that was given out | 2 |
 | P7 | A source had the other side of a fork, and refused a cut | 3 |
 | | A new or restored bank credited an account that was not open | 14 |
 
-A case of P4 is a payment, a wallet's command, or a second of the lab's load. Nothing was wrong or stuck in those runs, and `overload` now passed. But `disks`, `crashes` and `amendments`, which ran side by side,
+A case of P4 is a payment, a wallet's command, or a second of the lab's load. Nothing was wrong or stuck, and 18 scenarios passed every check, `overload` among them. But `disks`, `crashes` and `amendments`, which ran side by side,
 had 272 late answers between them. Each came while other work held the load average at 86 to 129 and the recorder itself was 0.3 to 1 s late, so **they neither show P4 kept nor show it broken**.
 
 ## Not checked
