@@ -131,6 +131,7 @@ Each verdict now counts the cases that pass only by an exemption. These are from
 
 A case of P4 is a payment, a wallet's command, or a second of the lab's load. Nothing was wrong or stuck, and 18 scenarios passed every check, `overload` among them. But `disks`, `crashes` and `amendments`, which ran side by side,
 had 272 late answers between them. Each came while other work held the load average at 86 to 129 and the recorder itself was 0.3 to 1 s late, so **they neither show P4 kept nor show it broken**.
+`floods` missed P4 as before, by up to 2.5 s, with the recorder on time. On `7dbe577`, which has its fix, it passed every check.
 
 ## Not checked
 
