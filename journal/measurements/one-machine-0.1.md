@@ -51,7 +51,19 @@ in all, against 1 to 3 s in the later runs. "Late" is the p99 of the load genera
 
 New payments are quick again one second after the validators return, in every run. The price is paid by those that the outage held up:
 the slowest waits more than twice as long as before, and in the disturbed run 1,886 still had no receipt when the lab stopped.
-Whether the backlog was short of spare CPU or its wallets were waiting to retry was not looked into.
+Whether the backlog was short of spare CPU or its wallets were waiting to retry was not looked into then.
+
+**It is not CPU, and it is only partly mended.** In three later runs of `f287d93` on such a machine, the backlog stopped draining between seconds 17 and 20. From then until the load ended only
+the new payments were confirmed, 22,000 a second, and after it up to 52,000. The simulator drains a like case at full capacity, and stand-alone wallets were done in 12 s, so the courier was suspected.
+It looked at 512 timers in a turn, new payments' first, and every copy leaves a stale timer behind. So on a busy runtime it might never reach the backlog's. It now counts the copies that it sends.
+
+| Alternately, three runs each | Slowest, s | Confirmed a second, seconds 26 to 34 | New payments under 1 s from second |
+|---|---|---|---|
+| `f287d93` | 37.7, 36.2, 37.1 | About 22,000 | 20, 18, 16 |
+| Stale timers not counted | 34.5, 35.2, 34.2 | 22,000 to 24,000 | 25, 17, 17 |
+
+Every payment was confirmed in all six. The gain is small, and about the eighth that the backlog may add to any bundle, which suggests that gateways give it no other room. Why is not known.
+**New payments recovered later than at `d279367`** in both rows. That build had a rewritten congestion window and a window for each of a courier's routes, and which is to blame was not established.
 
 **With no fault**, one run each, both on the disturbed host. The lab waits 5 s after the load.
 

@@ -18,8 +18,10 @@ use super::routes::Routes;
 use super::timers::Timers;
 use crate::retry;
 
-/// How many timers one call looks at, so that a backlog never keeps new payments or receipts waiting.
-const TIMERS_AT_ONCE: usize = 512;
+/// How many copies one call sends, so that a backlog never keeps new payments or receipts waiting.
+const COPIES_AT_ONCE: usize = 512;
+/// How many timers it looks at. Nearly all are stale, since every copy leaves one behind, and those cost little.
+const TIMERS_AT_ONCE: usize = 32 * COPIES_AT_ONCE;
 
 /// One payment that the courier has not finished with.
 #[derive(Debug)]
@@ -210,10 +212,15 @@ impl Dispatcher {
         while let Some(route) = self.routes.poll_silent(now) {
             self.close_copies(now, route);
         }
+        let mut copies = 0;
         for _ in 0..TIMERS_AT_ONCE {
             let Some((due, id)) = self.timers.iter_mut().find_map(|timers| timers.pop(now)) else { break };
             if self.flights.get(&id).is_some_and(|flight| flight.due == due) {
                 self.send_again(now, id);
+                copies += 1;
+            }
+            if copies == COPIES_AT_ONCE {
+                break;
             }
         }
     }
