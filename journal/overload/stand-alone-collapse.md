@@ -28,8 +28,8 @@ The last row waited 30 s after the load, and the others 25 s. It needed 25 s and
    retention: at night a validator remembers votes for longer than the hour for which it keeps bodies. It now answers `overlaps`, which sends the gateway to an archive.
 3. **A lone wallet's backlog went round all the gateways,** so each of them fetched and checked nearly every earlier bundle. It now moves by the clock, as the courier's does.
 4. **Refusals filled the gateway's network.** Each payment of the backlog came back at least every 4 s, which is 30,000 refusals a second for a gateway that confirms 7,500, and over HTTP each takes as
-   many packets as a receipt. A gateway now paces them to 4,000 a second by asking for longer waits, and wallets believe up to 30 s, but never more than the payment's age.
-   **The price:** a lying gateway can now hold an old payment for that long, where it could for 4 s. A new payment is held for 600 ms at most, as before.
+   many packets as a receipt. A gateway now paces them to 4,000 a second by asking for longer waits, and wallets on HTTP believe up to 30 s, but never more than the payment's age.
+   **The price:** a lying gateway can now hold an old payment for that long, where it could for 4 s, as on a link it still can. A new payment is held for 600 ms at most, as before.
 5. **Earlier votes queued for the processors until their bundles timed out.** No backlog is now admitted while they queue. Run with and without on the same machines, that took the payments
    which gateways gave up on from 33,669 to 1,729, and changed nothing that a payer sees. It stays, since it bounds wasted work.
 

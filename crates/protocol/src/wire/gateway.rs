@@ -15,7 +15,7 @@ use crate::range::Range;
 pub const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
 
 /// No gateway asks a wallet to wait longer than this, and no wallet does, so it bounds what a liar can cost. A gateway goes
-/// beyond the backoff only for a backlog so large that refusing it that often would take the room for serving it.
+/// beyond the backoff only over HTTP, for a backlog so large that refusing it that often would take the room for serving it.
 pub const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(30);
 
 /// The longest that a gateway leaves a submission on a link without a word. Any reply will do.

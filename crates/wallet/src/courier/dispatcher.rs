@@ -186,7 +186,7 @@ impl Dispatcher {
                 }
                 Failure::Busy { retry_after_ms } => {
                     self.counts.busy += 1;
-                    asked = Duration::from_millis(retry_after_ms.into());
+                    asked = Duration::from_millis(retry_after_ms.into()).min(LONGEST_BACKOFF);
                 }
                 Failure::TooManyHoles(holes) => {
                     self.deliveries.push(Delivery {
