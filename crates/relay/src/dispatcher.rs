@@ -185,7 +185,7 @@ impl Dispatcher {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let sweep = (self.pending() > 0).then_some(self.next_sweep.max(self.polled_at))?;
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
-        let cuts = Line::BOTH.into_iter().filter_map(|line| self.due(line));
+        let cuts = Line::BOTH.into_iter().filter_map(|line| self.due(self.polled_at, line));
         Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
     }
 
@@ -215,10 +215,10 @@ impl Dispatcher {
 
     /// Cuts a line's next bundle, if it is due and the window has room.
     fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        self.due(line).filter(|&due| due <= now)?;
+        self.due(now, line).filter(|&due| due <= now)?;
         let room = self.window.room(now).saturating_sub(self.packing);
         let share = self.window.size(now).div_ceil(self.bundles_per_window);
-        let waiting = self.intake.waiting(line, self.last_served());
+        let waiting = self.intake.waiting(line, self.last_served(now));
         if room < share.min(waiting).min(line.full_bundle()) {
             return None;
         }
@@ -229,16 +229,16 @@ impl Dispatcher {
         Some(Work::Pack { batch, cut_at: now })
     }
 
-    fn due(&self, line: Line) -> Option<Timestamp> {
+    fn due(&self, now: Timestamp, line: Line) -> Option<Timestamp> {
         let packing = self.running[Kind::Payments as usize];
         let tiny = self.window.costs().filter(|&cost| cost == LEAST_COST).count();
         let unanswered = Unanswered { all: packing + self.window.costs().len(), tiny: packing + tiny };
-        self.intake.due(line, self.last_served(), unanswered)
+        self.intake.due(line, self.last_served(now), unanswered)
     }
 
     /// The last kind of attempt for which a bundle is cut.
-    fn last_served(&self) -> Attempt {
-        let has_room = self.window.room_for_backlog() > self.packing;
+    fn last_served(&self, now: Timestamp) -> Attempt {
+        let has_room = self.window.room_for_backlog(now) > self.packing;
         if has_room && !self.collector.is_behind_with_copies() { Attempt::Backlog } else { Attempt::Retry }
     }
 

@@ -2,11 +2,10 @@
 //!
 //! It rests on answers alone, so it finds a bottleneck wherever that is, and nobody can claim room that it does not have.
 //!
-//! A bundle that left with `n` payments unanswered and came back after `t` shows a rate of at least `n / t` (Little's law).
-//! The window is what the best such rate delivers before a bundle is late. A stall says nothing about the rate, and makes
-//! late all that are out. So only a bundle that left after those began to return, and is late too, cuts the window, to a
-//! little less than it has shown. Under any overload the delay settles near [`LATE`], with the bottleneck never idle. Until
-//! something is late the window is wide open, and a burst leaves at once.
+//! A bundle that left with `n` payments unanswered and came back after `t` shows a rate of `n / t` (Little's law). The
+//! window is what that rate delivers in a little less than the delay that counts as late. A late bundle sets the
+//! window, and a prompt one can only raise it. So under any overload the delay settles near that, with the
+//! bottleneck never idle. Until something is late the window is wide open, and a burst leaves at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,8 +13,8 @@ use std::time::Duration;
 use tallyline_protocol::wire::LISTED_CREDIT;
 use tallyline_protocol::{BundleRoot, Timestamp};
 
-/// When a bundle is late. It is well above a round trip on a noisy day, and well below the 600 ms after which wallets
-/// send a second copy.
+/// When a bundle is late. It is well above a round trip on a noisy day, and well below the 600 ms after
+/// which wallets send a second copy.
 pub(crate) const LATE: Duration = Duration::from_millis(350);
 
 /// What tells a stall from a lasting change. A finished bundle is kept this long for those that skipped it. A window with
@@ -38,6 +37,8 @@ pub(crate) struct Sent {
     cost: usize,
     /// The cost of all that was unanswered then, itself included.
     load: usize,
+    /// Whether the window had room for it.
+    fitted: bool,
 }
 
 #[derive(Debug)]
@@ -48,12 +49,12 @@ pub(crate) struct Window {
     /// What the path has shown that it can carry. It binds the backlog always, and the rest until `limited_until`.
     limit: usize,
     limited_until: Timestamp,
+    /// [`LATE`], or twice the delay of a path that is slow even when it is empty.
+    late: Duration,
     /// The first late bundle's return, unless one has since been clearly prompt.
     late_since: Option<Timestamp>,
-    /// The highest load of a late bundle that left after that.
+    /// The highest load of a bundle that has returned since then.
     fullest: usize,
-    /// [`LATE`], or twice the delay of a path that is slow even when it is empty. The first bundle shows which.
-    late: Duration,
     /// When the newest bundle that has been timed left. An older one was held up by something of its own.
     timed_up_to: Timestamp,
 }
@@ -65,16 +66,17 @@ impl Window {
             load: 0,
             limit: 1,
             limited_until: Timestamp::ZERO,
+            late: LATE,
             late_since: None,
             fullest: 0,
-            late: 2 * LATE,
             timed_up_to: Timestamp::ZERO,
         }
     }
 
-    /// How many payments may be unanswered.
+    /// How many payments may be unanswered. An overdue bundle counts as if it came back now, so a stall closes the window.
     pub fn size(&self, now: Timestamp) -> usize {
-        if now < self.limited_until || self.stalled_for(now).is_some() { self.limit } else { WIDEST }
+        let limit = if now < self.limited_until { self.limit } else { WIDEST };
+        self.overdue(now).map_or(limit, |sent| limit.min(self.size_shown_by(sent, now)))
     }
 
     /// What each unanswered bundle costs.
@@ -88,24 +90,24 @@ impl Window {
     }
 
     /// The same for the backlog, which is in no hurry and gets no benefit of the doubt.
-    pub fn room_for_backlog(&self) -> usize {
-        (self.limit * BACKLOG_PERCENT).div_ceil(100).saturating_sub(self.load)
+    pub fn room_for_backlog(&self, now: Timestamp) -> usize {
+        (self.size(now).min(self.limit) * BACKLOG_PERCENT).div_ceil(100).saturating_sub(self.load)
     }
 
     /// How long this many payments take, at the rate that the window allows.
     pub fn time_for(&self, now: Timestamp, payments: usize) -> Duration {
-        self.late.mul_f64(payments as f64 / self.size(now) as f64)
+        self.aim().mul_f64(payments as f64 / self.size(now) as f64)
     }
 
-    /// How long the oldest bundle has been out, if it is late.
+    /// How long the oldest bundle has been out, if it is overdue.
     pub fn stalled_for(&self, now: Timestamp) -> Option<Duration> {
-        let overtaken = self.unanswered.partition_point(|sent| sent.at < self.timed_up_to);
-        self.unanswered.get(overtaken).map(|oldest| now.since(oldest.at)).filter(|&age| age > self.late)
+        self.overdue(now).map(|sent| now.since(sent.at))
     }
 
     pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize) -> Sent {
+        let fitted = self.room(now) > 0;
         self.load += cost;
-        let sent = Sent { bundle, at: now, cost, load: self.load };
+        let sent = Sent { bundle, at: now, cost, load: self.load, fitted };
         self.unanswered.push_back(sent);
         sent
     }
@@ -124,28 +126,41 @@ impl Window {
         }
         self.timed_up_to = sent.at;
         let took = now.since(sent.at);
-        self.late = self.late.min(2 * took).max(LATE);
-        let shown = sent.load as u128 * self.late.as_micros() / took.as_micros().max(1);
-        let shown = shown.clamp(1, WIDEST as u128) as usize;
-        self.limit = self.limit.max(shown);
-        if took > if now < self.limited_until { self.late / 2 } else { self.late } {
-            self.limited_until = now + MEMORY;
-        }
-        if took < self.late * 85 / 100 {
-            (self.late_since, self.fullest) = (None, 0);
-        } else if took > self.late && sent.at >= *self.late_since.get_or_insert(now) {
-            self.fullest = self.fullest.max(sent.load);
-            // A real queue holds the load steady. If that has dwindled and bundles are no quicker, the path is slow.
-            let has_dwindled = sent.load <= (self.fullest / 2).max(2 * sent.cost);
-            if has_dwindled && self.late_since.is_some_and(|since| sent.at > since + MEMORY) {
-                // The cuts are undone, roughly. Opening wide would make a queue, which would pass for a still slower path.
-                (self.late, self.limit) = (2 * took, WIDEST.min(4 * self.limit));
-            } else {
-                // The margin lets a real queue show that it is clearly prompt again. It is reached by keeping back half of
-                // each answer's room, since a window that closed meanwhile would shed even the most modest client.
-                self.limit = (self.load + sent.cost / 2).clamp((shown * 4).div_ceil(5), shown);
+        self.fullest = self.late_since.map_or(0, |_| self.fullest).max(sent.load);
+        // A real queue holds the load steady, so the window must have dwindled before its path counts as slow.
+        let is_cut_in_vain = sent.fitted && sent.load <= (self.fullest / 2).max(2 * sent.cost);
+        if took <= self.late {
+            let clearly_prompt = self.late * 85 / 100;
+            self.late_since = self.late_since.filter(|_| took > clearly_prompt);
+            self.late = self.late.min(2 * took).max(LATE);
+            // If it grew only as far as a cut aims, then on a path that takes that long when empty it would never grow.
+            let shown = self.size_shown_by(&sent, now) * 5 / 4;
+            self.limit = shown.clamp(self.limit, WIDEST);
+            if now < self.limited_until && took > self.late / 2 {
+                self.limited_until = now + MEMORY;
             }
+        } else if sent.at < *self.late_since.get_or_insert(now) + MEMORY || !is_cut_in_vain {
+            (self.limit, self.limited_until) = (self.size_shown_by(&sent, now), now + MEMORY);
+        } else {
+            // The cuts are undone, roughly. Opening wide would make a queue, which would pass for a still slower path.
+            (self.late, self.late_since) = (2 * took, None);
+            self.limit = WIDEST.min(self.limit * 4);
         }
+    }
+
+    fn overdue(&self, now: Timestamp) -> Option<&Sent> {
+        let overtaken = self.unanswered.partition_point(|sent| sent.at < self.timed_up_to);
+        self.unanswered.get(overtaken).filter(|oldest| now.since(oldest.at) > self.late)
+    }
+
+    fn size_shown_by(&self, sent: &Sent, now: Timestamp) -> usize {
+        let size = sent.load as u128 * self.aim().as_micros() / now.since(sent.at).as_micros().max(1);
+        size.clamp(1, WIDEST as u128) as usize
+    }
+
+    /// The margin lets a queue that has been cut show that it is prompt again.
+    fn aim(&self) -> Duration {
+        self.late * 4 / 5
     }
 }
 
