@@ -1,7 +1,7 @@
 //! Getting each bundle to each validator, once for each link.
 //!
 //! Bytes in a socket cannot be taken back, so a validator that falls behind has its queue kept here. A new bundle goes to
-//! the quorum that should answer soonest, and to all the others that have room. So when several validators are slow and
+//! the quorum that should answer soonest, and to all the others that keep up or have room. So when several validators are slow and
 //! only some are needed, they take turns.
 //!
 //! The rest skip it for now. As each answers, it is sent what it has skipped:
@@ -75,7 +75,7 @@ impl FanOut {
 
     /// Whether there is no reason to expect an answer soon.
     pub fn is_away(&self, now: Timestamp, validator: usize) -> bool {
-        self.peers[validator].link.as_ref().is_none_or(|link| link.is_overdue(now))
+        self.peers[validator].link.as_ref().is_none_or(|link| link.is_behind(now))
     }
 
     /// Whether all validators are taking longer than this to answer, but for as many as a quorum can do without.
@@ -207,8 +207,11 @@ impl FanOut {
 }
 
 impl Peer {
+    /// One that has been behind is held to `slack` until it has caught up.
     fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
-        self.link.as_ref().is_some_and(|link| link.has_room(now, slack))
+        let Some(link) = &self.link else { return false };
+        let keeps_up = self.skipped.is_empty() && !link.is_behind(now);
+        keeps_up && link.forecast(now).is_some() || link.has_room(now, slack)
     }
 
     fn forecast(&self, now: Timestamp) -> Option<Duration> {

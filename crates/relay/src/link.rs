@@ -2,6 +2,9 @@
 //!
 //! That forecast rests on answers alone. It has two parts: the path, which is what a bundle takes when none is ahead of it,
 //! and the pace at which the validator has lately worked through its queue.
+//!
+//! Whether it is behind is judged as CoDel judges a queue, by the least delay and not the greatest. A machine that stutters
+//! is prompt between its stalls, and sparing it would only cost the quorum a vote that was about to come.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,8 +13,8 @@ use tallyline_protocol::{BundleRoot, Timestamp};
 
 use crate::window::{LATE, MEMORY, WIDEST};
 
-/// The queue that is allowed to a validator which the quorum can do without. The quorum inherits it when it comes to
-/// need that validator. It binds only once a bundle has waited twice as long, so noise and bursts spare nobody.
+/// An answer is prompt if it has queued no longer than this. It is also the queue that is allowed to a validator which is
+/// being spared, and which the quorum inherits when it comes to need that validator.
 pub(crate) const SLACK: Duration = Duration::from_millis(50);
 
 /// A validator could swallow its queue and never be tried again. So a link that is quiet for [`LATE`] has room for one
@@ -38,7 +41,8 @@ pub(crate) struct Link {
     /// The last answer: when it came, and how long it took.
     answered_at: Timestamp,
     took: Duration,
-    limited_until: Timestamp,
+    /// When the first bundle left that was not prompt, unless one has been since.
+    late_since: Option<Timestamp>,
     /// When anything last passed, either way.
     quiet_since: Timestamp,
 }
@@ -53,7 +57,7 @@ impl Link {
             served: 0,
             answered_at: now,
             took: Duration::ZERO,
-            limited_until: Timestamp::ZERO,
+            late_since: None,
             quiet_since: now,
         }
     }
@@ -70,16 +74,15 @@ impl Link {
         self.unanswered.front().map_or(self.took, |oldest| now.since(oldest.at).max(self.took))
     }
 
-    /// Whether to send it a bundle that the quorum does not need of it, if its queue may be as long as `slack`.
+    /// Whether one more bundle would queue no longer than `slack`, or a probe is due.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
-        let is_limited = now < self.limited_until || self.is_overdue(now);
-        let fits = |forecast| !is_limited || forecast <= self.path + slack || now >= self.quiet_since + LATE;
-        self.forecast(now).is_some_and(fits)
+        self.forecast(now).is_some_and(|it| it <= self.path + slack || now >= self.quiet_since + LATE)
     }
 
-    /// Whether its oldest bundle should have been answered by now.
-    pub fn is_overdue(&self, now: Timestamp) -> bool {
-        self.unanswered.front().is_some_and(|oldest| now.since(oldest.at) > self.path + 2 * SLACK)
+    /// Whether it has given no prompt answer for longer than a stutter explains.
+    pub fn is_behind(&self, now: Timestamp) -> bool {
+        let since = self.unanswered.front().map(|oldest| self.late_since.unwrap_or(oldest.at));
+        since.is_some_and(|since| now.since(since) > self.path + LATE)
     }
 
     /// Whether it has been silent for longer than a stall.
@@ -99,9 +102,7 @@ impl Link {
         let took = now.since(sent.at);
         // Sparing empties the link, and so shows whether the validator is slow or only far away.
         self.path = took.min(if sent.was_alone { (3 * self.path + took) / 4 } else { self.path });
-        if took > self.path + if now < self.limited_until { SLACK / 2 } else { 2 * SLACK } {
-            self.limited_until = now + MEMORY;
-        }
+        self.late_since = (took > self.path + SLACK).then(|| self.late_since.unwrap_or(sent.at));
         self.busy = self.busy * 7 / 8 + self.busy_with(&sent, now);
         self.served = self.served * 7 / 8 + sent.cost;
         (self.answered_at, self.took, self.quiet_since) = (now, took, now);
