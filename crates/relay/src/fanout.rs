@@ -11,7 +11,7 @@
 //! 3. and then finished ones, while they are recent, so that readers get a quorum of honest votes even if every liar hides.
 //!    One that has been down is not sent those: it has a hole anyway.
 //!
-//! So a frozen validator wakes to a fraction of a second of traffic, and to three probes for each second that it slept.
+//! So a frozen validator wakes to a fraction of a second of traffic, and to a probe for each second that it slept.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -18,7 +18,7 @@ use crate::window::{LATE, MEMORY, WIDEST};
 pub(crate) const SLACK: Duration = Duration::from_millis(50);
 
 /// A validator could swallow its queue and never be tried again. So a link that is quiet for [`LATE`] has room for one
-/// more bundle, and if there is none for this long, the newest is sent again.
+/// more bundle, and if there is none for this long, the newest is sent again. One that is down gets only the latter.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +76,8 @@ impl Link {
 
     /// Whether one more bundle would queue no longer than `slack`, or a probe is due.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
-        self.forecast(now).is_some_and(|it| it <= self.path + slack || now >= self.quiet_since + LATE)
+        let probe_at = self.quiet_since + if self.is_down(now) { RESEND_AFTER } else { LATE };
+        self.forecast(now).is_some_and(|forecast| forecast <= self.path + slack || now >= probe_at)
     }
 
     /// Whether it has given no prompt answer for longer than a stutter explains.
