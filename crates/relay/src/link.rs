@@ -17,8 +17,8 @@ use crate::window::{LATE, MEMORY, WIDEST};
 /// being spared, and which the quorum inherits when it comes to need that validator.
 pub(crate) const SLACK: Duration = Duration::from_millis(50);
 
-/// A validator could swallow its queue and never be tried again. So a link that is quiet for [`LATE`] has room for one
-/// more bundle, and if there is none for this long, the newest is sent again. One that is down gets only the latter.
+/// A validator could swallow its queue and never be tried again. So a quiet link has room for one more bundle, at intervals
+/// that double from [`LATE`] up to this. If there is no new one by then, the newest is sent again.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +76,8 @@ impl Link {
 
     /// Whether one more bundle would queue no longer than `slack`, or a probe is due.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
-        let probe_at = self.quiet_since + if self.is_down(now) { RESEND_AFTER } else { LATE };
+        let waited = self.unanswered.front().map_or(LATE, |oldest| self.quiet_since.since(oldest.at));
+        let probe_at = self.quiet_since + waited.clamp(LATE, RESEND_AFTER);
         self.forecast(now).is_some_and(|forecast| forecast <= self.path + slack || now >= probe_at)
     }
 

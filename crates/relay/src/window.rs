@@ -57,6 +57,8 @@ pub(crate) struct Window {
     fullest: usize,
     /// When the newest bundle that has been timed left. An older one was held up by something of its own.
     timed_up_to: Timestamp,
+    /// When it returned, unless there has been a stall since.
+    timed_at: Option<Timestamp>,
 }
 
 impl Window {
@@ -70,6 +72,7 @@ impl Window {
             late_since: None,
             fullest: 0,
             timed_up_to: Timestamp::ZERO,
+            timed_at: None,
         }
     }
 
@@ -124,7 +127,12 @@ impl Window {
         if sent.at < self.timed_up_to {
             return;
         }
-        self.timed_up_to = sent.at;
+        // A long stall says nothing about the rate, so the bundles that it held are not timed. The next one always is.
+        if self.timed_at.take().is_some_and(|at| now.since(at.max(sent.at)) > self.late * 3 / 2) {
+            (self.timed_up_to, self.limited_until) = (now, now + MEMORY);
+            return;
+        }
+        (self.timed_up_to, self.timed_at) = (sent.at, Some(now));
         let took = now.since(sent.at);
         self.fullest = self.late_since.map_or(0, |_| self.fullest).max(sent.load);
         // A real queue holds the load steady, so the window must have dwindled before its path counts as slow.
