@@ -99,17 +99,20 @@ that it took, so the end of a stream waits 9 ms and not 24. A validator's first 
 
 ## Limits that the old design met and this one misses
 
-Sixteen were missed at first. [Later work](stalls-and-slow-validators.md) met ten, and found one test wrong. Each of these five is still an ignored test with its limit unchanged, and its
-scenario runs in another test against what holds. All need more than f faults, or more load than the network can carry, except the cut gateway, which keeps the promised second.
+Sixteen were missed at first. [Later work](stalls-and-slow-validators.md) met seven, and found one test wrong. Each of these eight is still an ignored test with its limit unchanged, and its
+scenario runs in another test against what holds. The cut and crowded gateways keep the promised second. The rest need more than f faults, or more load than the network can carry.
 
 | Scenario | Limit | Now |
 |---|---|---|
 | A needed validator pauses for 1 or 2 s | 1.3 and 2.3 s, nothing shed, hardly a copy | 1.5 and 3.7 s |
-| Its witness does | The same | 1.4 and 3.5 s |
+| Its witness does | The same | 1.5 and 3.4 s |
+| The first 400 ms of a stall | Nothing shed | 63 of 400 |
 | A gateway is cut off from its quorum | Slowest 400 ms | 719 ms |
-| A crowded gateway, two tests. [A rule that meets them](crowded-gateway.md#a-window-for-each-route) was taken out again. | p99 160 to 220 ms | 450 to 695 ms |
-| A gateway dies in a lasting overload | No receipt from an archive | 0.1% |
+| A crowded gateway, two tests. [A rule that meets them](crowded-gateway.md#a-window-for-each-route) was taken out again. | p99 160 to 220 ms | 251 and 703 ms |
+| A gateway dies in a lasting overload | No receipt from an archive | 0.3% |
 | Too many call every bundle bad | 1,700 payments sent | 8,853 |
+
+A network that is 300 ms further away also takes seconds to learn it, and its slowest payment takes 8.5 s.
 
 ## What the simulator hides
 

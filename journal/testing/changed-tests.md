@@ -7,7 +7,7 @@ So somebody who wrote none of them compared every test, check and scenario with 
 
 The [sixteen ignored tests](../overload/overload-in-the-simulator.md#limits-that-the-old-design-met-and-this-one-misses) have their original limits and rates.
 All sixteen were run, and all fail. The tests that run in their place ask for less: 1 s, or only that every payment is confirmed. These were the worst, and three more.
-Eleven of the sixteen have [since been put back](../overload/stalls-and-slow-validators.md), so the table is of that time.
+Eight of the sixteen have [since been put back](../overload/stalls-and-slow-validators.md), so the table is of that time.
 
 | Test | Limit | Now |
 |---|---|---|

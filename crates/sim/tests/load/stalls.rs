@@ -71,7 +71,7 @@ fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
 }
 
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.4 s and one of 2 s costs 3.5 s, and payments are shed and sent again meanwhile"]
+#[ignore = "missed: a pause of 1 s costs 1.5 s and one of 2 s costs 3.4 s, and payments are shed and sent again meanwhile"]
 fn so_does_its_witness() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
 }
@@ -184,7 +184,7 @@ fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotte
 }
 
 #[test]
-#[ignore = "missed: new payments alone fill the network, so some 0.1% of the receipts have to come from an archive"]
+#[ignore = "missed: new payments alone fill the network, so some 0.3% of the receipts have to come from an archive"]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
     assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }
