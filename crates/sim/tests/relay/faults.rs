@@ -83,11 +83,13 @@ fn answers_lost_on_a_live_link_are_soon_asked_for_again() {
     world.expect_confirmed(100, 1300);
 }
 
-fn needing_a_stalled_validator() -> World {
+/// The gateway has first served `earlier` payments, since a new one may judge a delay differently.
+fn needing_a_stalled_validator(earlier: usize) -> World {
     let mut world = World::new(6);
     world.set_conduct(0, Conduct::Silent);
-    world.stall(1, ms(1500));
     world.set_cost_us([1], 100);
+    world.stream(1, earlier as u64);
+    world.stall(1, ms(1500));
     world.stream(1, 400);
     world.settle();
     world
@@ -95,16 +97,21 @@ fn needing_a_stalled_validator() -> World {
 
 #[test]
 fn a_needed_validator_that_is_only_slow_is_not_sent_its_queue_again() {
-    let world = needing_a_stalled_validator();
-    assert!(world.received(1) < 450, "{}", world.received(1));
-    assert!(world.replies.len() == 400 && world.replies.iter().all(|reply| reply.after_ms <= 1600));
-    assert!(world.failures().iter().all(|failure| matches!(failure, Failure::Busy { .. })));
+    for earlier in [0, 1000] {
+        let world = needing_a_stalled_validator(earlier);
+        assert!(world.received(1) < earlier + 450, "{}", world.received(1));
+        assert_eq!(world.replies.len(), earlier + 400);
+        assert!(world.replies.iter().all(|reply| reply.after_ms <= 1600));
+        assert!(world.failures().iter().all(|failure| matches!(failure, Failure::Busy { .. })));
+    }
 }
 
 #[test]
-#[ignore = "missed: 63 of the 400 are answered busy, since a stall closes the window after 350 ms"]
+#[ignore = "missed: 63 and 79 of the 400 are answered busy, since a stall closes the window after 350 ms"]
 fn nothing_is_shed_in_the_first_400_ms_of_a_stall() {
-    needing_a_stalled_validator().expect_confirmed(400, 1600);
+    for earlier in [0, 1000] {
+        needing_a_stalled_validator(earlier).expect_confirmed(earlier + 400, 1600);
+    }
 }
 
 #[test]

@@ -37,25 +37,44 @@ fn a_few_who_are_late_miss_nothing_while_plenty_are_prompt() {
     assert!(world.all_received(800));
 }
 
-/// A stall holds up what the validator has in hand until it ends, and later stalls do not add to that.
-#[test]
-fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_quorum() {
+/// Each millisecond, `stall` is given the time, a validator, and the length of the stall that it begins, which is mostly none.
+fn stalling_at_random(mut stall: impl FnMut(&mut World, u64, usize, u64)) -> World {
     let mut world = World::among(150, 150);
     (0..150).for_each(|validator| world.validator(validator).round_trip += ms(18));
-    let mut free_at_ms = [0; 150];
     for at_ms in 0..4000 {
-        for (index, free_at_ms) in (0..).zip(&mut free_at_ms) {
+        for index in 0..150 {
             let (one_in, longest_ms) = if index % 7 == 0 { (100, 350) } else { (50, 100) };
             let luck = scramble(150 * at_ms + index);
-            if luck.is_multiple_of(one_in) {
-                *free_at_ms = (at_ms + scramble(luck) % longest_ms).max(*free_at_ms);
-            }
-            world.set_conduct(index as usize, Conduct::Late(ms(free_at_ms.saturating_sub(at_ms))));
+            let for_ms = if luck.is_multiple_of(one_in) { scramble(luck) % longest_ms } else { 0 };
+            stall(&mut world, at_ms, index as usize, for_ms);
         }
         world.stream(1, 1);
     }
-    world.corrupt(0..150, &Conduct::Honest);
+    world
+}
+
+/// A stall holds up what the validator has in hand until it ends, and later stalls do not add to that.
+#[test]
+fn validators_that_stall_at_random_are_seldom_spared_while_the_quickest_make_a_quorum() {
+    let mut free_at_ms = [0; 150];
+    let mut stall = |world: &mut World, at_ms: u64, index: usize, for_ms: u64| {
+        free_at_ms[index] = (at_ms + for_ms).max(free_at_ms[index]);
+        world.set_conduct(index, Conduct::Late(ms(free_at_ms[index] - at_ms)));
+    };
+    let mut world = stalling_at_random(&mut stall);
+    for at_ms in 4000..4350 {
+        (0..150).for_each(|index| stall(&mut world, at_ms, index, 0));
+        world.run(1);
+    }
     world.expect_confirmed(4000, 75 + 160);
+    assert!((0..150).map(|validator| world.received(validator)).sum::<usize>() > 145 * 4000);
+    assert!(world.skipped() < 5 * world.bundles().len());
+}
+
+#[test]
+fn stalls_that_prolong_one_another_cost_no_payment_its_second() {
+    let mut world = stalling_at_random(|world, _, index, for_ms| world.stall(index, ms(for_ms)));
+    world.expect_confirmed(4000, 1000);
     assert!((0..150).map(|validator| world.received(validator)).sum::<usize>() > 145 * 4000);
 }
 

@@ -129,6 +129,11 @@ impl World {
         self.measures().iter().map(|it| if let Measure::CheckedVotes(count) = it { *count } else { 0 }).sum()
     }
 
+    /// How often a validator was left out of a new bundle, even if it was sent that later.
+    pub fn skipped(&self) -> usize {
+        self.measures().iter().map(|it| if let Measure::Skipped(count) = it { *count } else { 0 }).sum()
+    }
+
     pub fn count(&self, measure: Measure) -> usize {
         self.measures().iter().filter(|&&it| it == measure).count()
     }
