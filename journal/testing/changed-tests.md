@@ -5,21 +5,16 @@ So somebody who wrote none of them compared every test, check and scenario with 
 
 ## Limits that are now missed
 
-The [sixteen ignored tests](../overload/overload-in-the-simulator.md#limits-that-the-old-design-met-and-this-one-misses) have their original limits and rates.
-All sixteen were run, and all fail. The tests that run in their place ask for less: 1 s, or only that every payment is confirmed. These were the worst, and three more.
-Eight of the sixteen have [since been put back](../overload/stalls-and-slow-validators.md), so the table is of that time.
+Sixteen tests were ignored, with their original limits and rates. All were run, and all failed: a pause of 2 s, for one, cost 5.5 s against a limit of 2.3.
+Eight have [since been met](../overload/stalls-and-slow-validators.md). [The other eight](../overload/overload-in-the-simulator.md#limits-that-the-old-design-met-and-this-one-misses) still fail.
+The tests that run in their place ask for less: 1 s, or only that every payment is confirmed. None bounds the slowest payment after a long pause. The review found four more changes.
 
 | Test | Limit | Now |
 |---|---|---|
-| A needed validator, or its witness, pauses for 2 s | 2.3 s, nothing shed | 5.5 and 5.0 s. No running test bounds the slowest. |
-| A gateway dies in a lasting overload | Every receipt from a gateway | 9,400 of 3,080,000 from an archive |
-| Answers are lost on a live link | 1.3 s | 5.1 s |
-| Four gateways find a small quota | 1 s | 3.5 s |
-| A crowded gateway, and one cut off from its quorum | p99 160 to 300 ms | 450 to 707 ms |
-| Stuttering machines | p99 300 ms | 340 ms. The move changed its generator, and its seed from 2 to 1, which gave 321 ms. The seed has been put back. |
-| *Not among the sixteen:* the only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
-| *Nor:* an archive re-sends a payment that may be final early | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). The reader's two tests of this are back. |
-| *Nor:* the planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, as readers no longer skip. Three of the reader's own tests catch it. Since this review, [a variant of the seeds](simulator.md#a-bug-that-no-seed-reached) does too, at seed 569. |
+| Stuttering machines | p99 300 ms | The move had changed its generator, and its seed from 2 to 1, which gave 321 ms in place of 340. The seed was put back, and the limit is now met. |
+| The only gateway is silent | 2 copies in 2.1 s | 4. The test had been given a sign of life. The silent case is back, with the present times. |
+| An archive re-sends a payment that may be final early | Well within a second | 1 s. Removed with [the early re-send](../readers/one-resend-rule.md). The reader's two tests of this are back. |
+| The planted bug `head-used-despite-a-hole` | Caught in 20,000 seeds; it took 695 | Missed, as readers no longer skip. Three of the reader's own tests catch it. Since this review, [a variant of the seeds](simulator.md#a-bug-that-no-seed-reached) does too, at seed 569. |
 
 ## Weaker, and left so
 
@@ -28,7 +23,7 @@ Eight of the sixteen have [since been put back](../overload/stalls-and-slow-vali
 | The simulator's liveness check | The witness keeps no bodies, and an empty disk votes before it has its older entries | Where lost disks leave no quorum that can prove its votes, an archive's receipt will do, and if the bundle is on no disk nothing is required. Without this, 4 of seeds 0 to 2,999 failed, and [3 still do](../validators/slim-witness.md#witnesses-take-turns). In seed 2081 a reader listed a payment as lost, and never confirmed it, although the archive held its receipt. That has [since been fixed](../validators/slim-witness.md#a-payment-that-only-notices-name), and nothing is excused once the archive has a receipt. |
 | P3 in the simulator, the lab and the black box | Loss notices | A payment named in a notice counts as listed. The promise was changed to match. |
 | The courier's 14 tests of hedges, budgets and windows | One retry rule replaced those | Four tests of that rule, and loads in the simulator. Nothing bounds second copies when every gateway is slow, where the limit was 4 of 4,000. |
-| Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but nobody is spared in them, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |
+| Two relay tests of liars among validators that are 200 ms away | Distance alone no longer gets a validator spared | They pass, but need not spare anybody, and that assertion was dropped. `the_spared_are_called_on…` still has the case. |
 | The archive's `every_fate_is_announced_once…` | Banks get void votes, not proofs of death | Repeats of those in the feed are not counted. The archive's total of deaths is. |
 | A merge on a full disk | The store's own index replaced fjall | The full disk is simulated. Tills and wallets still fill a real one. |
 
@@ -83,3 +78,23 @@ Somebody else, who also wrote none of them, read the later changes up to `431310
 | The black box's recovery time | Yes. It gave 5 s more to payments made after an outage. | Stricter for those, and the same for the backlog and for banks. |
 | The black box's sound frame to a gateway | Yes. Its format was out of date, so it was not sound. | As strict. |
 | `an_unsigned_entry_gives_way…`, for equal seals with different checkpoints | Nothing was replaced. | Read before it was merged. A comparison of seals alone would fail it. No other check changed with it. |
+
+## A third review
+
+A third person, who wrote none of them, read every change to a test, check, workload or test double after `e353120`. The weaker come first.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The lab's stand-alone wallets, with copies | Yes. One payment became two wallets that each retried, which neither a wallet nor the courier does. | **A lighter load, and left so.** It changed after the run had failed, and together with a fix. So [the recovery](../overload/stand-alone-collapse.md) is not shown on the load that failed. |
+| Validators that stall at random: how many are spared | No. It allowed 5 for each bundle. The move into the simulator counted payments received, which catching up makes good. | **Weaker, and both earlier reviews missed it.** Put back, it failed with 10.2, while real machines showed the same fault. The system was fixed, and spares 3.1. |
+| The same: how they stall | Yes. In the original, later stalls did not prolong the wait of a bundle that had arrived. | Faithful to the original, except that stalls ended with the load; they now run out. The harsher stalls are real too, and their test with a limit of 1 s had been dropped. It is back. |
+| Nothing is shed in the first 400 ms of a stall | No. | For a while it passed only because a new gateway allowed 700 ms. That rule is gone, and the test is ignored again. It now stalls a gateway that is not new as well. |
+| The black box's absences | Yes. A stalled recorder took its own time-outs for absences of validators that were voting. | It excuses a little more: a time-out that is 250 ms late counts neither way. A validator that was struck must still be seen away. |
+| A reader beside the peak runs on while an archive has a receipt that it lacks | Yes. It was stopped within its backoff, and P1 names no time. | More time, within the run's unchanged deadline. In return no confirmed payment is excused. The time is printed, and not judged. |
+| The reader's tests of liars who name holes | No. | The same workloads. One allows a single filling, of 16 payments, where it allowed nine decodings. The other needs an hour's retention, as it now takes turns. |
+| A payment that is far from a quorum is re-sent | No. | As strict about its first second. After that it follows the present backoff. |
+| Other tests that were ignored, and their stand-ins | | No limit, load or seed changed, and each stand-in's assertions are kept or implied. |
+| The black box hands in a receipt | Yes. | Stricter: only where honest logs cannot suffice. Readers may still ask the archives, so this does not prove that they use logs alone. |
+| One faulty disk | | In memory, the same cuts from the same seeds. The lab's tears finer, and brings back removed files, but keeps a part of each file's oldest write and not only the disk's. |
+| One scripted validator and one liar | | Every conduct is kept. The archive's validators no longer serve pruned bodies, which is stricter. Four planted bugs were run again, with the two whose code had moved, and all are caught. |
+| `witness_link`; a network file that is written atomically; a body that is too large; a new link's first payment | Yes, or the design changed. | Stricter, as strict, as strict, and as strict from the second payment on. |
