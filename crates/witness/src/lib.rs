@@ -11,5 +11,5 @@ mod server;
 mod witness;
 
 pub use config::Config;
-pub use server::{Error, create_log, run};
+pub use server::{Error, create_log, run, run_on};
 pub use witness::{Session, Witness};

@@ -8,7 +8,7 @@ use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Options, RealDisk};
+use tallyline_store::{Disk, Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
@@ -34,17 +34,23 @@ pub enum Error {
 pub fn create_log(config: &Config) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let (index, _) = config.validator_in(&network)?;
-    Ok(open(config, network, index)?.create()?)
+    Ok(open(config, Arc::new(RealDisk::open(&config.data)?), network, index)?.create()?)
 }
 
 /// Serves the validator until `shutdown`, or until the disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    let disk = Arc::new(RealDisk::open(&config.data)?);
+    run_on(config, disk, shutdown).await
+}
+
+/// [`run`] with its log on this disk, which may be made to fail.
+pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
     let amendments = Amendments::open(&network, &config.data);
-    let witness = Witness::new(open(&config, network, index)?, config.reserve_mib << 20);
+    let witness = Witness::new(open(&config, disk, network, index)?, config.reserve_mib << 20);
 
     let monitor = Monitor::new();
     let mut server = Server {
@@ -71,8 +77,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     }
 }
 
-fn open(config: &Config, network: Network, index: ValidatorIndex) -> Result<Chain, Error> {
-    let disk = Arc::new(RealDisk::open(&config.data)?);
+fn open(
+    config: &Config,
+    disk: Arc<dyn Disk>,
+    network: Network,
+    index: ValidatorIndex,
+) -> Result<Chain, Error> {
     Ok(Chain::open(disk, Options { segment_bytes: config.segment_kib << 10 }, Arc::new(network), index)?)
 }
 

@@ -44,7 +44,7 @@ pub enum Command {
     /// Make one report of what several machines saved
     Merge(merge::Args),
     #[command(hide = true)]
-    FaultyValidator(wrapper::Args),
+    FaultyNode(wrapper::Args),
 }
 
 impl Command {
@@ -59,13 +59,13 @@ impl Command {
             Self::Watch(args) => block_on(2, watch::run(args, json)).map(|()| true)?,
             Self::Flood(args) => block_on(1, flood::run(args)).map(|()| true)?,
             Self::Merge(args) => merge::run(args, json)?,
-            Self::FaultyValidator(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
+            Self::FaultyNode(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
         };
         Ok(ExitCode::from(u8::from(!succeeded)))
     }
 
     pub fn log_level(&self) -> &'static str {
-        if matches!(self, Self::FaultyValidator(_)) { "info" } else { "warn" }
+        if matches!(self, Self::FaultyNode(_)) { "info" } else { "warn" }
     }
 }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `pause`, `kill`, `kill_entry_point`, `reboot`, `old_disk`, `empty_disk` | The [driver](crate::nodes::driver), from outside, to the real program. |
 //! | `cut`, `slow` | A TCP [`proxy`] between the validator and its clients. Its witness stays in reach. |
-//! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. |
+//! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. A witness can lose power too. |
 //! | `backdate`, `postdate`, `equivocate`, `withhold` | A [`liar`] that holds the validator's keys, in front of it. |
 
 mod kind;
@@ -96,6 +96,11 @@ impl Fault {
     }
 }
 
+/// Whether this is a validator or a witness, the two whose disk the wrapper can replace.
+pub fn keeps_a_log(node: &NodeId) -> bool {
+    matches!(node.role, Role::Validator | Role::Witness)
+}
+
 impl Faults {
     /// Reads and checks a fault file. No file means no faults.
     pub fn load(path: Option<&Path>) -> Result<Self, Usage> {
@@ -128,7 +133,7 @@ impl Faults {
 
     /// Whether `node` has to run in the wrapper.
     pub fn reach_inside(&self, node: NodeId) -> bool {
-        node.role == Role::Validator && self.of(node).any(|fault| fault.kind.reaches_inside())
+        keeps_a_log(&node) && self.of(node).any(|fault| fault.kind.reaches_inside())
     }
 
     /// The validators that lie at some time.
@@ -139,7 +144,6 @@ impl Faults {
     /// The validators that a fault still has hold of at `time`, itself or through its witness.
     pub fn struck_at(&self, time: Duration) -> BTreeSet<u16> {
         let lasting = self.0.iter().filter(|fault| fault.ends().is_none_or(|end| time < end));
-        let keeps_a_log = |node: &NodeId| matches!(node.role, Role::Validator | Role::Witness);
         lasting.flat_map(Fault::targets).filter(keeps_a_log).map(|node| node.index as u16).collect()
     }
 

@@ -6,6 +6,7 @@
 //! ```
 //!
 //! It is all one process, so killing or freezing it does to the whole what it would do to the validator.
+//! A witness that is to lose power runs here too, with only the disk replaced.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -16,9 +17,9 @@ use rustix::process::{Signal, getpid, kill_process};
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_protocol::Timestamp;
 use tallyline_service::{Clock, NodeConfig, Shutdown, SystemClock};
-use tallyline_store::{FaultyDisk, RealDisk};
+use tallyline_store::{Disk, FaultyDisk, RealDisk};
 use tallyline_validator::{Config, Environment};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{self, SignalKind, signal};
 
 use super::liar::Front;
 use super::schedule::Schedule;
@@ -52,36 +53,43 @@ pub fn argv(devnet: &Devnet, node: &Node, offset_ms: Option<i64>) -> Result<Vec<
     let text = |path: &Path| path.to_string_lossy().into_owned();
     let (program, dir, config) = (text(&std::env::current_exe()?), text(devnet.dir()), text(&node.config));
     let offset = format!("--offset-ms={}", offset_ms.unwrap_or(0));
-    Ok([&program, "faulty-validator", "--dir", &dir, &offset, "--config", &config].map(str::to_owned).into())
+    Ok([&program, "faulty-node", "--dir", &dir, &offset, "--config", &config].map(str::to_owned).into())
 }
 
-/// Runs the validator until it is told to stop.
+/// Runs the node until it is told to stop.
 pub async fn run(args: Args) -> Result<()> {
-    let mut power_loss = signal(SignalKind::user_defined2())?;
+    let power_loss = signal(SignalKind::user_defined2())?;
     let devnet = Devnet::open(&args.dir)?;
-    let is_ours = |node: &&Node| node.id.role == Role::Validator && node.config == args.config;
-    let node = devnet.nodes().iter().find(is_ours).context("the config is not of a validator there")?;
+    let is_ours = |node: &&Node| node.config == args.config;
+    let node = devnet.nodes().iter().find(is_ours).context("the config is not of a node there")?;
     let schedule = Schedule::open(devnet.dir(), node.id)?;
+    let disk = disk(&node.data, schedule.clone(), power_loss)?;
+    if node.id.role == Role::Witness {
+        let config = tallyline_witness::Config::load(&node.config)?;
+        return Ok(tallyline_witness::run_on(config, disk, Shutdown::on_signals()?).await?);
+    }
     let mut config = Config::load(&node.config)?;
     config.listen = put_in_front(&devnet, node, &schedule).await?;
+    let clock = Arc::new(SkewedClock { offset_us: args.offset_ms * 1000, schedule });
+    Ok(tallyline_validator::run_in(config, Environment { clock, disk }, Shutdown::on_signals()?).await?)
+}
 
-    let clock = Arc::new(SkewedClock { offset_us: args.offset_ms * 1000, schedule: schedule.clone() });
-    let real = RealDisk::open(&config.data)?;
-    let environment = if schedule.has(|kind| matches!(kind, Kind::PowerLoss | Kind::SlowDisk { .. })) {
-        let disk = FaultyDisk::over(real, move || std::thread::sleep(schedule.now().sync_delay))?;
-        let environment = Environment { clock, disk: Arc::new(disk.clone()) };
-        tokio::spawn(async move {
-            power_loss.recv().await;
-            // Nothing else on this thread runs again, so the validator sends nothing more.
-            tracing::warn!(outcome = ?disk.lose_power(rand::random()), "the power has failed");
-            // The SIGCONT that lets a paused validator get this far may come only after it has stopped itself.
-            while kill_process(getpid(), Signal::STOP).is_ok() {}
-        });
-        environment
-    } else {
-        Environment { clock, disk: Arc::new(real) }
-    };
-    Ok(tallyline_validator::run_in(config, environment, Shutdown::on_signals()?).await?)
+/// The real disk, unless a fault will slow it or cut its power.
+fn disk(folder: &Path, schedule: Arc<Schedule>, mut power_loss: unix::Signal) -> Result<Arc<dyn Disk>> {
+    let real = RealDisk::open(folder)?;
+    if !schedule.has(|kind| matches!(kind, Kind::PowerLoss | Kind::SlowDisk { .. })) {
+        return Ok(Arc::new(real));
+    }
+    let disk = FaultyDisk::over(real, move || std::thread::sleep(schedule.now().sync_delay))?;
+    let doomed = disk.clone();
+    tokio::spawn(async move {
+        power_loss.recv().await;
+        // Nothing else on this thread runs again, so the node sends nothing more.
+        tracing::warn!(outcome = ?doomed.lose_power(rand::random()), "the power has failed");
+        // The SIGCONT that lets a paused node get this far may come only after it has stopped itself.
+        while kill_process(getpid(), Signal::STOP).is_ok() {}
+    });
+    Ok(Arc::new(disk))
 }
 
 /// Starts the proxy and the liar if they are needed, and returns where the validator is to listen.

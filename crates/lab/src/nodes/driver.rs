@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use super::{Site, restarts};
 use crate::clock;
-use crate::faults::{Fault, Faults, Kind, schedule};
+use crate::faults::{Fault, Faults, Kind, keeps_a_log, schedule};
 use crate::history::Outage;
 
 /// The faults of one run, under way.
@@ -104,7 +104,7 @@ impl Victim {
     fn kill(&mut self, kind: Kind, snapshot: PathBuf) -> Result<()> {
         let id = self.node.id;
         self.kills += 1;
-        if kind == Kind::PowerLoss && id.role == Role::Validator {
+        if kind == Kind::PowerLoss && keeps_a_log(&id) {
             // The wrapper drops its unsynced writes, and freezes itself to say that it has.
             self.signal(Signal::USR2);
             self.signal(Signal::CONT);

@@ -1,6 +1,6 @@
 //! The nodes of a network that run on this machine, one real process each.
 //!
-//! A node is the `tallyline` program itself, unless a fault has to reach inside it. Such a validator is the same
+//! A node is the `tallyline` program itself, unless a fault has to reach inside it. Such a node is the same
 //! library in a [wrapper](crate::faults::wrapper).
 
 pub mod archives;

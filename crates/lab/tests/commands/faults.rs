@@ -79,6 +79,17 @@ fn every_machine_loses_power_and_nothing_confirmed_is_lost() {
     assert!(waited_over(&survive(5, "--gateways 2", faults), 2000.0));
 }
 
+/// Nobody can make up for what a witness had acknowledged and not synced. Its segments are small, so that new files count too.
+#[test]
+fn every_validator_loses_its_disk_as_its_witness_loses_power_and_nothing_confirmed_is_lost() {
+    let all = [0, 1, 2, 3, 4, 5];
+    let faults = json!([
+        {"at_s": 2, "for_s": 2.5, "kind": "empty_disk", "validators": all},
+        {"at_s": 2, "for_s": 2.5, "kind": "power_loss", "witnesses": all},
+    ]);
+    assert!(waited_over(&survive(6, "--set witness.segment_kib=16", faults), 2000.0));
+}
+
 #[test]
 fn with_too_many_cut_off_or_frozen_payments_wait_and_then_confirm() {
     let faults = json!([
