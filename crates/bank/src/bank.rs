@@ -34,8 +34,9 @@ pub struct Bank {
     pub index: BankIndex,
     key: SecretKey,
     database: Database,
-    /// The time since which the journal has lost nothing, if the bank pays back at all.
-    pay_back_from: Option<Timestamp>,
+    /// The time since which the journal has lost nothing.
+    pub whole_since: Timestamp,
+    pays_back: bool,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
     /// journal and the books may disagree until the next start.
     journal: Mutex<Option<Journal>>,
@@ -54,14 +55,15 @@ impl Bank {
         check_apart(config)?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
         let (may_be_behind, journal) = (journal.may_be_behind(), Mutex::new(Some(journal)));
-        let mut bank = Self { network, index, key, database, pay_back_from: None, journal };
+        let (whole_since, pays_back) = (Timestamp::ZERO, config.pay_back);
+        let mut bank = Self { network, index, key, database, whole_since, pays_back, journal };
         bank.in_turn(|journal| bank.replay(journal))?;
         if may_be_behind || bank.database.whole_since()?.is_none() {
             tracing::info!("the journal is new or a copy, so it may not know all that was done until now");
             _ = bank.order(&Order::Resume(SystemClock.now()))?;
         }
         bank.in_turn(|journal| Ok(journal.note_files()?))?;
-        bank.pay_back_from = bank.database.whole_since()?.filter(|_| config.pay_back);
+        bank.whole_since = bank.database.whole_since()?.expect("it was noted above, if not before");
         config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;
         Ok(bank)
     }
@@ -81,15 +83,10 @@ impl Bank {
         })
     }
 
-    /// The time since which the journal has lost nothing, if the bank pays back at all.
-    pub fn pay_back_from(&self) -> Option<Timestamp> {
-        self.pay_back_from
-    }
-
     /// See [`Ledger::in_doubt`]. Each comes with the pay-back that the bank would have made.
     pub fn in_doubt(&self, feed: &Feed) -> Result<Vec<(Credit, Payment)>, Error> {
         let sign = |it: Misdirected| (it.credit, it.pay_back(&self.network, self.index, &self.key));
-        Ok(self.ledger().in_doubt(feed)?.into_iter().map(sign).collect())
+        Ok(self.ledger().in_doubt(feed, self.whole_since)?.into_iter().map(sign).collect())
     }
 
     /// Takes what a page of an archive's feed proves, durably, and returns how many payments it newly credited.
@@ -202,7 +199,8 @@ impl Bank {
     }
 
     fn ledger(&self) -> Ledger<'_, Database> {
-        Ledger::new(&self.network, self.index, &self.database).paying_back_from(self.pay_back_from)
+        let pay_back_from = self.pays_back.then_some(self.whole_since);
+        Ledger::new(&self.network, self.index, &self.database).paying_back_from(pay_back_from)
     }
 }
 

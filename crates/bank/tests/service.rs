@@ -14,7 +14,7 @@ use tallyline_protocol::{
     Allowance, Amount, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt, ServiceInfo, Terms,
     Timestamp, wire,
 };
-use tallyline_service::api::archive::FeedPage;
+use tallyline_service::api::archive::{FeedPage, History};
 use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -64,6 +64,9 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         }))
     };
     let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
+    let nothing_paid_back =
+        History { payments: Vec::new(), next: None, caught_up_to: Timestamp(u64::MAX), horizon: None };
+    let routes = routes.route("/v1/accounts/{account}/payments", get(Json(nothing_paid_back)));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }

@@ -174,8 +174,7 @@ impl Subscription {
     /// Those of the payments in doubt that the bank has paid back.
     async fn paid_back(&self, in_doubt: Vec<(Credit, Payment)>) -> BTreeSet<Credit> {
         let Follower { bank, http, .. } = &self.follower;
-        let (archives, until) =
-            (&bank.network.file().archives, bank.pay_back_from().unwrap_or(Timestamp::ZERO));
+        let (archives, until) = (&bank.network.file().archives, bank.whole_since);
         let ask = |(credit, pay_back): (Credit, Payment)| async move {
             precedent::was_sent(http, archives, &pay_back, until).await.then_some(credit)
         };

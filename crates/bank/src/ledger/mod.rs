@@ -108,14 +108,13 @@ impl<'a, B: Books> Ledger<'a, B> {
         Self { pay_back_from, ..self }
     }
 
-    /// The payments of a feed that the bank may have paid back and forgotten. Before it takes the feed, it must learn which
-    /// it did, for [`Self::knowing_paid_back`].
-    pub fn in_doubt(&self, feed: &Feed) -> Result<Vec<Misdirected>, B::Error> {
+    /// The payments of a feed that the bank may have paid back and forgotten, even if it pays nothing back now. Before it
+    /// takes the feed, it must learn which it did, for [`Self::knowing_paid_back`].
+    pub fn in_doubt(&self, feed: &Feed, whole_since: Timestamp) -> Result<Vec<Misdirected>, B::Error> {
         let mut found = Vec::new();
         for (confirmation, Payment { terms, .. }) in &feed.confirmed {
-            let is_old = self.pay_back_from.is_some_and(|from| confirmation.timestamp() < from);
             let credit = (terms.issued_at, confirmation.id());
-            if is_old
+            if confirmation.timestamp() < whole_since
                 && terms.payee.bank == self.bank
                 && terms.can_be_paid_back()
                 && !self.is_posted(&credit)?

@@ -226,8 +226,8 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
 }
 
 /// Carol is paid 7 before her account is opened and 3 after. Then `harm` strikes both of her bank's folders, each of which has
-/// a backup from before all that. Only the 7 may have gone back, and only the 3 may be hers.
-fn assert_paid_back_or_credited_after(harm: impl Fn(&Path)) {
+/// a backup from before all that, and the bank starts with these `settings` added. Only the 7 may have gone back, and only the 3 may be hers.
+fn assert_paid_back_or_credited_after(settings: &str, harm: impl Fn(&Path)) {
     let mut rig = Rig::exactly(&Plan::default());
     let carol = rig.wallet("carol", "create --bank 1").remove(0)["account"].take();
     let (carol, bank) = (carol.as_str().unwrap(), rig.node(Role::Bank.node(1)).clone());
@@ -252,6 +252,7 @@ fn assert_paid_back_or_credited_after(harm: impl Fn(&Path)) {
 
     rig.kill(Role::Bank, 1..2);
     folders.iter().for_each(|folder| harm(folder));
+    fs::write(&bank.config, settings.to_owned() + &fs::read_to_string(&bank.config).unwrap()).unwrap();
     // One archive's silence does not show that the 3 never went back.
     rig.kill(Role::Archive, 1..2);
     rig.restart(Role::Bank, 1..2);
@@ -265,12 +266,17 @@ fn assert_paid_back_or_credited_after(harm: impl Fn(&Path)) {
 
 #[test]
 fn a_bank_that_has_lost_both_copies_of_its_journal_credits_nothing_that_it_paid_back() {
-    assert_paid_back_or_credited_after(|folder| fs::remove_dir_all(folder).unwrap());
+    assert_paid_back_or_credited_after("", |folder| fs::remove_dir_all(folder).unwrap());
+}
+
+#[test]
+fn a_bank_that_is_restored_with_paying_back_turned_off_credits_nothing_that_it_paid_back() {
+    assert_paid_back_or_credited_after("pay_back = false\n", |folder| fs::remove_dir_all(folder).unwrap());
 }
 
 #[test]
 fn a_bank_with_both_copies_from_a_backup_pays_back_nothing_that_it_credited() {
-    assert_paid_back_or_credited_after(|folder| {
+    assert_paid_back_or_credited_after("", |folder| {
         fs::remove_dir_all(folder).and_then(|()| fs::rename(folder.with_extension("old"), folder)).unwrap();
     });
 }
