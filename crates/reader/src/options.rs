@@ -18,7 +18,7 @@ pub enum Begin {
     After(Vec<Option<Seal>>),
 }
 
-/// A reader's settings. The defaults suit a payee at the network's peak.
+/// A reader's settings. The defaults suit a payee at the network's peak. Only tests change the hidden ones.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Where to start.
@@ -30,10 +30,13 @@ pub struct Options {
     pub skip_holes: bool,
     /// The bytes a second fetched from each validator for bundles that no more than β validators stamped.
     /// Those that a quorum cannot do without share 32 times as much.
+    #[doc(hidden)]
     pub lone_bytes_per_s: u64,
     /// How long a confirmed or dead payment is remembered, memory permitting. Its id is kept twice as long.
+    #[doc(hidden)]
     pub retention: Duration,
     /// How long any other payment's votes are remembered, memory permitting.
+    #[doc(hidden)]
     pub pending_retention: Duration,
     /// Roughly the most memory that remembered payments and votes may take.
     pub memory_bytes: usize,

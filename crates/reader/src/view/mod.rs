@@ -35,8 +35,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Confirmation, DeathProof, Fate, LostBody, Network, Order, PaymentId,
-    ProofError, Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorSet, VerifiedRecord,
+    Body, Bundle, BundleRoot, Confirmation, DeathProof, Fate, LostBody, Network, PaymentId, ProofError,
+    Receipt, Seal, SealOrVote, Sway, Timestamp, ValidatorSet, VerifiedRecord,
 };
 
 use self::counter::Counter;
@@ -216,11 +216,6 @@ impl View {
         Some(Status { fate: store.entry(key).fate?, timestamp, sway, votes: store.voters(key).len() })
     }
 
-    /// How `first` stands to `second`.
-    pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Option<Order> {
-        Some(self.status(first)?.sway.order(&self.status(second)?.sway))
-    }
-
     /// The time of each validator's first vote for a payment.
     pub fn votes(&self, id: &PaymentId) -> Option<Vec<Option<Timestamp>>> {
         self.counter.reported(id).map(|key| self.counter.store.votes(key))
@@ -234,6 +229,7 @@ impl View {
     }
 
     /// The proof that a payment is dead.
+    #[doc(hidden)]
     pub fn death_proof(&self, id: &PaymentId) -> Option<DeathProof> {
         let (store, key) = (&self.counter.store, self.counter.reported(id)?);
         let dispute = disputes::examine(store, &[key], ValidatorSet::default()).0.remove(0);
@@ -241,6 +237,7 @@ impl View {
     }
 
     /// The last past-perfect time reported.
+    #[doc(hidden)]
     pub fn past_perfect(&self) -> Timestamp {
         self.counter.report.past_perfect()
     }
@@ -251,6 +248,7 @@ impl View {
     }
 
     /// About how much memory the remembered payments and votes take.
+    #[doc(hidden)]
     pub fn memory_bytes(&self) -> usize {
         self.counter.store.bytes() + self.counter.store.index().forgotten_bytes()
     }

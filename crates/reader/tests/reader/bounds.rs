@@ -35,9 +35,10 @@ fn only_ranges_that_do_not_touch_are_ordered() {
         stage.seal(0..VALIDATORS, at(seconds), &[stamp(&bundle, &[])]);
         bundle.ids()[0]
     });
-    assert_eq!(stage.view.order(&first, &tied), Some(Order::Concurrent));
-    assert_eq!(stage.view.order(&first, &later), Some(Order::Before));
-    assert_eq!(stage.view.order(&later, &tied), Some(Order::After));
+    let [first, tied, later] = [first, tied, later].map(|id| stage.view.status(&id).unwrap().sway);
+    assert_eq!(first.order(&tied), Order::Concurrent);
+    assert_eq!(first.order(&later), Order::Before);
+    assert_eq!(later.order(&tied), Order::After);
 }
 
 #[test]
