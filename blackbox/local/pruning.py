@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import re
 import time
 
 from .. import journal
@@ -82,7 +83,7 @@ def lose_all_history(rig: Rig) -> None:
 
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
     """
-    receipts, (archive, *_) = receipts_of(rig), rig.named("archive")
+    receipts, (archive, absent) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
     bereft, mirrored = banks = rig.named("bank")
     gone, before = rig.named("archive") + banks, mirrors.standings(rig, mirrored)
@@ -104,9 +105,18 @@ def lose_all_history(rig: Rig) -> None:
     token = (rig.folder / "keys" / f"{bereft}.token").read_text().strip()
     reopened = _ask("PUT", f"{bereft.http}/v1/accounts/{lost.payment.payee}", None, token)
     rig.journal.write("bank's horizon", lacks=lost.payment.issued_at, horizon=reopened.body.get("horizon"))
+    _write_off(rig, absent, bereft)
     _ask("POST", f"{archive.http}/v1/receipts", {"proof": kept.receipt()})
     _bring_back(rig, lost, archive, bereft)
     rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
+
+
+def _write_off(rig: Rig, archive: Node, bank: Node) -> None:
+    """A bank with no journal credits nothing old until every archive in its network file has said what it paid back."""
+    (entry,) = re.findall(rf'\[\[archives]]\nname = "{archive}"\n(?:.+\n)+', rig.network.read_text())
+    rig.kill([bank])
+    rig.start([bank], rig.edited_config(bank, {}, {entry: ""}))
+    wait_until(bank.is_ready, 20)
 
 
 def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:

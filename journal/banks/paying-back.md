@@ -34,6 +34,9 @@ Both are one fault: the bank decided again what it had decided before. Now a jou
 The bank starts no pay-back for a payment from before that time. It credits one only when every archive has caught up and shows nothing from its pay-back's account.
 One archive that shows the signed pay-back is enough to post it as paid back.
 
+At first a bank with `pay_back = false` did not ask, and so gave the same account 10 again if the option was turned off for the restore. A lost journal cannot say
+what the option was, so now every bank asks. One that never paid back therefore waits for every archive too.
+
 | Option | Why not |
 |---|---|
 | Hold the payment for the operator | After a total loss, that is every payment in the bank's history. |
