@@ -48,6 +48,7 @@ what the option was, so now every bank asks. One that never paid back therefore 
 
 - Each payment of the lost time costs a request to each archive, 16 at a time, and the feed waits meanwhile. That was not timed, and a long history will be slow.
 - Any listed archive can hold that up, until the operator takes it out of the bank's network file.
+- An archive that has skipped lost history is taken at its word. If every archive has lost a pay-back, and the bank both its journals, the original's receipt is credited.
 - A snapshot of both disks looks like an outage. The operator must delete the two `.fingerprint` files.
 - A pay-back that a gateway holds, and that no validator has stamped when the bank resumes, can still be confirmed after its original is credited.
 - What was misdirected in the lost time and had not gone back waits for its account.

@@ -74,6 +74,7 @@ and the reader's fixes have no test of their own but the simulator. `cargo test`
 
 All 16 were caught, at commit `e2ae502`. The table gives the first seed that failed and the first thing that went wrong,
 which is not always the worst. Later there were 20, and [one was missed for a while](#a-bug-that-no-seed-reached).
+After the reader, the liars and the disk were restructured, all 20 were caught at `a6d91e0`.
 
 | Bug | Seed | Caught as |
 |---|---|---|

@@ -78,5 +78,14 @@ Four syncs were left out, one at a time, at `e353120` and at `250dfad`. The same
 | In `RealDisk` itself | None | 4 |
 | Of a file that is renamed into place, such as a key | None | 1 |
 
-**The lab's test of a power cut passed with all four, before and after.** Only its validators lose writes. Witnesses are just killed, so they can give back whatever was lost.
-That test shows that the network comes back, and not that a sync is made. Putting the lab's witnesses on `FaultyDisk` too is the next thing to try.
+**The lab's test of a power cut passed with all four, before and after.** Only its validators lost writes. Witnesses were just killed, so they gave back whatever was lost.
+Now witnesses are on `FaultyDisk` too. One copy can still cover for the other, so a second test empties every validator's disk as its witness loses power, with segments of 16 KiB.
+Both pass with every sync in place. Each case was run once:
+
+| The sync left out | Every machine loses power | The validator's disk is lost as well |
+|---|---|---|
+| Of a log's records | Fails | Fails |
+| Of a new segment's name | Passes | Fails |
+| The witness's, before it answers | Passes | Fails |
+
+Each failure was of validators that stopped, and of payments never confirmed. The other two syncs lie below or beside `Disk`, so only `power.c` can show them.
