@@ -91,10 +91,12 @@ A third person, who wrote none of them, read every change to a test, check, work
 | Nothing is shed in the first 400 ms of a stall | No. | For a while it passed only because a new gateway allowed 700 ms. That rule is gone, and the test is ignored again. It now stalls a gateway that is not new as well. |
 | The black box's absences | Yes. A stalled recorder took its own time-outs for absences of validators that were voting. | It excuses a little more: a time-out that is 250 ms late counts neither way. A validator that was struck must still be seen away. |
 | A reader beside the peak runs on while an archive has a receipt that it lacks | Yes. It was stopped within its backoff, and P1 names no time. | More time, within the run's unchanged deadline. In return no confirmed payment is excused. The time is printed, and not judged. |
+| The black box's `lost-history` | Yes. A bank with no journal had to credit an old payment while an archive was down, and so could credit what it had paid back. | As strict. The operator first takes that archive out of the bank's network file, and the receipt is posted afterwards. No check or wait changed. |
 | The reader's tests of liars who name holes | No. | The same workloads. One allows a single filling, of 16 payments, where it allowed nine decodings. The other needs an hour's retention, as it now takes turns. |
 | A payment that is far from a quorum is re-sent | No. | As strict about its first second. After that it follows the present backoff. |
 | Other tests that were ignored, and their stand-ins | | No limit, load or seed changed, and each stand-in's assertions are kept or implied. |
 | The black box hands in a receipt | Yes. | Stricter: only where honest logs cannot suffice. Readers may still ask the archives, so this does not prove that they use logs alone. |
 | One faulty disk | | In memory, the same cuts from the same seeds. The lab's tears finer, and brings back removed files, but keeps a part of each file's oldest write and not only the disk's. |
+| A witness that loses power, in the lab | It was only killed. | Stricter. |
 | One scripted validator and one liar | | Every conduct is kept. The archive's validators no longer serve pruned bodies, which is stricter. Four planted bugs were run again, with the two whose code had moved, and all are caught. |
 | `witness_link`; a network file that is written atomically; a body that is too large; a new link's first payment | Yes, or the design changed. | Stricter, as strict, as strict, and as strict from the second payment on. |
