@@ -8,7 +8,7 @@ payments had no receipt 30 s after the load. [We blamed](overload.md#what-was-st
 ## Making it fail cheaply
 
 What matters is one gateway's load, so a quarter of the gateways will do: four, at 30,000 payments a second, with 150 validators on 21 machines. That is 216 cores
-in place of 712. Each machine also noted the CPU time of every thread, and its sockets. Each figure below is one run, and only the middle rows shared machines. [The reports](../measurements/runs/stand-alone) are in order of time.
+in place of 712. Each machine also noted the CPU time of every thread, and its sockets. Each figure below is one run, and only the second and third rows shared machines. [The reports](../measurements/runs/stand-alone) are in order of time.
 
 | Code | Without a receipt at the end, of 1,035,000: wallets on their own machines | On the gateways' |
 |---|---|---|
@@ -16,8 +16,9 @@ in place of 712. Each machine also noted the CPU time of every thread, and its s
 | And the lab's sockets, and 3 | 132,591 | |
 | And 5 | 136,324 | 315,361 |
 | And 4, and the lab's copies | **0** | **0** |
+| All five, with the lab's copies as they were | | 258,704 |
 
-The last row waited 30 s after the load, and the others 25 s. It needed 25 s and 21 s. Its two changes were not run apart.
+The first three rows waited 25 s after the load, and the last 40 s. The fourth needed 25 s and 21 s. The lab's copies outweigh cause 4, whose own gain was therefore not measured.
 
 ## The causes
 
@@ -47,7 +48,8 @@ The last row waited 30 s after the load, and the others 25 s. It needed 25 s and
 Its HTTP client kept a pool for each gateway with no common bound, and spent two cores on opening connections once requests piled up. The wallets now have a small client of their own.
 
 And a payment that the load "resent or hedged" became two wallets, each of which retried until it had its own receipt. So 80% of the backlog was served twice, which no wallet would ask for, and the courier
-never did. It is now one wallet that sends one more copy. **That is a lighter load than before,** so the last row above owes part of its gain to the lab.
+never did. It is now one wallet that sends one more copy. That is what a trace means by those words. But **it is a lighter load than before, and the heavier one still does not recover**, as the last row shows.
+A gateway gets through only some 400 earlier bundles a second, and scattered duplicates then time out in front of each other.
 
 ## What is left
 
