@@ -49,3 +49,7 @@ A network whose nearest fifth is further away than that is always self-clocked, 
 A small gateway that gets 64 payments at a time, and lone ones between, cut 20.6 bundles a second against a budget of 13.3. A large bundle was priced by the time since the last cut
 of any size, so one that followed a lone payment was nearly free, and the next lone payment could then afford a cut too. It is now priced by the time since the last *large* cut, and one
 cut may be owed. Neither change does it alone (20.2 and 19.1 in a model). Together they give about 14, with no rule for finding the end of a run. Letting a stream owe a cut too made its last payments wait 17 ms, not 8, and failed a fault test.
+
+## On real machines
+
+At full size, 150 uneven gateways then had a p99 of 680 and 426 ms in two runs, and confirmed all that was offered. It had been 9.5 s, on other machines. The aim of 300 ms is still missed.

@@ -39,7 +39,7 @@ credit is ever sent, for the reason in the second row, and HTTP has no signs of 
 
 ## At full size
 
-[The three sets of runs](../gateways/the-path.md) were on different machines, of which the second were the quickest.
+[The first three sets of runs](../gateways/the-path.md) were on different machines, of which the second were the quickest. [A fourth](../gateways/the-path.md#the-fourth-set) followed the mends named below.
 
 | 120,000 a second | First set | Second | Third | Aim |
 |---|---|---|---|---|

@@ -56,3 +56,5 @@ A gateway gets through only some 400 earlier bundles a second, and scattered dup
 These machines have almost nothing to spare for stand-alone wallets. All of a machine's packets pass through one thread, which is 77% busy at 7,500 payments a second with the wallets on
 the gateway's machine, and 95% with them elsewhere. So with no fault p99 was 165 ms in the first case, and 1.2 and 5.7 s in the second. After an outage nothing is lost, but the backlog drains only once the load falls,
 and new payments stay slow until then. The cure is more gateways, or a faster network for each.
+
+At full size, with the wallets on the gateways' machines, all 4,140,000 payments were then confirmed, the last 30 s after the load. The network confirmed about 108,000 a second while 120,000 were offered.
