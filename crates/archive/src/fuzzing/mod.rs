@@ -122,7 +122,11 @@ impl Fixture {
         context.outgoing(&self.sample.account(0), Default::default(), 500)?;
         store.accusations()?;
         for (validator, _) in store.network.validators() {
-            records += store.records(validator, Sequence(0), usize::MAX)?.len();
+            // A page stops short of damage, and the next one reports it.
+            let mut from = Sequence(0);
+            while let page @ [.., last] = &store.records(validator, from, usize::MAX)?[..] {
+                (records, from) = (records + page.len(), last.seal.header.sequence.next());
+            }
         }
         if is_truthful {
             assert_eq!(&history.payments.iter().map(|it| it.id).collect::<BTreeSet<_>>(), confirmed);
