@@ -107,3 +107,6 @@ Both then ran for 75 s with no finding. They, `replay` and `log_recovery` ran fo
 `witness_link` then excused too much: any request to resync or discard, even a refused one. Now only an accepted one does. After a million runs it found a bug that has nothing to do with
 the excuses. A witness that was told to discard back into entries that a resync had skipped took them for a failed disk, and stopped. It now starts its copy afresh, as a restart
 would have made it do, and refuses a resync that would skip everything. 28 million more runs found nothing.
+
+On the released code, `3e542cb`, all 32 ran for 75 s each, and one failed. `archive_files` took one page of a log for the whole of it, though a page stops short of damage and the next one
+reports that. It now reads to the end, and requires every record or an error. Somebody who had not written the change judged it as strict. That input then passed, and so did 60 s more.

@@ -58,6 +58,7 @@ Before the first release, with 1 to 11 validators:
 |---|---|---|---|---|---|---|---|
 | `48542cb` | 100,000 | 1 | 1,728,259 | 1,427,296 | 141,196 | 42,537 | 32 million |
 | `5f0f180` | 100,000 | 0 | 1,728,334 | 1,427,326 | 141,198 | 42,538 | 32 million |
+| `3e542cb` | 100,000 | 0 | 1,728,791 | 1,427,121 | 141,154 | 42,560 | 32 million |
 
 At `5f0f180`, 3,000 seeds with `--amendments` and 3,000 with `--holes` also passed. The 1,000 seeds with 150 validators were not repeated.
 
