@@ -96,3 +96,16 @@ Every honest payment was confirmed. In the old code's first run the cores waited
 
 `wide` is unchanged. `small` is not: in every run p99 is about 8 ms higher for payers and 12 ms for payees, for 7% less CPU in a validator,
 and a reader takes 327 MiB where it took 227. `peak` overloads this machine; there the new code's median is lower and its p99 a third higher.
+
+## The release, on a machine with IFMA
+
+`3e542cb`, on 32 cores. `long-outage` was run at last: the first vote came after 3.1 s, and validators used 709 MiB. At 60,000 a second without IFMA, after missing 7.2 million payments, it had been 4.6 s and 602 MiB.
+
+| `collapse`, in this order | New payments under 1 s from second | Slowest of all, s |
+|---|---|---|
+| The release, beside a compiler | Not by 35 | 38.9 |
+| The release | 14 | 34.0 |
+| `53a01c0` | Not by 35 | 11.5 |
+| The release | 13 | 34.8 |
+
+So the target is met when the machine is quiet. The backlog still waits until the load ends, three times as long as with the old code, which serves in order. How much capacity was spare meanwhile was not measured.
