@@ -3,7 +3,6 @@
 //! They share idle connections, and no knowledge of the gateways. One payment in a hundred has its whole receipt verified
 //! alone, which takes a millisecond or two at 150 validators, and any more share their [checks of votes](super::votes).
 
-use std::collections::hash_map::Entry;
 use std::num::NonZero;
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,16 +11,13 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tallyline_protocol::wire::Attempt;
-use tallyline_protocol::{Network, Payment, ProofFile, Signature, Timestamp, Verdict};
+use tallyline_protocol::{Network, Payment, ProofFile, Timestamp, Verdict};
 use tallyline_service::Problem;
 use tallyline_wallet::{Fate, Finding, Inquirer, retry};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
@@ -49,8 +45,6 @@ pub struct Standalone {
 struct Wallets {
     network: Arc<Network>,
     connections: Connections,
-    /// For each payment under way, where to ask for a copy by another gateway, and how often it has been submitted.
-    paying: Mutex<HashMap<Signature, (UnboundedSender<usize>, usize)>>,
     new_requests: Arc<Semaphore>,
     backlog_requests: Arc<Semaphore>,
     checked: CheckedVotes,
@@ -81,7 +75,6 @@ impl Standalone {
             .build()?;
         let wallets = Arc::new(Wallets {
             connections: Connections::new(&network),
-            paying: Mutex::default(),
             new_requests: Semaphore::new(MAX_NEW_REQUESTS).into(),
             backlog_requests: Semaphore::new(MAX_BACKLOG_REQUESTS).into(),
             checked: CheckedVotes::default(),
@@ -95,32 +88,21 @@ impl Standalone {
         Ok(Self { runtime: Some(runtime), wallets })
     }
 
-    /// Keeps trying until the payment has a receipt, starting with `gateway`. If its wallet is at it already, that
-    /// sends one more copy there, as the courier would, and both submissions get the outcome.
+    /// Keeps trying until the payment has a receipt, starting with `gateway`.
     pub fn pay(&self, payment: Payment, gateway: usize) {
-        let (wallets, key) = (self.wallets.clone(), payment.signature);
-        let (again, extra_copies) = unbounded_channel();
-        match self.wallets.paying.lock().entry(key) {
-            Entry::Vacant(entry) => _ = entry.insert((again, 1)),
-            Entry::Occupied(mut entry) => {
-                entry.get_mut().1 += 1;
-                let _is_finishing = entry.get().0.send(gateway);
-                return;
-            }
-        }
+        let wallets = self.wallets.clone();
         self.report(async move {
-            let news = tokio::select! {
-                news = wallets.deliver(&payment, gateway, extra_copies) => news,
+            tokio::select! {
+                news = wallets.deliver(&payment, gateway) => news,
                 news = wallets.pursue(&payment) => news,
-            };
-            vec![news; wallets.paying.lock().remove(&key).map_or(1, |(_, submissions)| submissions)]
+            }
         });
     }
 
     /// Asks the archives once about a payment that the courier carries.
     pub fn inquire(&self, payment: Payment) {
         let wallets = self.wallets.clone();
-        self.report(async move { vec![wallets.look_up(&payment).await] });
+        self.report(async move { wallets.look_up(&payment).await });
     }
 
     /// The copies that they have sent, and the refusals that they have had.
@@ -130,10 +112,10 @@ impl Standalone {
         Tally { hedges, retries, busy, ..Tally::default() }
     }
 
-    fn report(&self, outcome: impl Future<Output = Vec<News>> + Send + 'static) {
+    fn report(&self, outcome: impl Future<Output = News> + Send + 'static) {
         let news = self.wallets.news.clone();
         self.runtime.as_ref().expect("it is there until the drop").spawn(async move {
-            let _fleet_has_finished = news.send(outcome.await);
+            let _fleet_has_finished = news.send(vec![outcome.await]);
         });
     }
 }
@@ -146,12 +128,7 @@ impl Drop for Standalone {
 
 impl Wallets {
     /// Follows the [`retry`] rule.
-    async fn deliver(
-        self: &Arc<Self>,
-        payment: &Payment,
-        first_gateway: usize,
-        mut extra_copies: UnboundedReceiver<usize>,
-    ) -> News {
+    async fn deliver(self: &Arc<Self>, payment: &Payment, first_gateway: usize) -> News {
         let age = || clock::now().since(payment.terms.issued_at);
         let (mut copies, mut unrefused) = (FuturesUnordered::new(), Vec::<Timestamp>::new());
         // The newest copy: when it left, and as what.
@@ -163,11 +140,6 @@ impl Wallets {
                 // On a busy machine both may be ready, and a wallet that has its answer sends no copy.
                 biased;
                 Some(answered) = copies.next() => answered,
-                Some(gateway) = extra_copies.recv() => {
-                    let attempt = retry::attempt(age(), was_lost);
-                    copies.push(self.clone().post(*payment, gateway, attempt, None));
-                    continue;
-                }
                 turn = &mut next_copy => {
                     let attempt = match newest {
                         None => retry::first_attempt(age()),
@@ -182,10 +154,13 @@ impl Wallets {
                             attempt
                         }
                     };
-                    let sent = clock::now();
+                    let (sent, wallets, copy) = (clock::now(), self.clone(), *payment);
                     (newest, was_busy) = (Some((sent, attempt)), false);
                     unrefused.push(sent);
-                    copies.push(self.clone().post(*payment, gateway, attempt, Some((sent, turn))));
+                    copies.push(async move {
+                        let _turn = turn;
+                        (sent, wallets.connections.post(gateway, attempt, &copy).await)
+                    });
                     next_copy.set(self.turn(payment, retry::patience(age())));
                     continue;
                 }
@@ -223,21 +198,6 @@ impl Wallets {
                 next_copy.set(self.turn(payment, retry::pause(attempt, age(), asked, rand::random())));
             }
         }
-    }
-
-    /// Sends a copy. One that the rule did not call for has no turn yet, and its refusal changes nothing.
-    async fn post(
-        self: Arc<Self>,
-        payment: Payment,
-        gateway: usize,
-        attempt: Attempt,
-        turn: Option<(Timestamp, OwnedSemaphorePermit)>,
-    ) -> (Timestamp, Reply) {
-        let (sent, _turn) = match turn {
-            Some(turn) => turn,
-            None => (Timestamp::ZERO, self.turn(&payment, Duration::ZERO).await),
-        };
-        (sent, self.connections.post(gateway, attempt, &payment).await)
     }
 
     /// Waits for `delay`, and then for room for one more request.
