@@ -48,7 +48,7 @@ The first three rows waited 25 s after the load, and the last 40 s. The fourth n
 Its HTTP client kept a pool for each gateway with no common bound, and spent two cores on opening connections once requests piled up. The wallets now have a small client of their own.
 
 And a payment that the load "resent or hedged" became two wallets, each of which retried until it had its own receipt. So 80% of the backlog was served twice, which no wallet would ask for, and the courier
-never did. It is now one wallet that sends one more copy. That is what a trace means by those words. But **it is a lighter load than before, and the heavier one still does not recover**, as the last row shows.
+never did. In `7c86f7b` it is one wallet that sends one more copy. That is what a trace means by those words. But **it is a lighter load than before, and the heavier one still does not recover**, as the last row shows.
 A gateway gets through only some 400 earlier bundles a second, and scattered duplicates then time out in front of each other.
 
 ## What is left
@@ -57,4 +57,6 @@ These machines have almost nothing to spare for stand-alone wallets. All of a ma
 the gateway's machine, and 95% with them elsewhere. So with no fault p99 was 165 ms in the first case, and 1.2 and 5.7 s in the second. After an outage nothing is lost, but the backlog drains only once the load falls,
 and new payments stay slow until then. The cure is more gateways, or a faster network for each.
 
-At full size, with the wallets on the gateways' machines, all 4,140,000 payments were then confirmed, the last 30 s after the load. The network confirmed about 108,000 a second while 120,000 were offered.
+At full size, with that lighter load and the wallets on the gateways' machines, all 4,140,000 payments were then confirmed, the last 30 s after the load. The network confirmed about 108,000 a second while 120,000 were offered.
+
+**The lighter load has been taken out again.** It was made after the run had failed, and its reviewer judged it less strict. So the lab's `wallets-rebound` is the heavier load, and is still missed.

@@ -100,3 +100,5 @@ A third person, who wrote none of them, read every change to a test, check, work
 | A witness that loses power, in the lab | It was only killed. | Stricter. |
 | One scripted validator and one liar | | Every conduct is kept. The archive's validators no longer serve pruned bodies, which is stricter. Four planted bugs were run again, with the two whose code had moved, and all are caught. |
 | `witness_link`; a network file that is written atomically; a body that is too large; a new link's first payment | Yes, or the design changed. | Stricter, as strict, as strict, and as strict from the second payment on. |
+
+The lab's stand-alone copies have since been put back as they were, and [that load is still missed](../overload/stand-alone-collapse.md).
