@@ -85,7 +85,8 @@ fn write_http(history: &History, receipt: &[u8]) {
         format!("/v1/bundles/{id}"),
         format!("/v1/payments?reference=3137&limit=1&cursor={page}"),
     ];
-    let about = ["", "/receipt", "/death", "/votes"].map(|what| format!("/v1/payments/{id}{what}"));
+    let about =
+        ["", "/receipt", "/death", "/votes", "/endorsement"].map(|what| format!("/v1/payments/{id}{what}"));
     let fixed = ["/v1/status", "/v1/positions", "/v1/evidence", "/v1/validators/0/log?from=1&limit=3"];
     let posts = [
         send("POST /v1/payments/lookup", submission(0)),

@@ -10,10 +10,10 @@ use futures_util::{FutureExt, StreamExt};
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt,
-    Reference, ServiceInfo, Timestamp, wire,
+    Reference, ServiceInfo, Stamped, Timestamp, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{self, Lookup, PaymentStatus, Proof, State};
+use tallyline_service::api::archive::{self, Endorsed, Lookup, PaymentStatus, Proof, State};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
@@ -126,6 +126,30 @@ impl Inquirer {
         }
         // The floor may pass a contested payment, so one archive's word must not outweigh another's.
         if contested && !pending { Finding::Contested } else { Finding::Nothing }
+    }
+
+    /// The validators whose votes for the payment `id` the archives show, verified and added up. It waits for no more
+    /// archives once there is a fatal number.
+    pub async fn votes(&self, id: PaymentId) -> Option<Stamped> {
+        let http = self.http().await.ok()?;
+        let ask = |archive: &ServiceInfo| {
+            call::<Endorsed>(http.get(format!("{}/v1/payments/{id}/endorsement", archive.http)), PATIENCE)
+        };
+        let verify = |answer: Endorsed| {
+            let stamped = Stamped::verify(&self.network, &wire::decode(&answer.endorsement.0).ok()?).ok()?;
+            (stamped.id == id).then_some(stamped)
+        };
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
+        let mut all: Option<Stamped> = None;
+        while let Some(answer) = answers.next().await {
+            let Some(stamped) = answer.ok().and_then(verify) else { continue };
+            let all = all.get_or_insert_with(|| stamped.clone());
+            all.voters.extend(stamped.voters);
+            if all.voters.len() >= self.network.quorum().fatal() {
+                break;
+            }
+        }
+        all
     }
 
     /// The allowance of a payment's payee, once that includes the payment.

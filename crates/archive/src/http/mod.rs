@@ -43,6 +43,7 @@ type Answer<T> = Result<T, Problem>;
         payments::receipt,
         payments::death,
         payments::votes,
+        payments::endorsement,
         payments::lookup,
         payments::import,
         accounts::history,
@@ -72,6 +73,7 @@ pub(crate) fn routes(frontend: Frontend, amendments: Amendments) -> Router {
         .route("/v1/payments/{id}/receipt", get(payments::receipt))
         .route("/v1/payments/{id}/death", get(payments::death))
         .route("/v1/payments/{id}/votes", get(payments::votes))
+        .route("/v1/payments/{id}/endorsement", get(payments::endorsement))
         .route("/v1/receipts", post(payments::import))
         .route("/v1/accounts/{account}/payments", get(accounts::history))
         .route("/v1/accounts/{account}/incoming", get(accounts::incoming))

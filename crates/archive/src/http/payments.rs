@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, wire};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{
-    History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, Votes,
+    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, Votes,
 };
 use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
@@ -68,6 +68,18 @@ pub(super) async fn votes(Shared(frontend): Shared<Frontend>, Path(id): Path<Str
         Ok(Votes { status: context.status(known, judged.fate), votes: context.votes(known)? })
     });
     found.await.map(Json)
+}
+
+/// A payment's votes, in any state, in a form that can be verified. They show a payer that a range is taken, even if the vote is split.
+#[utoipa::path(get, path = "/v1/payments/{id}/endorsement",
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
+    responses((status = 200, body = Endorsed), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn endorsement(
+    Shared(frontend): Shared<Frontend>,
+    Path(id): Path<String>,
+) -> Answer<Json<Endorsed>> {
+    let found = find(&frontend, Pool::Proofs, &id, |context, known, _| context.all_votes(known));
+    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&found.await?)) }))
 }
 
 /// A confirmed payment's receipt.

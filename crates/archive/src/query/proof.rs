@@ -72,9 +72,14 @@ impl QueryContext<'_> {
         Ok(Base64(ProofFile::Death(proof).encode(&self.store.network)))
     }
 
+    /// The first vote of each validator that has voted for a payment.
+    pub fn all_votes(&mut self, known: &KnownPayment) -> Result<Endorsement> {
+        self.endorsement(known.payment, known.counted(self.quorum), usize::MAX)
+    }
+
     /// Every vote for a cancel, or for a payment that these rivals have killed.
     pub fn void_votes(&mut self, known: &KnownPayment, rivals: &[KnownPayment]) -> Result<Base64> {
-        let endorsement = self.endorsement(known.payment, known.counted(self.quorum), usize::MAX)?;
+        let endorsement = self.all_votes(known)?;
         Ok(Base64(wire::encode(&VoidVotes { endorsement, rivals: self.one_vote_each(rivals)? })))
     }
 

@@ -1,11 +1,11 @@
 //! Each way in which a payment's fate is decided.
 
-use tallyline_protocol::wire::encode;
+use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
     Endorsement, Offset, Part, Payment, ProofFile, Receipt, Signature, Stamp, Terms, Timestamp, Verdict,
 };
 use tallyline_service::api::archive::{
-    Accusation, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
+    Accusation, Endorsed, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
 use tallyline_service::api::text::Base64;
 use tallyline_store::{Disk, RealDisk, Watermark};
@@ -105,6 +105,26 @@ async fn a_payment_dies_when_its_rivals_gain_votes_even_after_a_restart() {
     let found: PaymentStatus =
         rig.post("/v1/payments/lookup", &Lookup { payment: Base64(encode(&unseen)) }).await.unwrap();
     assert!(matches!(rig.verify(&found.proof.unwrap()), Verdict::Dead(it) if it.id() == rig.id(&unseen)));
+}
+
+#[tokio::test]
+async fn the_votes_of_a_payment_without_a_proof_can_be_verified() {
+    let rig = Rig::new().await;
+    let (payment, rival, _archive) = (rig.payment(0, 1, 0, 70), rig.payment(0, 2, 0, 70), rig.start(0).await);
+    let voters = async |payment: &Payment| {
+        let found: Endorsed =
+            rig.get(&format!("/v1/payments/{}/endorsement", rig.id(payment))).await.unwrap();
+        let endorsement: Endorsement = decode(&found.endorsement.0).unwrap();
+        let (id, votes) = endorsement.verify(rig.network()).unwrap();
+        assert_eq!(id, rig.id(payment));
+        votes.iter().flatten().count()
+    };
+    rig.stamp(&[payment], 0..3, &[]);
+    assert_eq!((rig.state(&payment).await, voters(&payment).await), (State::Pending, 3));
+    rig.stamp(&[rig.payment(5, 2, 0, 1), payment], [3], &[]);
+    rig.stamp(&[rival], 4..6, &[]);
+    assert_eq!((rig.state(&payment).await, voters(&payment).await), (State::Contested, 4));
+    assert_eq!((rig.state(&rival).await, voters(&rival).await), (State::Dead, 2));
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@
 //! | `GET /v1/payments/{id}` | [`PaymentStatus`]; 404 `unknown_payment` |
 //! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
+//! | `GET /v1/payments/{id}/endorsement` | [`Endorsed`]; 404 `unknown_payment` |
 //! | `POST /v1/payments/lookup` | [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
 //! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes, and answers once they are durable |
 //! | `GET /v1/accounts/{account}/payments` | [`HistoryQuery`] → [`History`] |
@@ -34,7 +35,7 @@ pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, Sear
 pub use amendments::Amended;
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
-pub use payments::{Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
+pub use payments::{Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, VoteEntry, Votes};
 pub use positions::{Position, Positions};
 pub use status::{Gap, Status, ValidatorStatus};
 

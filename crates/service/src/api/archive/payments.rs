@@ -95,6 +95,13 @@ pub struct Proof {
     pub proof: Base64,
 }
 
+/// A payment's votes in a form that can be verified, however few they are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Endorsed {
+    /// The payment and one vote of each validator that has voted for it: an `Endorsement`, in its wire encoding.
+    pub endorsement: Base64,
+}
+
 /// The first vote of each validator that has voted for a payment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Votes {
