@@ -47,7 +47,7 @@ def _lose_each_disk_in_turn(rig: Rig, *indexes: int) -> None:
 
 def prepare(rig: Rig) -> None:
     for name in (NEWCOMER, "rival"):
-        place = ["--bank", f"127.0.0.1:{free_ports(1)}", "--data", f"../data/{name}"]
+        place = ["--bank", f"127.0.0.1:{free_ports(1)}", "--data", f"../data/{name}", "--one-disk"]
         _run(rig, "member", "init", "--dir", name, "--name", name, *place)
 
 
@@ -63,6 +63,10 @@ def _add(rig: Rig) -> Node:
     _sign(rig, join, 9, forbidden=True)
     _sign(rig, join, 8)
     faults.kill(rig, rig.named("validator", 10), 0, meanwhile=lambda _: _publish(rig, join))
+    # A bank joins suspended.
+    admit = _propose(rig, "admit", "--resume", INDEX, "--version", 3)
+    _sign(rig, admit, *range(9))
+    _publish(rig, admit)
     folder = rig.folder / NEWCOMER
     shutil.copy(rig.network, folder / "next.toml")
     _run(rig, "amendment", "fetch", "--network", folder / "next.toml")
@@ -77,7 +81,7 @@ def _add(rig: Rig) -> Node:
 
 def _suspend(rig: Rig) -> None:
     """With no archive to remind them, every validator then loses its disk, and every witness after it."""
-    suspend = _propose(rig, "suspend", "--suspend", INDEX, "--version", 3)
+    suspend = _propose(rig, "suspend", "--suspend", INDEX, "--version", 4)
     _sign(rig, suspend)
     faults.kill(rig, rig.named("validator", 1), 0, meanwhile=lambda _: _publish(rig, suspend))
     time.sleep(2)
@@ -88,7 +92,7 @@ def _suspend(rig: Rig) -> None:
         faults.kill(rig, rig.named("validator") + rig.named("gateway"), 0.5)
         time.sleep(2)
         rig.start(archives)
-    _sign(rig, _propose(rig, "same-version", "--resume", INDEX, "--version", 3), 2, forbidden=True)
+    _sign(rig, _propose(rig, "same-version", "--resume", INDEX, "--version", 4), 2, forbidden=True)
     _sign(rig, _propose(rig, "last-version", "--resume", INDEX, "--version", 2**32 - 1), 3, forbidden=True)
 
 

@@ -1,4 +1,4 @@
-import { deepEqual, equal, ok } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import { type Account, accountOf, type Paid, type Wallet } from "@tallyline/sdk";
@@ -211,5 +211,15 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     };
     deepEqual(await pay(), [true, "650", "in_use"]);
     deepEqual(await pay(), [true, "650", "in_use"]);
+
+    // This is what a browser makes of a database that it finds damaged.
+    await page.reload();
+    await page.evaluate(
+      () =>
+        new Promise((resolve) => {
+          indexedDB.deleteDatabase("tallyline/wallet").onsuccess = () => resolve(null);
+        }),
+    );
+    await rejects(pay(), /the journal is damaged/);
   });
 });

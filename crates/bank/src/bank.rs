@@ -1,7 +1,6 @@
 //! The ledger joined to its disk. Every call blocks, and writes take turns.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -50,9 +49,9 @@ impl Bank {
         let (index, _) = (network.banks().find(|(_, bank)| bank.key == key.public())).ok_or_else(|| {
             ConfigError::new(&config.keys, "no bank of the network file has this signing key; if one was added, run `tallyline amendment fetch`")
         })?;
+        config.check_apart()?;
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
-        check_apart(config)?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
         let (may_be_behind, journal) = (journal.may_be_behind(), Mutex::new(Some(journal)));
         let (whole_since, pays_back) = (Timestamp::ZERO, config.pay_back);
@@ -213,18 +212,4 @@ fn replay_entry(ledger: &mut Ledger<Database>, entry: Entry) -> Result<usize, Er
             news.iter().try_for_each(|news| ledger.handle_news(news).map(drop)).map(|()| news.len())
         }
     }
-}
-
-/// A mirror is worth only as much as it can fail apart from the data.
-fn check_apart(config: &Config) -> Result<(), Error> {
-    let (data, mirror) = (config.data.canonicalize()?, config.mirror.canonicalize()?);
-    if mirror.starts_with(&data) {
-        return Err(
-            ConfigError::new(&config.mirror, "`mirror` is inside `data`, and would be lost with it").into()
-        );
-    }
-    if data.metadata()?.dev() == mirror.metadata()?.dev() {
-        tracing::warn!("`mirror` is on the same disk as `data`: if that disk is lost, so are the deposits");
-    }
-    Ok(())
 }

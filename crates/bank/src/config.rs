@@ -1,11 +1,13 @@
 //! A bank's config file.
 
-use std::path::PathBuf;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount};
-use tallyline_service::{HttpConfig, NodeConfig};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
 /// All that a bank's service is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -20,6 +22,9 @@ pub struct Config {
     /// A folder on another disk for a second copy of the journal of deposits, credits and releases. It is required.
     /// Either folder can then be lost or rolled back, and no limit falls.
     pub mirror: PathBuf,
+    /// Whether `mirror` may be on the same disk as `data`, whose loss then loses every deposit. It is for trials.
+    #[serde(default)]
+    pub one_disk: bool,
     /// A file, private to its owner, with the bearer token that opens accounts and takes deposits.
     pub operator_token: PathBuf,
     /// Where the API is served.
@@ -46,6 +51,30 @@ pub struct OpeningDeposit {
 
 fn yes() -> bool {
     true
+}
+
+impl Config {
+    /// Refuses a `mirror` that would be lost with `data`, as it is when its volume is not mounted. It makes no folder.
+    pub fn check_apart(&self) -> Result<(), ConfigError> {
+        let place = |path| place_of(path).map_err(|error| ConfigError::new(path, error));
+        let ((data, data_disk), (mirror, mirror_disk)) = (place(&self.data)?, place(&self.mirror)?);
+        let reason = if mirror.starts_with(&data) {
+            "`mirror` must be outside `data`, or it would be lost with it"
+        } else if data_disk == mirror_disk && !self.one_disk {
+            "`mirror` is on the same disk as `data`; mount another disk there, or for a trial set `one_disk = true`"
+        } else {
+            return Ok(());
+        };
+        Err(ConfigError::new(&self.mirror, reason))
+    }
+}
+
+/// Where a folder is or would be made: its real path, and its file system.
+fn place_of(path: &Path) -> io::Result<(PathBuf, u64)> {
+    let path = std::path::absolute(path)?;
+    let nearest = path.ancestors().find(|above| above.exists()).ok_or(io::ErrorKind::NotFound)?;
+    let rest = path.strip_prefix(nearest).expect("it is an ancestor");
+    Ok((nearest.canonicalize()?.join(rest), nearest.metadata()?.dev()))
 }
 
 impl NodeConfig for Config {

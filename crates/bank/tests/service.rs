@@ -88,6 +88,7 @@ impl Rig {
             keys: "bank.key".into(),
             data: "data".into(),
             mirror: "mirror".into(),
+            one_disk: true,
             operator_token: "token".into(),
             http,
             pay_back: false,
@@ -504,5 +505,8 @@ async fn a_bank_refuses_a_mirror_that_would_be_lost_with_its_data() {
     let mut rig = Rig::start().await;
     rig.stop().await;
     let config = Config { mirror: rig.config.data.join("mirror"), ..rig.config.clone() };
+    assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Config(_))));
+    let config = Config { one_disk: false, ..rig.config.clone() };
+    assert!(config.check_apart().unwrap_err().to_string().contains("same disk"));
     assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Config(_))));
 }

@@ -3,6 +3,9 @@
 //! Results go to stdout, and logs and progress to stderr. The exit code is 0 on success, 1 when a check or a
 //! payment fails, and 2 on bad usage.
 
+#[macro_use]
+mod output;
+
 mod commands;
 mod evidence;
 mod exit;
@@ -42,5 +45,8 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     tallyline_service::logging::init_at(cli.command.log_level());
     tallyline_service::raise_descriptor_limit();
-    cli.command.run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+    cli.command
+        .run()
+        .and_then(|()| output::check())
+        .map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
 }

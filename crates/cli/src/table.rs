@@ -1,5 +1,8 @@
 //! Tables for people, whose columns are as wide as their contents need.
 
+/// A longer cell is cut short.
+const MAX_CELL_CHARACTERS: usize = 256;
+
 /// Which side of its column a cell keeps to.
 #[derive(Clone, Copy)]
 pub enum Align {
@@ -12,7 +15,10 @@ pub fn lines<const N: usize>(
     columns: [(&str, Align); N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> Vec<String> {
-    let rows = rows.into_iter().map(|row| row.map(|cell| cell.replace(char::is_control, " ")));
+    let tame = |cell: String| -> String {
+        cell.chars().take(MAX_CELL_CHARACTERS).map(|it| if it.is_control() { ' ' } else { it }).collect()
+    };
+    let rows = rows.into_iter().map(|row| row.map(tame));
     let rows: Vec<_> = [columns.map(|(heading, _)| heading.to_owned())].into_iter().chain(rows).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
@@ -29,6 +35,12 @@ pub fn lines<const N: usize>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stranger_s_long_text_is_cut_short() {
+        let lines = lines([("state", Align::Left)], [["x".repeat(70_000)]]);
+        assert_eq!(lines[1].len(), MAX_CELL_CHARACTERS);
+    }
 
     #[test]
     fn columns_stay_apart_and_in_line_at_any_size() {

@@ -61,6 +61,7 @@ fn bank(devnet: &Devnet, index: usize) -> Result<Table> {
     Ok(toml! {
         operator_token = (relative(devnet, &devnet.operator_token_file(index)))
         mirror = (relative(devnet, &mirror))
+        one_disk = true
         opening_deposits = deposits
     })
 }

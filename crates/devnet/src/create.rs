@@ -1,7 +1,6 @@
 //! Laying a plan out in a folder.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -38,7 +37,7 @@ impl Devnet {
     fn write(&self, keys: &BTreeMap<NodeId, NodeKeys>) -> Result<()> {
         let folders = ["keys", "config", "logs", "wallets"].map(|name| self.dir().join(name));
         for folder in folders.iter().chain(self.nodes().iter().map(|node| &node.data)) {
-            fs::create_dir_all(folder).map_err(at(folder))?;
+            tallyline_store::create_folder_durably(folder).map_err(at(folder))?;
         }
         for (id, keys) in keys {
             keys.save(key_file(self.dir(), id))?;

@@ -3,7 +3,8 @@
 use std::error::Error;
 use std::time::Duration;
 
-use tallyline_service::{Problem, VERSION_HEADER};
+use tallyline_service::VERSION_HEADER;
+use tallyline_service::api::client::{self, CallError};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -30,10 +31,12 @@ impl Probe {
         };
         let version =
             response.headers().get(VERSION_HEADER).and_then(|it| Some(it.to_str().ok()?.to_owned()));
-        if response.status().is_success() {
-            return (version, Ok(()));
-        }
-        (version, Err(response.json::<Problem>().await.map_or_else(explain, |problem| problem.detail)))
+        let readiness = client::successful(response).await.map(drop).map_err(|error| match error {
+            CallError::Refused(problem) => problem.detail,
+            CallError::Unreachable(error) => explain(error),
+            malformed => malformed.to_string(),
+        });
+        (version, readiness)
     }
 
     /// The node's metrics, as text.

@@ -3,6 +3,9 @@
 //! An honest validator signs one amendment for each of a bank's versions, and one key for each index unless a quorum
 //! has chosen another. Any two quorums share an honest validator, so no two amendments that take effect have the same
 //! version, or differ in a bank's key.
+//!
+//! A draft that seems to have failed may still take effect, years later, with a signature that a liar kept back. So a
+//! bank joins suspended, and pays other banks only after a second amendment, which is signed once the first is in effect.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +37,12 @@ pub enum DraftError {
     FarIndex(BankIndex),
     #[error("a member of the network already has that key")]
     RepeatedKey,
+    #[error(
+        "bank {0} has not joined, as far as this validator knows; a bank joins suspended, and is then resumed"
+    )]
+    JoinsUnsuspended(BankIndex),
+    #[error("the bank's name has a control character")]
+    UnprintableName,
 }
 
 impl Drafts {
@@ -44,6 +53,11 @@ impl Drafts {
         if self.holds(draft) {
             return Ok(());
         }
+        if network.bank(draft.bank).is_none_or(|known| known.name != draft.name)
+            && draft.name.contains(char::is_control)
+        {
+            return Err(DraftError::UnprintableName);
+        }
         if network.bank(draft.bank).is_none() {
             let (last, _) = network.banks().last().expect("a network has a bank");
             if own.is_some_and(|own| own.key != draft.key) {
@@ -52,6 +66,8 @@ impl Drafts {
                 return Err(DraftError::FarIndex(last));
             } else if network.keys().any(|key| key == draft.key) {
                 return Err(DraftError::RepeatedKey);
+            } else if !draft.suspended {
+                return Err(DraftError::JoinsUnsuspended(draft.bank));
             }
         }
         let highest = network.version_of(draft.bank).max(own.map_or(0, |own| own.version));

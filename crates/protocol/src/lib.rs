@@ -69,7 +69,9 @@ pub use file::{FileError, ProofFile, Verdict};
 pub use hash::{BundleRoot, Digest, Domain, Hasher, NetworkId, PaymentId, SealHash};
 pub use known::KnownValid;
 pub use lost::{LossNotice, LostBody};
-pub use network::{BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo};
+pub use network::{
+    BankInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, ValidatorInfo, explain_toml,
+};
 pub use packed::{PackedReceipt, PackedVote};
 pub use payback::PayBack;
 pub use payment::{Allowance, Invalid, MAX_ISSUED_AHEAD, MAX_PAYMENT_BYTES, Payment, Reference, Terms};

@@ -96,7 +96,7 @@ pub struct ServiceInfo {
 pub enum NetworkError {
     /// It is not TOML of the right shape.
     #[error("the network file is malformed: {0}")]
-    Malformed(#[from] toml::de::Error),
+    Malformed(String),
     /// Its fault limits are unsafe.
     #[error(transparent)]
     Quorum(#[from] QuorumError),
@@ -115,6 +115,24 @@ pub enum NetworkError {
     /// An amendment in it is false, or lacks a quorum.
     #[error(transparent)]
     Amendment(#[from] AmendmentError),
+}
+
+/// What is wrong with a TOML file, and on which line. The parser's own message quotes that line, which is a secret if a
+/// key file was given by mistake.
+pub fn explain_toml(text: &str, mut error: toml::de::Error) -> String {
+    const SHORTEST_SECRET_DIGITS: usize = 32;
+    error.set_input(None);
+    let message = error.to_string().trim_end().replace('\n', " ");
+    let words = message.split(|it: char| !it.is_ascii_hexdigit());
+    let secrets = words.filter(|word| word.len() >= SHORTEST_SECRET_DIGITS);
+    let message = secrets.fold(message.clone(), |message, secret| message.replace(secret, "..."));
+    match error.span() {
+        Some(span) => {
+            let line = 1 + text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+            format!("line {line}: {message}")
+        }
+        None => message,
+    }
 }
 
 /// A checked network file.
@@ -163,7 +181,7 @@ impl Network {
 
     /// Parses and checks a network file.
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        Self::new(toml::from_str(text)?)
+        Self::new(toml::from_str(text).map_err(|error| NetworkError::Malformed(explain_toml(text, error)))?)
     }
 
     /// The text of the network file.

@@ -65,7 +65,7 @@ fn a_receipt_holds_whatever_its_verifier_knows_and_the_network_file_keeps_its_id
 #[test]
 fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
     let (sample, mut drafts) = (Sample::new(1, 6), Drafts::default());
-    let ours = |version| sample.amendment(ADDED, version, false);
+    let ours = |version| sample.amendment(ADDED, version, true);
     let rival = |version| Amendment { key: key(1, "rival", 0).public(), ..ours(version) };
     let mut sign = |network: &Network, draft| drafts.record(network, &draft);
     let network = &sample.network;
@@ -73,7 +73,7 @@ fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
     assert_eq!(sign(network, ours(2)), Ok(()));
     assert_eq!(sign(network, ours(2)), Ok(()));
     assert_eq!(sign(network, ours(1)), Err(DraftError::Version(2)));
-    assert_eq!(sign(network, Amendment { suspended: true, ..ours(2) }), Err(DraftError::Version(2)));
+    assert_eq!(sign(network, Amendment { name: "other".into(), ..ours(2) }), Err(DraftError::Version(2)));
     assert_eq!(sign(network, rival(3)), Err(DraftError::RivalKey(ADDED)));
     assert_eq!(
         sign(network, Amendment { bank: BankIndex(19), ..rival(1) }),
@@ -88,6 +88,19 @@ fn a_validator_signs_one_amendment_for_a_version_and_one_key_for_an_index() {
     assert!(matches!(sign(&network, ours(31)), Err(DraftError::Unfit(_))));
     assert_eq!(sign(&network, rival(3)), Err(DraftError::Version(30)));
     assert_eq!(sign(&network, rival(31)), Ok(()));
+}
+
+#[test]
+fn no_draft_lets_a_bank_pay_until_its_index_is_in_effect() {
+    let (sample, mut drafts) = (Sample::new(1, 6), Drafts::default());
+    let draft = |version, suspended| sample.amendment(ADDED, version, suspended);
+    let unsuspended = Err(DraftError::JoinsUnsuspended(ADDED));
+    assert_eq!(drafts.record(&sample.network, &draft(1, false)), unsuspended);
+    let disguised = Amendment { name: "west\x1b[F".into(), ..draft(1, true) };
+    assert_eq!(drafts.record(&sample.network, &disguised), Err(DraftError::UnprintableName));
+    assert_eq!(drafts.record(&sample.network, &draft(1, true)), Ok(()));
+    assert_eq!(drafts.record(&sample.network, &draft(2, false)), unsuspended);
+    assert_eq!(drafts.record(&amended(&sample, &[(ADDED, 1, true)]), &draft(2, false)), Ok(()));
 }
 
 proptest! {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, explain_toml};
 
 /// A config, key or network file that cannot be used. Retrying does not help; the operator must mend it.
 #[derive(Debug, thiserror::Error)]
@@ -52,16 +52,14 @@ pub trait NodeConfig: DeserializeOwned {
 pub fn load<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, ConfigError> {
     let path = path.as_ref();
     let text = read(path)?;
-    let document = toml::Deserializer::parse(&text).map_err(|error| ConfigError::new(path, error))?;
+    let malformed = |error| ConfigError::new(path, explain_toml(&text, error));
+    let document = toml::Deserializer::parse(&text).map_err(malformed)?;
     let mut unknown = Vec::new();
     let config = serde_ignored::deserialize(document, |key| unknown.push(key.to_string().replace(".?", "")));
     if let Some(key) = unknown.first() {
         return Err(ConfigError::new(path, format!("unknown key `{key}`")));
     }
-    config.map_err(|mut error| {
-        error.set_input(Some(&text));
-        ConfigError::new(path, error)
-    })
+    config.map_err(malformed)
 }
 
 /// Where `path`, as written in `config_file`, points: a relative path starts from that file's folder.

@@ -11,7 +11,9 @@ use tracing_subscriber::EnvFilter;
 pub fn init_at(filter: &str) {
     let filter = EnvFilter::try_from_env("TALLYLINE_LOG")
         .unwrap_or_else(|_| EnvFilter::new(format!("rustls_platform_verifier=off,{filter}")));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // It would report a log that cannot be written by printing to that same log, which panics.
+    let logs =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(stderr);
     let _already_started =
         if stderr().is_terminal() { logs.try_init() } else { logs.json().flatten_event(true).try_init() };
 }

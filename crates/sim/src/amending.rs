@@ -115,15 +115,16 @@ fn hear(
 }
 
 impl Operators<'_> {
-    /// Two keys compete for one index after another, until one of them wins.
+    /// Two keys compete for one index after another, until one of them wins. It joins suspended, and is resumed.
     fn add(&mut self, number: u64) -> (BankIndex, SecretKey) {
         let rivals = [0, 1].map(|rival| key(number, "rival", rival));
         let first = self.network.banks().last().expect("there are founders").0.0 + 1;
         for bank in (first..).map(BankIndex) {
-            let blank = |version| self.sample.amendment(bank, version, false);
+            let blank = |version| self.sample.amendment(bank, version, true);
             let drafts =
                 [0, 1].map(|rival| Amendment { key: rivals[rival].public(), ..blank(1 + rival as u32) });
             if let Some(winner) = self.contest(drafts, bank.0 < first + 3) {
+                self.set_suspended(bank, false);
                 return (bank, rivals[winner].clone());
             }
         }

@@ -38,7 +38,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(wallet.pay(toWest), { code: "unknown_bank" });
     equal(wallet.payments.length, 0);
 
-    run("member init --dir west --name west --bank localhost");
+    run("member init --dir west --name west --bank localhost --one-disk");
     run("amendment propose --network network.toml --add west/public.toml --out draft");
     for (const index of [0, 1, 2, 3, 4]) run(`amendment sign --config config/validator-${index}.toml draft`);
     run("amendment publish --network network.toml draft");

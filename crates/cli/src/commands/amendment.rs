@@ -79,7 +79,7 @@ struct Proposal {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// Add the bank of this public part. For a bank that was added before, this changes its name and URL
+    /// Add the bank of this public part, suspended until --resume. For a bank that was added before, this changes its name and URL
     #[arg(long, value_name = "FILE", group = "change")]
     add: Option<PathBuf>,
     /// Stop the accounts of the bank with this index from paying other banks' accounts
@@ -154,7 +154,7 @@ impl Proposal {
             let next = network.banks().last().map_or(0, |(last, _)| last.0 + 1);
             let bank = known.unwrap_or(BankIndex(self.index.unwrap_or(next)));
             ensure!(!network.is_founder(bank), Usage(format!("bank {bank} is a founding bank")));
-            (bank, info, network.is_suspended(bank))
+            (bank, info, known.is_none() || network.is_suspended(bank))
         } else {
             let bank = BankIndex(self.suspend.or(self.resume).expect("clap requires a change"));
             let info = network.bank(bank).ok_or_else(|| Usage(format!("the network has no bank {bank}")))?;

@@ -118,7 +118,18 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
-    File::create(path).and_then(|file| write(&mut BufWriter::new(file))).context(path.display().to_string())
+    let save = || -> io::Result<()> {
+        let mut out = BufWriter::new(File::create(path)?);
+        write(&mut out)?;
+        let file = out.into_inner()?;
+        // It may be a pipe or a terminal, which cannot be synced.
+        if file.metadata()?.is_file() {
+            file.sync_all()?;
+            File::open(path.canonicalize()?.parent().unwrap_or(path))?.sync_all()?;
+        }
+        Ok(())
+    };
+    save().context(path.display().to_string())
 }
 
 impl Report {

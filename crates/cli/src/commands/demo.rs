@@ -99,7 +99,7 @@ impl Stage<'_> {
     async fn show(&self, line: &str) -> Result<()> {
         let output = self.run(line).await?;
         if !self.quiet {
-            print!("$ tallyline {line}\n{output}");
+            println!("$ tallyline {line}\n{}", output.trim_end());
         }
         Ok(())
     }

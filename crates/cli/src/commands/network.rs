@@ -1,8 +1,9 @@
 //! `tallyline network`: joins the members' public parts into a network file. No secret is involved.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_protocol::{BankInfo, Currency, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo};
@@ -59,7 +60,7 @@ pub struct Assemble {
     parts: Vec<PathBuf>,
 }
 
-/// What one member contributes to the network file. Parts can be concatenated.
+/// What one member contributes to the network file: at most one entry for each role.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PublicPart {
@@ -71,6 +72,24 @@ pub struct PublicPart {
     pub gateways: Vec<ServiceInfo>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ServiceInfo>,
+}
+
+impl PublicPart {
+    /// The member's name. With a second validator or archive it would have a second vote, and with a control character
+    /// it could redraw the screen on which the others check that.
+    fn member(&self) -> Result<&str> {
+        let Self { validators, banks, gateways, archives } = self;
+        let counts = [validators.len(), banks.len(), gateways.len(), archives.len()];
+        ensure!(counts.iter().all(|&count| count <= 1), "a member may have only one entry for each role");
+        let names = (validators.iter().map(|it| &it.name))
+            .chain(banks.iter().map(|it| &it.name))
+            .chain(gateways.iter().chain(archives).map(|it| &it.name));
+        let mut names = names.collect::<BTreeSet<_>>().into_iter();
+        let name = names.next().context("it has no entry")?;
+        ensure!(names.next().is_none(), "its entries have different names");
+        ensure!(!name.contains(char::is_control), "its name has a control character");
+        Ok(name)
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -105,9 +124,11 @@ fn assemble(args: &Assemble) -> Result<Network> {
 }
 
 fn join(paths: &[PathBuf]) -> Result<PublicPart> {
-    let mut all = PublicPart::default();
+    let (mut all, mut names) = (PublicPart::default(), BTreeSet::new());
     for path in paths {
         let part: PublicPart = config::load(path)?;
+        let name = part.member().with_context(|| path.display().to_string())?;
+        ensure!(names.insert(name.to_owned()), "the member {name:?} appears more than once");
         all.validators.extend(part.validators);
         all.banks.extend(part.banks);
         all.gateways.extend(part.gateways);
@@ -128,17 +149,17 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
         println!("{}", json!({"id": id, "quorum": quorum, "file": file}));
         return Ok(());
     }
-    println!("Network \"{}\", id {id}", file.name);
+    println!("Network {:?}, id {id}", file.name);
     let (validators, byzantine, omission) = (file.validators.len(), file.byzantine, file.omission);
     println!(
         "{quorum} of {validators} validators confirm; {byzantine} may lie and {omission} more be silent."
     );
     for (index, validator) in network.validators() {
-        println!("  validator {index:<4} {}  {}", validator.key, validator.name);
+        println!("  validator {index:<4} {}  {}", validator.key, validator.name.escape_debug());
     }
     for (index, bank) in network.banks() {
         let state = if network.is_suspended(index) { " (suspended)" } else { "" };
-        println!("  bank      {index:<4} {}  {}{state}", bank.key, bank.name);
+        println!("  bank      {index:<4} {}  {}{state}", bank.key, bank.name.escape_debug());
     }
     Ok(())
 }

@@ -80,7 +80,11 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     // A devnet that is never started lends a free port. The first network file is never updated.
     let ports = Devnet::create(dir.join("unused"), &Plan::default()).unwrap();
     let bank = ports.node(Role::Bank.node(0)).unwrap();
-    rig.run(&format!("member init --dir west --name west --data data --bank {}", bank.http_listen)).expect(0);
+    rig.run(&format!(
+        "member init --dir west --name west --data data --one-disk --bank {}",
+        bank.http_listen
+    ))
+    .expect(0);
     fs::copy(dir.join("network.toml"), dir.join("west/network.toml")).unwrap();
     assert!(rig.run("member check --dir west").expect(1).stdout.contains("amendment fetch"));
 
@@ -88,6 +92,7 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     rig.kill(Validator, 5..6);
     rig.kill(Archive, 1..2);
     enact(&rig, "--add west/public.toml").expect(0);
+    enact(&rig, "--resume 2").expect(0);
     rig.restart(Validator, 5..6);
     rig.restart(Archive, 1..2);
     rig.wait_ready();
@@ -176,7 +181,7 @@ fn a_false_or_under_signed_amendment_is_refused_with_its_reason() {
 fn a_validator_signs_no_rival_after_losing_one_disk_and_then_the_other() {
     let mut rig = Rig::bare();
     for name in ["west", "east"] {
-        rig.run(&format!("member init --dir {name} --name {name} --bank host")).expect(0);
+        rig.run(&format!("member init --dir {name} --name {name} --bank host --one-disk")).expect(0);
     }
     propose(&rig, "--add west/public.toml", "ours");
     propose(&rig, "--add east/public.toml --version 2", "rival");
@@ -214,8 +219,15 @@ fn with_no_archive_a_suspension_outlasts_a_restart_and_an_added_bank_s_allowance
     terms.allowance = Allowance::issue(&network, &SecretKey::generate(), &terms.payer, terms.allowance.limit);
     let forged = terms.sign(&network, &payer());
     assert_eq!(reason(&rig, forged), "unknown_bank");
-    rig.run("member init --dir west --name west --bank host").expect(0);
+    rig.run("member init --dir west --name west --bank host --one-disk").expect(0);
     enact(&rig, "--add west/public.toml").expect(0);
+    // With no archive to ask, whoever proposes must be given the amendment by which the bank joined.
+    let (file, mut joined) = (rig.devnet.dir().join("network.toml"), Network::clone(&network));
+    let in_effect = fs::read(rig.node(Validator.node(0)).data.join("amendments/bank-2.json")).unwrap();
+    joined.amend(&serde_json::from_slice(&in_effect).unwrap()).unwrap();
+    fs::write(&file, joined.to_toml()).unwrap();
+    enact(&rig, "--resume 2").expect(0);
+    fs::write(&file, network.to_toml()).unwrap();
     assert_eq!(reason(&rig, forged), "forged_allowance");
 
     let earlier = rig.payment(0, 1);
@@ -268,8 +280,9 @@ fn a_suspended_bank_pays_back_once_it_is_resumed_and_the_old_suspension_cannot_b
 fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_is_convicted_and_spoils_no_bundle_and_no_statement()
 {
     let mut rig = Rig::whole();
-    rig.run("member init --dir west --name west --bank host").expect(0);
+    rig.run("member init --dir west --name west --bank host --one-disk").expect(0);
     enact(&rig, "--add west/public.toml").expect(0);
+    enact(&rig, "--resume 2").expect(0);
     fs::copy(rig.devnet.dir().join("network.toml"), rig.devnet.dir().join("amended.toml")).unwrap();
     rig.run("amendment fetch --network amended.toml").expect(0);
     let (mut terms, honest) = (rig.terms(0, 500), rig.payment(0, 3));

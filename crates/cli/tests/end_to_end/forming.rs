@@ -6,10 +6,12 @@ use std::path::Path;
 
 use tallyline_devnet::{Devnet, Plan, Role};
 
-use crate::program::{Background, eventually, run};
+use crate::power::Power;
+use crate::program::{Background, eventually, finish, run};
 
 const MEMBERS: usize = 6;
-const EVERY_ROLE: &str = "--validator v --witness w --gateway g --archive a --bank b";
+const EVERY_ROLE: &str =
+    "--validator v --witness w --gateway g --archive a --bank b --mirror /var/lib/tallyline/bank-mirror";
 
 /// The first member runs every role, and the others a validator and its witness.
 fn roles(member: usize) -> &'static [Role] {
@@ -27,7 +29,10 @@ fn separate_banks_form_a_network_from_public_parts() {
     for member in 0..MEMBERS {
         let option = |role: &Role| {
             let node = ports.node(role.node(member)).unwrap();
-            format!("--{} {} ", role.name(), if *role == Role::Bank { node.http_listen } else { node.listen })
+            match role {
+                Role::Bank => format!("--bank {} --one-disk ", node.http_listen),
+                _ => format!("--{} {} ", role.name(), node.listen),
+            }
         };
         let options: String = roles(member).iter().map(option).collect();
         run(dir, &format!("member init --dir m{member} --name n{} --data data {options}", 9 - member))
@@ -143,7 +148,7 @@ fn the_check_names_each_mistake() {
 fn a_validator_with_no_archive_to_wait_for_must_be_told_to_prune_anyway() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
-    run(dir, "member init --dir . --name north --validator v --witness w --bank b").expect(0);
+    run(dir, "member init --dir . --name north --validator v --witness w --bank b --one-disk").expect(0);
     run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
     assert!(run(dir, "member check --dir .").expect(1).stdout.contains("prune_after_archives = []"));
 }
@@ -165,4 +170,94 @@ fn init_keeps_keys_and_edits_and_publishes_only_hosts_that_clients_can_use() {
         assert!(init(&format!("--gateway {host}")).expect(2).stderr.contains("host:port"), "{host}");
     }
     init("--validator alone").expect(2);
+}
+
+#[test]
+fn init_makes_no_key_for_a_role_that_has_moved_to_its_own_machine() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    two_members(dir);
+    let read = |file: &str| fs::read_to_string(dir.join("north").join(file)).unwrap();
+    let before = [read("public.toml"), read("validator.toml")];
+    let moved =
+        ["witness.key", "witness.toml", "bank.key", "bank.token", "bank.toml", "archive.key", "archive.toml"];
+    moved.iter().for_each(|file| fs::remove_file(dir.join("north").join(file)).unwrap());
+    let init = |roles| run(dir, &format!("member init --dir north --name north --overwrite {roles}"));
+    // Leaving roles out for once does not make their keys forgotten.
+    for roles in [EVERY_ROLE, "--gateway g", EVERY_ROLE] {
+        init(roles).expect(0);
+    }
+    assert_eq!([read("public.toml"), read("validator.toml")], before);
+    run(dir, "member check --dir north").expect(0);
+
+    fs::remove_file(dir.join("north/validator.toml")).unwrap();
+    assert!(init(EVERY_ROLE).expect(2).stderr.contains("the witness's key is elsewhere"));
+    assert!(moved.iter().all(|file| !dir.join("north").join(file).exists()));
+}
+
+#[test]
+fn a_bank_s_mirror_must_be_named_and_on_another_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let init = |more| {
+        run(
+            dir,
+            &format!(
+                "member init --dir . --name north --data data --validator v --witness w --archive a --bank b {more}"
+            ),
+        )
+    };
+    assert!(init("").expect(2).stderr.contains("--mirror"));
+    init("--mirror unmounted").expect(0);
+    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    assert!(run(dir, "member check --dir .").stdout.contains("same disk"));
+    fs::create_dir(dir.join("unmounted")).unwrap();
+    assert!(run(dir, "member check --dir .").expect(1).stdout.contains("same disk"));
+    assert!(run(dir, "bank --config bank.toml").expect(2).stderr.contains("same disk"));
+    assert_eq!(fs::read_dir(dir.join("unmounted")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_member_gets_one_vote_and_no_say_over_the_others_screens() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    two_members(dir);
+    run(dir, "member init --dir extra --name south --validator v --witness w").expect(0);
+    let read = |member: &str| fs::read_to_string(dir.join(member).join("public.toml")).unwrap();
+    for (part, words) in [
+        (read("south") + &read("extra"), "only one entry for each role"),
+        (read("south").replace("south", "south\\u001b[F"), "control character"),
+        (read("south").replace("south", "north"), "more than once"),
+    ] {
+        fs::write(dir.join("part"), part).unwrap();
+        let refused = run(dir, "network assemble --name test --out out north/public.toml part").expect(1);
+        assert!(refused.stderr.contains(words), "{refused:?}");
+    }
+}
+
+#[test]
+fn no_error_quotes_a_secret_file_that_was_given_by_mistake() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    two_members(dir);
+    for file in ["north/validator.key", "north/bank.token"] {
+        let text = fs::read_to_string(dir.join(file)).unwrap();
+        let secrets: Vec<_> = text.split(['"', '\n']).filter(|word| word.len() == 64).collect();
+        assert!(!secrets.is_empty());
+        for command in ["validator --config", "bank --config", "status --network"] {
+            let error = run(dir, &format!("{command} {file}")).expect(2).stderr;
+            assert!(secrets.iter().all(|secret| !error.contains(secret)), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_member_s_keys_outlast_a_power_cut() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let power = Power::on(&[dir]);
+    finish(power.tallyline(dir, &format!("member init --dir new/north --name north {EVERY_ROLE}"))).expect(0);
+    let key = fs::read(dir.join("new/north/bank.key")).unwrap();
+    power.cut();
+    assert_eq!(fs::read(dir.join("new/north/bank.key")).unwrap(), key);
 }

@@ -23,6 +23,7 @@ mod losses;
 mod lying;
 mod money;
 mod monitoring;
+mod output;
 mod paying;
 mod paying_back;
 mod power;

@@ -47,7 +47,11 @@ pub async fn call<T: DeserializeOwned>(request: RequestBuilder, patience: Durati
 
 /// Sends a request, and returns a successful answer with its body unread.
 pub async fn open(request: RequestBuilder) -> Result<Response, CallError> {
-    let response = request.send().await?;
+    successful(request.send().await?).await
+}
+
+/// Passes a successful answer on, and reads the problem in any other.
+pub async fn successful(response: Response) -> Result<Response, CallError> {
     if response.status().is_success() {
         return Ok(response);
     }

@@ -1,11 +1,16 @@
 // A journal in IndexedDB. Web Locks keep a second tab out, and need HTTPS or localhost.
+//
+// A browser that finds its database damaged empties or shortens it, and carries on. So the number of lines is also noted
+// in `localStorage`, which is another file, though one that a worker lacks.
 
 import { TallylineError } from "../error.js";
-import type { Journal } from "./journal.js";
+import { damaged, type Journal } from "./journal.js";
 
 const LINES = "lines";
 
 export class BrowserJournal implements Journal {
+  #lines = 0;
+
   private constructor(
     private readonly database: IDBDatabase,
     private readonly release: () => Promise<void>,
@@ -17,7 +22,11 @@ export class BrowserJournal implements Journal {
     const release = await lock(key);
     try {
       const opening = indexedDB.open(key, 1);
-      opening.onupgradeneeded = () => opening.result.createObjectStore(LINES, { autoIncrement: true });
+      opening.onupgradeneeded = (event) => {
+        const lines = opening.result.createObjectStore(LINES, { autoIncrement: true });
+        // Chromium says this only once. A line that passes no checksum says it for good.
+        if ("dataLoss" in event && event.dataLoss === "total") lines.add("the browser lost this journal");
+      };
       return new BrowserJournal(await result(opening), release);
     } catch (error) {
       await release();
@@ -25,17 +34,27 @@ export class BrowserJournal implements Journal {
     }
   }
 
-  read(): Promise<string[]> {
-    return result(this.database.transaction(LINES).objectStore(LINES).getAll());
+  async read(): Promise<string[]> {
+    const lines = await result(this.database.transaction(LINES).objectStore(LINES).getAll());
+    const noted = Number(globalThis.localStorage?.getItem(this.database.name) ?? 0);
+    if (lines.length < noted) throw damaged(`the browser has ${lines.length} of its ${noted} lines`);
+    this.#lines = lines.length;
+    return lines;
   }
 
-  append(line: string): Promise<void> {
-    return new Promise((resolve, reject) => {
+  async append(line: string): Promise<void> {
+    await new Promise<void>((resolve, reject) => {
       const transaction = this.database.transaction(LINES, "readwrite", { durability: "strict" });
       transaction.oncomplete = () => resolve();
       transaction.onabort = () => reject(transaction.error);
       transaction.objectStore(LINES).add(line);
     });
+    this.#lines += 1;
+    try {
+      globalThis.localStorage?.setItem(this.database.name, String(this.#lines));
+    } catch {
+      // The line is saved, whatever becomes of its note.
+    }
   }
 
   async close(): Promise<void> {

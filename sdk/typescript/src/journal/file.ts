@@ -1,20 +1,22 @@
-// A journal in a file, for Node. It is the only part of the SDK that browsers cannot load.
+// A journal in a file, for Node. With its lock, it is the only part of the SDK that browsers cannot load.
 
+import { createReadStream } from "node:fs";
 import {
   copyFile,
   type FileHandle,
   mkdir,
   open,
   readdir,
-  readFile,
   rename,
   rm,
   stat,
   writeFile,
 } from "node:fs/promises";
-import { dirname, join } from "node:path";
-import { TallylineError } from "../error.js";
-import type { Journal } from "./journal.js";
+import { dirname, join, resolve } from "node:path";
+import { damaged, type Journal } from "./journal.js";
+import { lock } from "./lock.js";
+
+const NEWLINE = 10;
 
 export class FileJournal implements Journal {
   #length = 0;
@@ -22,95 +24,102 @@ export class FileJournal implements Journal {
   private constructor(
     private readonly path: string,
     private readonly file: FileHandle,
-    private readonly claim: string,
+    private readonly release: () => Promise<void>,
     readonly identity: string,
   ) {}
 
   /** Opens or makes the file. It throws `in_use` while another process of this machine has it open. */
   static async open(path: string): Promise<FileJournal> {
-    const claim = await lock(`${path}.lock`);
+    await makeFolderDurably(dirname(resolve(path)));
+    const release = await lock(`${path}.lock`);
     try {
       await renewIfOverwritten(path);
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
       const { ino, birthtimeNs } = await file.stat({ bigint: true });
-      return new FileJournal(path, file, claim, `${ino}-${birthtimeNs}`);
+      return new FileJournal(path, file, release, `${ino}-${birthtimeNs}`);
     } catch (error) {
-      await rm(claim);
+      await release();
       throw error;
     }
   }
 
   async read(): Promise<string[]> {
-    const content = await readFile(this.path);
-    // A line without its end was never acknowledged, so nothing was done on the strength of it.
-    const whole = content.lastIndexOf("\n") + 1;
+    const { lines, whole, size } = await readLines(this.path);
+    const noted = await notedLengths(this.path);
+    if (noted.some((length) => whole < length && length <= size)) {
+      throw damaged(`${this.path} has lost the end of a line that was saved`);
+    }
+    // Any other line without its end was never acknowledged, so nothing was done on the strength of it.
     await this.file.truncate(whole);
     // What a killed predecessor wrote may not have reached the disk.
     await this.file.datasync();
-    await rm(notes(this.path), { recursive: true, force: true });
-    await mkdir(notes(this.path));
-    await writeFile(join(notes(this.path), String(whole)), "");
+    await mkdir(notes(this.path), { recursive: true });
+    await writeFile(note(this.path, whole), "");
+    for (const length of noted) if (length !== whole) await rm(note(this.path, length));
     this.#length = whole;
-    return content.toString("utf8", 0, whole).split("\n").slice(0, -1);
+    return lines;
   }
 
   async append(line: string): Promise<void> {
     await this.file.appendFile(`${line}\n`);
     await this.file.datasync();
-    const note = () => join(notes(this.path), String(this.#length));
-    const before = note();
+    const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
-    await rename(before, note()).catch(() => {});
+    const after = note(this.path, this.#length);
+    // The line is saved, whatever becomes of its note.
+    await rename(before, after)
+      .catch(() => writeFile(after, ""))
+      .catch(() => {});
   }
 
   async close(): Promise<void> {
     await this.file.close();
-    await rm(this.claim, { force: true });
+    await this.release();
   }
+}
+
+/** The lines that have their ends, and how many of the file's bytes they take. No string could hold a long file. */
+async function readLines(path: string): Promise<{ lines: string[]; whole: number; size: number }> {
+  const lines: string[] = [];
+  let [unended, whole, size]: [Buffer[], number, number] = [[], 0, 0];
+  for await (const chunk of createReadStream(path, { highWaterMark: 1 << 20 }) as AsyncIterable<Buffer>) {
+    let from = 0;
+    for (let end = chunk.indexOf(NEWLINE); end >= 0; end = chunk.indexOf(NEWLINE, from)) {
+      lines.push(Buffer.concat([...unended, chunk.subarray(from, end)]).toString());
+      [unended, from, whole] = [[], end + 1, size + end + 1];
+    }
+    unended.push(chunk.subarray(from));
+    size += chunk.length;
+  }
+  return { lines, whole, size };
 }
 
 /** A folder with one empty file, whose name is the journal's length. Copying a backup over both leaves that name behind. */
 const notes = (path: string) => `${path}.length`;
+const note = (path: string, length: number) => join(notes(path), String(length));
+
+async function notedLengths(path: string): Promise<number[]> {
+  const names = await readdir(notes(path)).catch(() => []);
+  return names.filter((name) => /^(0|[1-9]\d*)$/.test(name)).map(Number);
+}
 
 /** A backup that was written over the journal is made a new file, so that it has another identity, as any other copy has. */
 async function renewIfOverwritten(path: string): Promise<void> {
-  const lengths = await readdir(notes(path)).catch(() => []);
   const size = (await stat(path).catch(() => undefined))?.size;
-  if (size === undefined || lengths.every((length) => Number(length) <= size)) return;
+  if (size === undefined || (await notedLengths(path)).every((length) => length <= size)) return;
   await copyFile(path, `${path}.new`);
   const copy = await open(`${path}.new`, "r+");
   await copy.sync().finally(() => copy.close());
   await rename(`${path}.new`, path);
 }
 
-/**
- * Node has no `flock`. Each claimant announces itself and only then looks for others that are alive, so of two
- * that race at least one backs off, and a crash leaves nothing that blocks.
- */
-async function lock(folder: string): Promise<string> {
-  await mkdir(folder, { recursive: true });
-  const own = `${process.pid}-${Math.round(performance.timeOrigin)}-${crypto.randomUUID()}`;
-  await writeFile(join(folder, own), "");
-  for (const other of (await readdir(folder)).filter((name) => name !== own)) {
-    if (isAlive(other)) {
-      await rm(join(folder, own));
-      throw new TallylineError("in_use", `process ${Number.parseInt(other, 10)} holds ${folder}`, true);
-    }
-    await rm(join(folder, other), { force: true });
-  }
-  return join(folder, own);
-}
-
-function isAlive(claimant: string): boolean {
-  const [pid = 0, started] = claimant.split("-").map(Number);
-  // In a container, a restarted process often has its predecessor's id.
-  if (pid === process.pid) return started === Math.round(performance.timeOrigin);
-  try {
-    return process.kill(pid, 0);
-  } catch (error) {
-    return (error as NodeJS.ErrnoException).code === "EPERM";
-  }
+/** A synced file is still lost if the name of a folder above it is. */
+async function makeFolderDurably(path: string): Promise<void> {
+  if (dirname(path) === path || (await stat(path).catch(() => undefined))) return;
+  await makeFolderDurably(dirname(path));
+  await mkdir(path, { recursive: true });
+  await syncFolder(dirname(path));
 }
 
 async function syncFolder(path: string): Promise<void> {

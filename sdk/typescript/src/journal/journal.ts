@@ -1,3 +1,7 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { TallylineError } from "../error.js";
+
 /**
  * Where a wallet or a till keeps what it must not forget: lines of text, only ever appended, with one writer.
  * `FileJournal` is for Node and `BrowserJournal` for browsers. A table in any database will do as well.
@@ -12,21 +16,39 @@ export interface Journal {
   close(): Promise<void>;
 }
 
+const CHECKSUM_DIGITS = 16;
+
+/** The refusal of a journal that does not hold what was saved in it. */
+export function damaged(what: string): TallylineError {
+  const advice = "put a backup in its place, or start an empty journal, and restore from there";
+  return new TallylineError("damaged_journal", `the journal is damaged, since ${what}: ${advice}`);
+}
+
 /**
- * Writes a journal's entries in order, as JSON. After a failure nobody knows what the disk holds, so every later
- * write fails too.
+ * Writes a journal's entries in order. A line is a checksum, a space and the entry as JSON. Each checksum covers the
+ * one before it, so a line that is changed, missing, repeated or out of place is noticed, whatever kind of journal
+ * holds it. After a failure nobody knows what the disk holds, so every later write fails too.
  */
 export class JournalWriter<Entry> {
   #last: Promise<void> = Promise.resolve();
+  #checksum = "";
 
   constructor(private readonly journal: Journal) {}
 
+  /** Every entry so far. It must be called once, before any write. */
   async read(): Promise<Entry[]> {
-    return (await this.journal.read()).map((line) => JSON.parse(line));
+    return (await this.journal.read()).map((line, index) => {
+      const json = line.slice(CHECKSUM_DIGITS + 1);
+      if (!line.startsWith(this.#chain(json))) throw damaged(`line ${index + 1} fails its checksum`);
+      return JSON.parse(json);
+    });
   }
 
   write(entry: Entry): Promise<void> {
-    this.#last = this.#last.then(() => this.journal.append(JSON.stringify(entry)));
+    this.#last = this.#last.then(() => {
+      const json = JSON.stringify(entry);
+      return this.journal.append(this.#chain(json) + json);
+    });
     return this.#last;
   }
 
@@ -38,5 +60,11 @@ export class JournalWriter<Entry> {
   async close(): Promise<void> {
     await Promise.allSettled([this.#last]);
     await this.journal.close();
+  }
+
+  /** Takes the next entry into the chain, and returns what its line begins with. */
+  #chain(json: string): string {
+    this.#checksum = bytesToHex(sha256(utf8ToBytes(this.#checksum + json))).slice(0, CHECKSUM_DIGITS);
+    return `${this.#checksum} `;
   }
 }

@@ -140,7 +140,17 @@ impl FileCheck<'_> {
             "no bank in the network file has its signing key; if one was added, run `amendment fetch`",
         )?;
         read_private(&config.operator_token)?;
-        ensure!(config.mirror != config.data, "`mirror` must be another folder than `data`");
+        match config.check_apart() {
+            Ok(()) if config.one_disk => {
+                self.warnings.push("with `one_disk`, its `mirror` may be lost with its data".into())
+            }
+            Ok(()) => {}
+            // The bank's files may not have been moved to its own machine yet.
+            Err(error) if !config.mirror.exists() && !config.mirror.starts_with(&config.data) => {
+                self.warnings.push(format!("the bank would not start on this machine: {error}"));
+            }
+            Err(error) => bail!(error),
+        }
         let url =
             listed.http.as_ref().context("the network file gives it no `http`, so no wallet can reach it")?;
         self.compare_ports(config.http.listen, url);

@@ -7,8 +7,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tallyline_protocol::{BankInfo, SecretKey, ServiceInfo, ValidatorInfo};
-use tallyline_service::{NodeKeys, create_private, write_atomic};
+use tallyline_protocol::{BankInfo, PublicKey, SecretKey, ServiceInfo, ValidatorInfo};
+use tallyline_service::{NodeConfig, NodeKeys, config, create_private, load_network, write_atomic};
+use tallyline_store::create_folder_durably;
 use toml::{Table, toml};
 
 use super::PUBLIC_PART;
@@ -17,13 +18,16 @@ use crate::exit::Usage;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("roles").required(true).multiple(true)))]
+#[command(group(clap::ArgGroup::new("second_copy").requires("bank")))]
 #[command(after_help = "Example:
   tallyline member init --dir /etc/tallyline --name north \\
       --validator validator.north.example --witness witness.internal --bank bank.north.example \\
-      --gateway gateway.north.example --archive archive.north.example --tls-certificate chain.pem --tls-key tls.key
+      --gateway gateway.north.example --archive archive.north.example --tls-certificate chain.pem --tls-key tls.key \\
+      --mirror /var/lib/tallyline/bank-mirror
 
 Each HOST is where others reach that node, and may end in :PORT. A node serves HTTP on the port after that one, except
-for a bank, which has nothing else. Run it again, with --overwrite, to add a role or to move a node. Keys are always kept.")]
+for a bank, which has nothing else. Run it again, with --overwrite, to add a role or to move a node. Keys are always kept:
+for a role whose key has moved to another machine, it publishes the same public key, and writes no config.")]
 pub struct Args {
     /// The folder for the keys and configs
     #[arg(long)]
@@ -44,8 +48,14 @@ pub struct Args {
     #[arg(long, value_name = "HOST", group = "roles")]
     archive: Option<Host>,
     /// Run a bank's service here [port: 7501]
-    #[arg(long, value_name = "HOST", group = "roles")]
+    #[arg(long, value_name = "HOST", group = "roles", requires = "second_copy")]
     bank: Option<Host>,
+    /// The folder for the second copy of the bank's journal, on another disk than its data
+    #[arg(long, value_name = "FOLDER", group = "second_copy")]
+    mirror: Option<String>,
+    /// For a trial: keep both copies of the bank's journal on one disk
+    #[arg(long, group = "second_copy")]
+    one_disk: bool,
     /// The folder in which each node keeps its data. This and the next two start from --dir if they are relative
     #[arg(long, default_value = "/var/lib/tallyline")]
     data: String,
@@ -71,9 +81,15 @@ struct Host {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    fs::create_dir_all(&args.dir).map_err(|error| Usage(format!("{}: {error}", args.dir.display())))?;
-    let mut member =
-        Member { args: &args, part: PublicPart::default(), files: Vec::new(), secrets: Vec::new() };
+    create_folder_durably(&args.dir).map_err(|error| Usage(format!("{}: {error}", args.dir.display())))?;
+    let mut member = Member {
+        args: &args,
+        published: published(&args)?,
+        away: Vec::new(),
+        part: PublicPart::default(),
+        files: Vec::new(),
+        secrets: Vec::new(),
+    };
     if let Some((validator, witness)) = args.validator.as_ref().zip(args.witness.as_ref()) {
         member.add_validator(validator, witness)?;
     }
@@ -86,7 +102,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(host) = &args.bank {
         member.add_bank(host)?;
     }
-    let Member { part, mut files, secrets, .. } = member;
+    let Member { part, mut files, secrets, away, .. } = member;
     files.push((PUBLIC_PART.to_owned(), toml::to_string(&part)?));
 
     for (name, text) in &files {
@@ -101,18 +117,41 @@ pub fn run(args: Args) -> Result<()> {
     for (name, text) in &files {
         write_atomic(args.dir.join(name), text).context(name.clone())?;
     }
-    report(&args, &files.into_iter().map(|(name, _)| name).collect::<Vec<_>>(), &secrets);
+    report(&args, &files.into_iter().map(|(name, _)| name).collect::<Vec<_>>(), &secrets, &away);
     Ok(())
 }
 
-fn report(args: &Args, files: &[String], secrets: &[String]) {
+/// What others have been told of this member: its own public part, and its entries in the network file.
+fn published(args: &Args) -> Result<PublicPart> {
+    let (own, network) = (args.dir.join(PUBLIC_PART), args.dir.join("network.toml"));
+    let mut part: PublicPart = if own.exists() { config::load(own)? } else { PublicPart::default() };
+    if network.exists() {
+        let network = load_network(network)?;
+        let (file, name) = (network.file(), &args.name);
+        part.validators.extend(file.validators.iter().filter(|it| it.name == *name).cloned());
+        part.banks.extend(network.banks().map(|(_, it)| it).filter(|it| it.name == *name).cloned());
+        part.gateways.extend(file.gateways.iter().filter(|it| it.name == *name).cloned());
+        part.archives.extend(file.archives.iter().filter(|it| it.name == *name).cloned());
+    }
+    Ok(part)
+}
+
+fn report(args: &Args, files: &[String], secrets: &[String], away: &[String]) {
     let (dir, public) = (args.dir.display(), args.dir.join(PUBLIC_PART));
     if args.json {
-        return println!("{}", json!({"public": public, "files": files, "secrets": secrets}));
+        return println!(
+            "{}",
+            json!({"public": public, "files": files, "secrets": secrets, "elsewhere": away})
+        );
     }
     println!("{dir} has {}.", files.join(", "));
-    println!("It also has the secrets {}. Back them up, and never share them.\n", secrets.join(", "));
-    println!("Next:\n  1. Send {} to the other members, and collect theirs.", public.display());
+    if !secrets.is_empty() {
+        println!("It also has the secrets {}. Back them up, and never share them.", secrets.join(", "));
+    }
+    for role in away {
+        println!("The {role}'s key is elsewhere, so it is kept, and {role}.toml was not written.");
+    }
+    println!("\nNext:\n  1. Send {} to the other members, and collect theirs.", public.display());
     println!("  2. tallyline network assemble --name NAME --out {dir}/network.toml PARTS...");
     println!("  3. tallyline member check --dir {dir}");
 }
@@ -120,6 +159,9 @@ fn report(args: &Args, files: &[String], secrets: &[String]) {
 /// What has been made so far. Secrets are on disk at once, and the other files only when all are known.
 struct Member<'a> {
     args: &'a Args,
+    published: PublicPart,
+    /// The roles whose keys have been moved to other machines.
+    away: Vec<String>,
     part: PublicPart,
     files: Vec<(String, String)>,
     secrets: Vec<String>,
@@ -127,31 +169,36 @@ struct Member<'a> {
 
 impl Member<'_> {
     fn add_validator(&mut self, host: &Host, witness: &Host) -> Result<()> {
-        let (keys, witness_keys) = (self.keys("validator")?, self.keys("witness")?);
+        let published = self.published.validators.first().map(|it| (it.key, it.link_key));
+        let (key, link_key) =
+            self.public_keys("validator", published, |keys| (keys.signing.public(), keys.link.public()))?;
+        let witness_key = self.witness_key(published.is_some())?;
         let (port, witness_port) = (host.port.unwrap_or(7100), witness.port.unwrap_or(7200));
         // A validator's HTTP is for its operator alone, who opens it further if its monitoring is elsewhere.
         let local = SocketAddr::from((Ipv4Addr::LOCALHOST, port + 1));
-        self.configure(
-            "validator",
-            toml! {
-                listen = (host.listen(port))
-                [http]
-                listen = (local.to_string())
-                [witness]
-                address = (witness.address(witness_port))
-                link_key = (witness_keys.link.public().to_string())
-            },
-        );
+        if let Some(witness_key) = witness_key {
+            self.configure(
+                "validator",
+                toml! {
+                    listen = (host.listen(port))
+                    [http]
+                    listen = (local.to_string())
+                    [witness]
+                    address = (witness.address(witness_port))
+                    link_key = (witness_key.to_string())
+                },
+            );
+        }
         self.configure(
             "witness",
             toml! {
                 listen = (witness.listen(witness_port))
-                validator = (keys.signing.public().to_string())
+                validator = (key.to_string())
                 [http]
                 listen = (witness.listen(witness_port + 1))
             },
         );
-        let (name, key, link_key) = (self.args.name.clone(), keys.signing.public(), keys.link.public());
+        let name = self.args.name.clone();
         self.part.validators.push(ValidatorInfo {
             name,
             key,
@@ -162,8 +209,22 @@ impl Member<'_> {
         Ok(())
     }
 
+    /// The witness's link key, which only the validator's config needs, and which is published nowhere else.
+    fn witness_key(&mut self, is_published: bool) -> Result<Option<PublicKey>> {
+        let configured = tallyline_validator::Config::load(&self.args.dir.join("validator.toml"));
+        let known = is_published.then(|| configured.ok().map(|config| config.witness.link_key));
+        let key = self.public_keys("witness", known, |keys| Some(keys.link.public()))?;
+        if key.is_none() && !self.is_away("validator") {
+            bail!(Usage("the witness's key is elsewhere, and validator.toml, which named it, is missing or unreadable; put either back".into()));
+        }
+        Ok(key)
+    }
+
     fn add_service(&mut self, role: &str, host: &Host, usual_port: u16) -> Result<ServiceInfo> {
-        let (link_key, port) = (self.keys(role)?.link.public(), host.port.unwrap_or(usual_port));
+        let published = if role == "gateway" { &self.published.gateways } else { &self.published.archives };
+        let link_key =
+            self.public_keys(role, published.first().map(|it| it.link_key), |keys| keys.link.public())?;
+        let port = host.port.unwrap_or(usual_port);
         let (table, http) = self.public_http(host, port + 1);
         self.configure(
             role,
@@ -176,15 +237,20 @@ impl Member<'_> {
     }
 
     fn add_bank(&mut self, host: &Host) -> Result<()> {
-        let key = self.keys("bank")?.signing.public();
-        self.secret("bank.token".into(), |path| {
-            Ok(create_private(path, hex::encode(SecretKey::generate().seed()))?)
-        })?;
+        let published = self.published.banks.first().map(|it| it.key);
+        let key = self.public_keys("bank", published, |keys| keys.signing.public())?;
+        if !self.is_away("bank") {
+            self.secret("bank.token".into(), |path| {
+                Ok(create_private(path, hex::encode(SecretKey::generate().seed()))?)
+            })?;
+        }
+        let mirror = self.args.mirror.clone().unwrap_or_else(|| format!("{}/bank-mirror", self.args.data));
         let (table, http) = self.public_http(host, host.port.unwrap_or(7501));
         self.configure(
             "bank",
             toml! {
-                mirror = (format!("{}/bank-mirror", self.args.data))
+                mirror = mirror
+                one_disk = (self.args.one_disk)
                 operator_token = "bank.token"
                 http = table
             },
@@ -205,6 +271,9 @@ impl Member<'_> {
     }
 
     fn configure(&mut self, role: &str, mut config: Table) {
+        if self.is_away(role) {
+            return;
+        }
         config.extend(toml! {
             network = "network.toml"
             keys = (format!("{role}.key"))
@@ -216,9 +285,18 @@ impl Member<'_> {
         self.files.push((format!("{role}.toml"), text));
     }
 
-    fn keys(&mut self, role: &str) -> Result<NodeKeys> {
+    fn is_away(&self, role: &str) -> bool {
+        self.away.iter().any(|away| away == role)
+    }
+
+    /// What is public of a role's keys. They are made only if they are neither here nor `published`.
+    fn public_keys<T>(&mut self, role: &str, published: Option<T>, public: fn(&NodeKeys) -> T) -> Result<T> {
+        if let Some(published) = published.filter(|_| !self.args.dir.join(format!("{role}.key")).exists()) {
+            self.away.push(role.to_owned());
+            return Ok(published);
+        }
         let path = self.secret(format!("{role}.key"), |path| Ok(NodeKeys::generate().save(path)?))?;
-        Ok(NodeKeys::load(path)?)
+        Ok(public(&NodeKeys::load(path)?))
     }
 
     fn secret(&mut self, name: String, create: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {

@@ -77,6 +77,7 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
             json,
             format!("{id}\n  #{}: {}{remark}", taking.number, received(network.currency(), terms)),
         );
+        crate::output::check()?;
     }
     tills::close(till).await;
     Ok(())

@@ -1,0 +1,18 @@
+# H21. The SDK's lock blocked for ever, or admitted two processes
+
+Status: fixed
+
+**How it showed.** After a crash, a dead holder's process id was in use again, and every start was refused. Two containers both opened one
+journal.
+
+**Cause.** The lock judged its holder by a process id, which is reused, and means nothing in another namespace.
+
+**Fix.** The claim is a listening Unix socket in the lock's folder. The kernel closes it with its process, and it answers whoever can see
+the folder. On Windows it is a named pipe.
+
+**Tests.** `the lock lasts just as long as its holder` and `of many that open a journal at once`, in `sdk/typescript/test/journal.test.ts`.
+`wallet/sdk-journal-lock` showed the bug, and now passes.
+
+**Cost.** The folder must be able to hold a socket. Outside Linux its path may have about 80 bytes.
+
+**What remains.** Only Linux was tested. Two machines that share a folder over the network are not kept apart, as before.

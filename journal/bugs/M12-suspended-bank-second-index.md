@@ -1,0 +1,20 @@
+# M12. A suspended bank went on paying under a second index
+
+Status: fixed
+
+**How it showed.** A draft that added a bank stuck one signature short. The bank joined at another index, and was later suspended. A liar
+then completed the old draft, and the bank's key funded a final payment under the first index.
+
+**Cause.** A draft never lapses, and one that added a bank also let it pay. Refusing a repeated key would not do, since the second draft can
+name another key.
+
+**Fix.** For an index that it does not know to be in effect, a validator signs only a draft that says `suspended`. It takes a second
+amendment, signed once the first is in effect, to let the bank pay. So an abandoned draft gives nobody anything.
+
+**Tests.** `no_draft_lets_a_bank_pay_until_its_index_is_in_effect`, in the protocol's tests. `known/suspended-bank-second-index` showed the
+bug, and now passes.
+
+**Cost.** Adding a bank takes two rounds of signatures.
+
+**What remains.** An abandoned draft of a resumption can be completed later too, until a suspension with a higher version replaces it. The
+operators' instructions say to publish one.

@@ -1,0 +1,110 @@
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { open } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import { FileJournal } from "@tallyline/sdk/node";
+import { JournalWriter } from "../src/journal/journal.js";
+
+const ENTRIES = [{ sale: 1 }, { outcome: "paid" }, { sale: 2 }];
+
+function newPath(t: TestContext): string {
+  const folder = mkdtempSync(join(tmpdir(), "tallyline-journal-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  // Longer than the path of a socket may be.
+  return join(folder, "long".repeat(30), "journal");
+}
+
+/** Reads the journal, and then adds to it. */
+async function visit(path: string, entries: object[] = []): Promise<object[]> {
+  const writer = new JournalWriter<object>(await FileJournal.open(path));
+  try {
+    const found = await writer.read();
+    for (const entry of entries) await writer.write(entry);
+    return found;
+  } finally {
+    await writer.close();
+  }
+}
+
+test("a journal with any byte changed, or its end zeroed, is refused and left as it is", async (t) => {
+  const path = newPath(t);
+  for (const entry of ENTRIES) await visit(path, [entry]);
+  const whole = readFileSync(path);
+  const flipped = [...whole.keys()].map((at) => whole.map((byte, index) => (index === at ? byte ^ 1 : byte)));
+  const zeroed = [...whole.keys()].map((at) => Buffer.from(whole).fill(0, at));
+  for (const spoiled of [...flipped, ...zeroed]) {
+    writeFileSync(path, spoiled);
+    await rejects(visit(path), { code: "damaged_journal" });
+    ok(readFileSync(path).equals(spoiled));
+  }
+  writeFileSync(path, whole);
+  deepEqual(await visit(path), ENTRIES);
+});
+
+test("a journal of any kind with a line missing, repeated or moved is refused", async () => {
+  const over = (lines: string[]) =>
+    new JournalWriter<object>({
+      read: async () => lines,
+      append: async (line) => void lines.push(line),
+      close: async () => {},
+    });
+  const lines: string[] = [];
+  const writer = over(lines);
+  for (const entry of ENTRIES) await writer.write(entry);
+  deepEqual(await over(lines).read(), ENTRIES);
+  for (const order of ["12", "02", "0112", "021"]) {
+    const shuffled = [...order].map((index) => lines[Number(index)] ?? "");
+    await rejects(over(shuffled).read(), { code: "damaged_journal" });
+  }
+});
+
+test("a journal that is longer than any string opens", async (t) => {
+  const [path, count, line] = [newPath(t), 530, `é${"x".repeat(2 ** 20)}`];
+  await visit(path);
+  const file = await open(path, "a");
+  for (let written = 0; written < count; written++) await file.appendFile(`${line}\n`);
+  await file.close();
+  const journal = await FileJournal.open(path);
+  const lines = await journal.read().finally(() => journal.close());
+  equal(lines.filter((read) => read === line).length, count);
+});
+
+test("the lock lasts just as long as its holder, whatever the claim is called", async (t) => {
+  const path = newPath(t);
+  const program = `
+    await (await import("@tallyline/sdk/node")).FileJournal.open(process.argv[1]);
+    console.log("open");
+    setInterval(() => {}, 1000);`;
+  const holder = spawn(process.execPath, ["--input-type=module", "--eval", program, path]);
+  t.after(() => holder.kill("SIGKILL"));
+  await once(holder.stdout, "data");
+  const claimAs = (name: string) =>
+    renameSync(join(`${path}.lock`, readdirSync(`${path}.lock`)[0] ?? ""), join(`${path}.lock`, name));
+
+  // In another container, the holder's id is this process's too.
+  claimAs(`${process.pid}-0`);
+  holder.kill("SIGSTOP");
+  await rejects(visit(path), { code: "in_use" });
+
+  // After a reboot, the dead holder's id is a live process's.
+  holder.kill("SIGKILL");
+  await once(holder, "exit");
+  claimAs(`${process.ppid}-0`);
+  deepEqual(await visit(path), []);
+});
+
+test("of many that open a journal at once, at most one has it", async (t) => {
+  const path = newPath(t);
+  for (let round = 0; round < 30; round++) {
+    const tries = await Promise.allSettled([...Array(4)].map(() => FileJournal.open(path)));
+    const opened = tries.flatMap((it) => (it.status === "fulfilled" ? [it.value] : []));
+    for (const it of tries) if (it.status === "rejected") equal(it.reason.code, "in_use");
+    ok(opened.length <= 1);
+    await opened[0]?.close();
+  }
+  await visit(path);
+});
