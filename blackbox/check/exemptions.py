@@ -46,17 +46,6 @@ def a_reader_started_late(h: History):
             yield f"{name} lacks {id}"
 
 
-@exemption("P1")
-def a_reader_forgot_and_said_so(h: History):
-    for name, events in h.readers.items():
-        confirmed = set()
-        for event in events:
-            if event["event"] == "confirmed":
-                confirmed.add(event["id"])
-            elif event["event"] == "pending" and event.get("historical") and event["id"] in confirmed:
-                yield f"{name} lists {event['id']} as pending again"
-
-
 @exemption("P3")
 def a_pending_payment_confirmed_below_past_perfect(h: History):
     for name, events in h.readers.items():

@@ -43,9 +43,7 @@ def a_reader_only_narrows(h: History):
         last: dict[str, Timing] = {}
         for event in events:
             before = last.get(event.get("id"))
-            if event["event"] == "pending" and event.get("historical"):
-                last.pop(event["id"], None)  # It has forgotten the payment, and says so.
-            elif event["event"] == "confirmed":
+            if event["event"] == "confirmed":
                 last[event["id"]] = timing = Timing.of(event)
                 if before and (timing.min < before.min or timing.max > before.max):
                     yield f"{name} widened {event['id']} from {before} to {timing}"
@@ -125,9 +123,12 @@ def nothing_appears_below_past_perfect(h: History):
             elif "id" in event:
                 seen = when_seen.setdefault(event["id"], past_perfect)
                 payment = h.ledger.payments.get(event["id"])
-                is_old = event.get("historical") and (payment is None or payment.issued_at <= horizon)
+                is_marked = event.get("historical") or event["event"] == "earlier"
+                is_old = is_marked and (payment is None or payment.issued_at <= horizon)
                 if event.get("min", seen) < seen and not is_old:
                     yield f"{name} first saw {event['id']} after {seen}, and gives it the minimum {event['min']}"
+                if event["event"] == "confirmed" and event["timestamp"] < seen:
+                    yield f"{name} first saw {event['id']} after {seen}, and confirms it at {event['timestamp']}"
         for id in h.confirmed:
             earliest = min((timing.timestamp for _, timing in h.timings.get(id, [])), default=math.inf)
             if h.answers_for(start, id) and earliest < when_seen.get(id, past_perfect):

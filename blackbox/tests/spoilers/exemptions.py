@@ -38,11 +38,6 @@ def a_reader_starts_after_a_payment(h):
     h.readers["reader-first"].append({"event": "start", "timestamp": 2**62})
 
 
-@caught_by("P1 a_reader_forgot_and_said_so")
-def a_reader_forgets(h):
-    h.readers["reader-first"].append({"event": "pending", "id": confirmations(h)[0]["id"], "historical": True})
-
-
 @caught_by("P3 a_pending_payment_confirmed_below_past_perfect")
 def a_payment_confirms_long_after_its_timestamp(h):
     h.readers["reader-first"].append(confirmations(h)[0] | {"id": "00"})

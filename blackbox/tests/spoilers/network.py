@@ -76,6 +76,11 @@ def a_timestamp_just_past_its_range(h):
 
 
 @caught_by("a_reader_only_narrows")
+def a_reader_forgets_and_says_so(h):
+    h.readers["reader-first"].append({"event": "pending", "id": confirmations(h)[0]["id"], "historical": True})
+
+
+@caught_by("a_reader_only_narrows")
 def a_range_widens(h):
     h.readers["reader-first"].append(confirmations(h)[0] | {"min": confirmations(h)[0]["min"] - 1})
 
@@ -110,6 +115,13 @@ def the_last_payment_is_put_first(h):
 def past_perfect_is_reported_too_soon(h):
     first = confirmations(h)[0]
     h.readers["reader-odd"] = [{"event": "past_perfect", "timestamp": first["min"] + 1}, first]
+
+
+@caught_by("nothing_appears_below_past_perfect")
+def a_late_reader_confirms_a_payment_from_before_its_start(h):
+    first = confirmations(h)[0] | {"historical": True}
+    stated = [{"event": what, "timestamp": 2**62} for what in ("start", "horizon", "past_perfect")]
+    h.readers["reader-odd"] = [*stated, first]
 
 
 @caught_by("nothing_appears_below_past_perfect")

@@ -10,8 +10,7 @@ use tallyline_protocol::{
 /// One change in a reader's view. The order of events is part of their meaning.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The reader began in mid-log, and its promises are about the payments first stamped after this time. It may come
-    /// again with a later time while the logs are being opened, but never one after the reader was started.
+    /// The reader began in mid-log, and its promises are about the payments first stamped after this time.
     Start(Timestamp),
     /// A valid payment has a vote. This comes before any [`Event::PastPerfect`] above a timestamp that the payment can
     /// get, however old it is, and before the payment's other events except [`Event::Dead`].
@@ -24,9 +23,11 @@ pub enum Event {
     /// A validator says that it voted for a payment in a bundle that it has lost, and that nobody has given the reader. For
     /// [`Event::PastPerfect`] this lists the payment, which is pending in the usual way if it ever turns up. A liar's may not exist.
     Lost(PaymentId, ValidatorIndex),
-    /// A payment has a quorum. It comes again only if the payment is forgotten, and listed again as historical: whatever
-    /// credits payments must deduplicate from permanent state.
+    /// A payment has a quorum. It comes once, and only [`Event::Narrowed`] follows. A reader that is started anew says it anew.
     Confirmed(Seen, Timing),
+    /// In place of [`Event::Confirmed`]: the payment is final, but it was first stamped before [`Event::Start`], and its place
+    /// is in the part of the log that this reader has not read. Its timestamp is below a past-perfect time already reported.
+    Earlier(Seen, Timing),
     /// A confirmed payment's range has narrowed. A busy reader reports this late or never: the wider range stays true.
     Narrowed(Seen, Timing),
     /// Too many validators have ruled a payment out for it to be confirmed, yet it is not dead. This is no
@@ -65,8 +66,7 @@ pub struct Timing {
     pub timestamp: Timestamp,
     /// Where every honest reader's timestamp lies.
     pub sway: Sway,
-    /// Whether the reader may have missed or forgotten votes. If so, the range is what a receipt alone would give, and
-    /// the payment may have been reported before.
+    /// Whether the reader may have missed or forgotten votes. If so, the range is what a receipt alone would give.
     pub historical: bool,
 }
 
@@ -107,6 +107,7 @@ impl Event {
         match self {
             Self::Pending { seen, .. } | Self::Contested(seen) => Some(seen),
             Self::Confirmed(seen, _) | Self::Narrowed(seen, _) | Self::Dead(seen, _) => Some(seen),
+            Self::Earlier(seen, _) => Some(seen),
             Self::PastPerfect(_) | Self::Horizon(_) | Self::Evidence(_) => None,
             Self::Start(_) | Self::Gap(..) | Self::Lost(..) => None,
         }

@@ -9,12 +9,12 @@
 //! running in a task:
 //!
 //! ```no_run
-//! # async fn till(network: std::sync::Arc<tallyline_protocol::Network>) {
+//! # async fn till(network: std::sync::Arc<tallyline_protocol::Network>) -> Result<(), tallyline_reader::ScratchError> {
 //! use tallyline_reader::{Event, Options, Reader};
 //!
 //! let mut reader = Reader::start(network, Options::default());
 //! loop {
-//!     for event in reader.next().await {
+//!     for event in reader.next().await? {
 //!         if let Event::Confirmed(seen, _) = event {
 //!             println!("{} is final", seen.id());
 //!         }
@@ -40,6 +40,6 @@ pub use line::Line;
 pub use options::{Begin, Options};
 pub use resend::{Backoff, PaymentStore, Resend, Resender};
 pub use shell::{Links, Reader};
-pub use view::{Status, View};
+pub use view::{ScratchError, Status, View};
 
 pub use self::core::Core;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, Timestamp, ValidatorIndex};
 
-use crate::event::Event;
+use crate::event::{Event, Timing};
 
 /// The stable, serialisable form of an [`Event`]. A narrowed range is another `confirmed` line.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,12 @@ pub enum Line {
         max: Option<Timestamp>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         historical: bool,
+    },
+    Earlier {
+        id: PaymentId,
+        timestamp: Timestamp,
+        min: Timestamp,
+        max: Option<Timestamp>,
     },
     Contested {
         id: PaymentId,
@@ -66,6 +72,9 @@ impl From<&Event> for Line {
                 max: timing.sway.max,
                 historical: timing.historical,
             },
+            Event::Earlier(ref seen, Timing { timestamp, sway, .. }) => {
+                Self::Earlier { id: seen.id(), timestamp, min: sway.min, max: sway.max }
+            }
             Event::Lost(id, validator) => Self::Lost { id, validator },
             Event::Contested(ref seen) => Self::Contested { id: seen.id() },
             Event::Dead(ref seen, _) => Self::Dead { id: seen.id() },

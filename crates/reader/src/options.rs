@@ -1,21 +1,34 @@
 //! Where a reader starts, and what it may spend.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use tallyline_protocol::{Seal, SecretKey, Timestamp};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Seal, SecretKey, Timestamp};
 
-/// Where in the logs a reader starts.
+/// Where in the logs a reader starts. What validators have pruned comes from an archive, and until then that log waits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Begin {
-    /// At the oldest seals that most validators retain. If they have pruned nothing, there is no horizon.
+    /// At the beginning of every log.
     #[default]
     Oldest,
-    /// Early enough to have this horizon, which means reading from 30 s before it, if most validators retain that much.
+    /// Early enough to have this horizon, which means reading from 30 s before it.
     Horizon(Timestamp),
     /// Now. There is nothing to catch up on, but the first 30 s are historical.
     Newest,
     /// After these seals, one for each validator. `None`, or a missing entry, is the beginning of that log.
     After(Vec<Option<Seal>>),
+}
+
+impl Begin {
+    /// The time from which every log is read, unless that is from its beginning or from a seal.
+    pub(crate) fn start(&self, now: Timestamp) -> Option<Timestamp> {
+        let start = match *self {
+            Self::Oldest | Self::After(_) => Timestamp::ZERO,
+            Self::Horizon(horizon) => horizon - MAX_ISSUED_AHEAD,
+            Self::Newest => now,
+        };
+        (start > Timestamp::ZERO).then_some(start)
+    }
 }
 
 /// A reader's settings. The defaults suit a payee at the network's peak. Only tests change the hidden ones.
@@ -32,7 +45,7 @@ pub struct Options {
     /// Those that a quorum cannot do without share 32 times as much.
     #[doc(hidden)]
     pub lone_bytes_per_s: u64,
-    /// How long a confirmed or dead payment is remembered, memory permitting. Its id is kept twice as long.
+    /// How long a confirmed or dead payment's votes are remembered, memory permitting.
     #[doc(hidden)]
     pub retention: Duration,
     /// How long any other payment's votes are remembered, memory permitting.
@@ -40,6 +53,9 @@ pub struct Options {
     pub pending_retention: Duration,
     /// Roughly the most memory that remembered payments and votes may take.
     pub memory_bytes: usize,
+    /// Where to keep the ids of decided payments that memory has no room for, at about 25 bytes each. The files have no
+    /// names, and vanish with the reader.
+    pub scratch: PathBuf,
     /// Whether to send stuck payments to the validators again.
     pub resend: bool,
 }
@@ -54,6 +70,7 @@ impl Default for Options {
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
             memory_bytes: 1200 << 20,
+            scratch: std::env::temp_dir(),
             resend: true,
         }
     }

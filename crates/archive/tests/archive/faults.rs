@@ -230,5 +230,6 @@ async fn a_reader_gets_from_an_archive_a_gap_that_was_pruned_before_it_came() {
 
     let mut reader = Reader::start(rig.network().clone().into(), Options::default());
     let is_gap = |event: &Event| matches!(event, Event::Gap(ValidatorIndex(3), shown) if *shown == gap);
-    eventually("the gap is shown", async || reader.next().await.iter().any(is_gap).then_some(())).await;
+    eventually("the gap is shown", async || reader.next().await.unwrap().iter().any(is_gap).then_some(()))
+        .await;
 }

@@ -20,14 +20,18 @@ pub const THREADS: usize = 2;
   tallyline follow --network net/network.toml --from now --payee tl1qqqj2q7x…
   tallyline follow --network net/network.toml --from now --summary --evidence evidence/
 
-Runs until Ctrl-C. It lists every payment that is first stamped after the stated start, and gets from an
-archive whatever the validators no longer have. A payment issued at or before the stated horizon is marked historical: it is final
-all the same, but its range is what a receipt alone gives, and it may have been reported before.")]
+Runs until Ctrl-C. It lists every payment that is first stamped after the stated start, or in the whole log if none is
+stated. What the validators no longer have comes from an archive; if none has it, it waits and says so. To go on after a
+restart, give --from the last past-perfect time.
+
+A payment is confirmed once, and its range only narrows. One issued at or before the stated horizon is marked historical: it
+is final all the same, but its range is what a receipt alone gives. One that proves to be from before the start, and to lie below
+a past-perfect time already reported, is called earlier in place of confirmed.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
     network: PathBuf,
-    /// Where to start: `oldest` (all that validators retain), `now` (a horizon of now, which reads the last
+    /// Where to start: `oldest` (the whole log), `now` (a horizon of now, which reads the last
     /// 30 s), `newest` (no catching up; the first 30 s are historical), or a horizon in microseconds
     #[arg(long, default_value = "oldest", value_parser = parse_begin)]
     from: Begin,
@@ -46,6 +50,10 @@ pub struct Args {
     /// About the most memory to spend on remembering payments, which decides how far back the horizon is
     #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u32).range(16..))]
     memory_mib: u32,
+    /// A folder on a disk, for the ids of decided payments that memory has no room for: about 25 bytes each, and as much
+    /// again while files are merged. They vanish with the process [default: the system's temporary folder]
+    #[arg(long)]
+    scratch: Option<PathBuf>,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -93,6 +101,7 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
+        scratch: args.scratch.clone().unwrap_or_else(std::env::temp_dir),
         resend: !args.no_resend,
         ..Options::default()
     };
@@ -102,7 +111,7 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
     seconds.reset();
     loop {
         tokio::select! {
-            events = reader.next() => for event in events.iter().filter(|event| args.concerns(event)) {
+            events = reader.next() => for event in events?.iter().filter(|event| args.concerns(event)) {
                 if let (Event::Evidence(evidence), Some(folder)) = (event, &args.evidence) {
                     crate::evidence::save(&network, folder, &[evidence])?;
                 }
@@ -139,6 +148,9 @@ impl Args {
             Event::Pending { seen, .. } => writeln!(out, "pending    {}", describe(currency, seen)),
             Event::Confirmed(seen, timing) => {
                 writeln!(out, "confirmed  {}  {}", describe(currency, seen), when(timing))
+            }
+            Event::Earlier(seen, timing) => {
+                writeln!(out, "earlier    {}  {}", describe(currency, seen), when(timing))
             }
             Event::Narrowed(seen, timing) => writeln!(out, "narrowed   {}  {}", seen.id(), when(timing)),
             Event::Lost(id, validator) => writeln!(out, "lost       {id}  by validator {validator}"),

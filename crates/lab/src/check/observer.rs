@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::Deserialize;
 use serde::de::value::{BorrowedStrDeserializer, Error as ValueError};
 use serde_json::value::RawValue;
@@ -57,8 +57,8 @@ pub struct Observer {
     pub start: u64,
     /// The horizon that it has stated, if any.
     horizon: Option<u64>,
-    /// For each payment that it has listed again, what it has said since.
-    relisted: HashMap<Id, Option<Timing>>,
+    /// The payments that it has said were first stamped before its start.
+    pub earlier: HashSet<Id>,
     /// The payments that a loss notice named, with the past-perfect time by then.
     pub lost: HashMap<Id, u64>,
     pub gaps: BTreeMap<u16, BTreeSet<(u64, u64)>>,
@@ -108,7 +108,7 @@ impl Observer {
             past_perfect: 0,
             start: 0,
             horizon: None,
-            relisted: HashMap::default(),
+            earlier: HashSet::default(),
             lost: HashMap::default(),
             gaps: BTreeMap::new(),
             heads: BTreeMap::new(),
@@ -144,6 +144,7 @@ impl Observer {
             "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line.at_us.unwrap_or(u64::MAX)),
             "pending" => self.handle_pending(id()?, line.historical),
             "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
+            "earlier" => self.handle_earlier(id()?, Timing::of(line)?),
             "lost" => drop(self.lost.entry(id()?).or_insert(self.past_perfect)),
             "dead" => self.knew(id()?).dead = true,
             "past_perfect" => self.handle_past_perfect(timestamp()?),
@@ -180,14 +181,11 @@ impl Observer {
         self.note(id, timing);
     }
 
-    /// A reader that has forgotten a payment may list it again, knowing less than it did, if it says so.
     fn handle_pending(&mut self, id: Id, historical: bool) {
         let (is_new, horizon) = (!self.payments.contains_key(&id), self.horizon);
         let knew = self.knew(id);
         if historical && is_new {
             knew.historical_below = Some(horizon.unwrap_or(0));
-        } else if historical {
-            self.relisted.insert(id, None);
         } else if knew.timing.is_some() {
             let name = &self.name;
             self.findings.add(Promise::P1, format_args!("{name} confirmed {id}, then called it pending"));
@@ -196,11 +194,21 @@ impl Observer {
 
     fn handle_confirmed(&mut self, id: Id, timing: Timing) {
         let known = self.note(id, timing);
-        let known = self.relisted.get_mut(&id).map_or(known, |since| since.replace(timing));
+        let (name, closed) = (&self.name, self.payments[&id].first_seen);
+        if self.start > 0 && timing.earliest < closed {
+            let what =
+                format_args!("{name} reported {closed} before listing {id}, and confirms it with {timing}");
+            self.findings.add(Promise::P3, what);
+        }
         if let Some(known) = known.filter(|known| timing.min < known.min || timing.max > known.max) {
             let name = &self.name;
             self.findings.add(Promise::P1, format_args!("{name} widened {id} from {known} to {timing}"));
         }
+    }
+
+    fn handle_earlier(&mut self, id: Id, timing: Timing) {
+        self.earlier.insert(id);
+        self.note(id, timing);
     }
 
     /// Adds to what is known of a payment's time, and returns what was known before.

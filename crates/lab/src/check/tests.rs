@@ -127,6 +127,17 @@ fn p3_a_horizon_excuses_nothing_and_a_start_only_what_was_due_before_it() {
 }
 
 #[test]
+fn p3_a_payment_from_before_the_start_is_earlier_and_no_other_is() {
+    let (late, early) =
+        (r#"{"event":"start","timestamp":1000000}"#, r#"{"event":"start","timestamp":999999}"#);
+    let closed = r#"{"event":"past_perfect","timestamp":2000000}"#;
+    let confirmed = confirmed("ff", 1_000_600, 1_000_500, 1_000_700);
+    let earlier = confirmed.replace("confirmed", "earlier");
+    assert_eq!((after(&[late, closed, &confirmed]), after(&[late, closed, &earlier])), (vec![P3], vec![]));
+    assert_eq!((after(&[early, &confirmed]), after(&[early, &earlier])), (vec![], vec![P1]));
+}
+
+#[test]
 fn p3_a_historical_payment_has_a_wider_range_but_no_timestamp_below_a_past_perfect_time() {
     let horizon = r#"{"event":"horizon","timestamp":1000000}"#;
     let listed = r#"{"event":"pending","id":"ff","historical":true}"#;
@@ -135,11 +146,12 @@ fn p3_a_historical_payment_has_a_wider_range_but_no_timestamp_below_a_past_perfe
 }
 
 #[test]
-fn p1_a_range_widens_only_after_the_payment_is_listed_again_as_historical() {
+fn p1_a_confirmed_payment_is_never_listed_again_and_its_range_never_widens() {
     let (narrow, wide) =
         (confirmed("ff", 1_000_600, 1_000_550, 1_000_700), confirmed("ff", 1_000_600, 1_000_500, 1_000_700));
     let again = r#"{"event":"pending","id":"ff","historical":true}"#;
-    assert_eq!(after(&[&narrow, again, &wide]), []);
+    assert_eq!(after(&[&narrow, again]), [P1]);
+    assert_eq!(after(&[&narrow, again, &wide]), [P1]);
     assert_eq!(after(&[&narrow, &wide.replace('}', r#","historical":true}"#)]), [P1]);
     assert_eq!(after(&[&narrow, again, &narrow, &wide]), [P1]);
 }

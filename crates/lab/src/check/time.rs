@@ -80,6 +80,10 @@ impl Judge {
         if reader.start > 0 && due_us.unwrap_or(timing.min) <= reader.start {
             return;
         }
+        if reader.earlier.contains(id) {
+            let what = format_args!("{} calls {id} earlier than its start, which it is not", reader.name);
+            return self.findings.add(Promise::P1, what);
+        }
         // A horizon widens a reader's own range, and excuses nothing else.
         let is_below_horizon =
             knew.and_then(|knew| knew.historical_below).is_some_and(|it| due_us <= Some(it));

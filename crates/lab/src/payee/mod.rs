@@ -5,7 +5,6 @@
 
 mod holding;
 pub mod readers;
-mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +15,6 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use holding::Holding;
-use rows::Rows;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PaymentId, Receipt, Timestamp, ValidatorIndex};
 use tallyline_reader::{Core, Event, Options, Reader, Seen};
@@ -64,7 +62,6 @@ pub struct Payee {
     /// How many honest payments of the fleet it has confirmed, and which double spends.
     honest: u64,
     rivals: HashSet<PaymentId>,
-    rows: Rows,
     /// The double spends that it has had a vote for.
     sighted: HashSet<PaymentId>,
     /// Those whose voters are still to be recorded, and from when.
@@ -98,7 +95,6 @@ impl Payee {
             past_perfect: Timestamp::ZERO,
             honest: 0,
             rivals: HashSet::default(),
-            rows: Rows::default(),
             sighted: HashSet::default(),
             unpolled: VecDeque::new(),
             holdings: HashMap::default(),
@@ -111,6 +107,7 @@ impl Payee {
         tokio::select! {
             events = self.reader.next() => {
                 let now = clock::now();
+                let events = events.expect("the temporary folder has room for a run's ids");
                 events.into_iter().for_each(|event| self.handle(now, event));
             }
             // Ticks that were missed come in a burst, so a stall weighs as much as it lasted.
@@ -239,7 +236,7 @@ impl Payee {
                 self.sighted.insert(seen.id());
                 self.unpolled.push_back((now + POLL_AFTER, seen.id()));
             }
-            Event::Confirmed(seen, timing) => self.count(now, seen, timing.historical),
+            Event::Confirmed(seen, _) => self.count(now, seen),
             Event::PastPerfect(timestamp) => self.past_perfect = *timestamp,
             Event::Gap(validator, gap) => _ = self.watched.gaps.insert(validator.0, gap.to),
             Event::Evidence(evidence) => _ = self.watched.evidence.insert(evidence.accused().0),
@@ -250,14 +247,10 @@ impl Payee {
         }
     }
 
-    fn count(&mut self, now: Timestamp, seen: &Seen, historical: bool) {
+    fn count(&mut self, now: Timestamp, seen: &Seen) {
         let terms = &seen.payment().terms;
         match Kind::of(&terms.reference).filter(|_| terms.issued_at >= self.since) {
             Some(kind) if kind.is_honest() => {
-                // Only a historical confirmation may be a repeat. Any other is counted, for the census to catch.
-                if Kind::row_of(&terms.reference).is_some_and(|row| self.rows.mark(row)) && historical {
-                    return;
-                }
                 self.honest += 1;
                 self.sampler.count(Stage::Confirmed, seen.id(), terms);
                 let waits = self.watched.payee.entry(second_of(terms.issued_at)).or_default();

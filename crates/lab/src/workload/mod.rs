@@ -108,12 +108,6 @@ impl Kind {
         Reference::new(&bytes).expect("eight bytes fit")
     }
 
-    /// The row from which the fleet's payment with this reference came.
-    pub fn row_of(reference: &Reference) -> Option<u64> {
-        let &[b'L', _, _, a, b, c, d, e] = reference.as_bytes() else { return None };
-        Some(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
-    }
-
     /// The kind of the fleet's payment that has this reference.
     pub fn of(reference: &Reference) -> Option<Self> {
         let &[b'L', kind, _, _, _, _, _, _] = reference.as_bytes() else { return None };

@@ -63,7 +63,7 @@ async fn measure(network: Arc<Network>, scenario: Scenario, clock: Clock, mut fi
     let mut pause_at = scenario.has(Trouble::Paused).then_some(figures.load.start + PAUSE.start);
     while clock.now() < figures.load.end + MARGIN {
         tokio::select! {
-            events = reader.next() => {
+            Ok(events) = reader.next() => {
                 let now = clock.now();
                 events.iter().for_each(|event| figures.count(event, now));
             }

@@ -30,8 +30,8 @@ pub(super) struct Chain {
     pub(super) validator: ValidatorIndex,
     pub(super) link: Link,
     /// What must be received next, and what must be accepted next.
-    to_receive: Start,
-    to_accept: Start,
+    to_receive: Sequence,
+    to_accept: Sequence,
     /// Counts the times that received records were dropped, so that those still being checked are too.
     stream: u64,
     /// The sequence number that the validator had reached when it was last greeted.
@@ -40,8 +40,10 @@ pub(super) struct Chain {
     pub(super) retained_from: Sequence,
     /// Whether it has been asked for its log on this link, and has not ended that stream by pruning.
     pub(super) has_stream: bool,
-    /// The start, if it has been moved up. The votes of records up to then are not needed, and nor are their bodies.
-    unneeded_until: Option<Timestamp>,
+    /// The reader's start. Records up to then may be jumped over, and neither their votes nor their bodies are needed.
+    start: Option<Timestamp>,
+    /// Whether the validator, asked for its log from the start on, has offered only a later part.
+    is_late: bool,
     /// Whether it has yet to answer a bundle that was submitted to it.
     pub(super) owes_answer: bool,
     pub(super) accepted: Option<(Seal, SealHash)>,
@@ -79,17 +81,23 @@ fn weight(record: &Record) -> usize {
 }
 
 impl Chain {
-    pub(super) fn new(validator: ValidatorIndex, credit: isize, start: Start, now: Timestamp) -> Self {
+    pub(super) fn new(
+        validator: ValidatorIndex,
+        credit: isize,
+        start: Option<Timestamp>,
+        now: Timestamp,
+    ) -> Self {
         Self {
             validator,
             link: Link::Down,
-            to_receive: start,
-            to_accept: start,
+            to_receive: Sequence(0),
+            to_accept: Sequence(0),
             stream: 0,
             backlog_end: Sequence(u64::MAX),
             retained_from: Sequence(0),
             has_stream: false,
-            unneeded_until: None,
+            start,
+            is_late: false,
             owes_answer: false,
             accepted: None,
             taken: None,
@@ -109,7 +117,7 @@ impl Chain {
 
     /// Drops all that is received and not taken, and goes on from `sequence`.
     pub(super) fn jump_to(&mut self, sequence: Sequence) {
-        (self.to_receive, self.to_accept) = (Start::At(sequence), Start::At(sequence));
+        (self.to_receive, self.to_accept) = (sequence, sequence);
         self.stream += 1;
         (self.weight, self.looked_at, self.stamps_ready) = (0, (0, 0), 0);
         (self.heard_at, self.denied_at) = (Timestamp::ZERO, None);
@@ -123,7 +131,12 @@ impl Chain {
 
     /// Whether the validator has pruned the record that is needed next.
     pub(super) fn is_pruned(&self) -> bool {
-        matches!(self.to_receive, Start::At(next) if next < self.retained_from)
+        self.to_receive < self.retained_from
+    }
+
+    /// Whether the validator is away, or cannot answer [`Self::request`].
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.link != Link::Up || if self.seeking().is_some() { self.is_late } else { self.is_pruned() }
     }
 
     pub(super) fn progress(&self) -> Progress {
@@ -131,33 +144,28 @@ impl Chain {
         Progress { connected: self.link == Link::Up, behind: self.is_behind(), pruned, taken: self.taken }
     }
 
-    pub(super) fn to_receive(&self) -> Start {
-        self.to_receive
+    /// What to ask any source for. Until the log has passed the start it is asked for from there, so that a source which
+    /// gives an older record cannot make the reader go through all that lies between.
+    pub(super) fn request(&self) -> Start {
+        self.seeking().map_or(Start::At(self.to_receive), Start::Before)
     }
 
-    /// Whether it is known from which record on the log is read.
-    pub(super) fn is_open(&self) -> bool {
-        matches!(self.to_receive, Start::At(_))
+    /// The start, if no record after it has been accepted.
+    fn seeking(&self) -> Option<Timestamp> {
+        self.start.filter(|&start| self.accepted.is_none_or(|(seal, _)| seal.header.timestamp <= start))
     }
 
-    /// Moves the start up, and says whether the log has yet to reach it. Whatever bodies it wanted must be withdrawn.
-    pub(super) fn move_start(&mut self, start: Timestamp) -> bool {
-        for place in [&mut self.to_receive, &mut self.to_accept] {
-            *place = if matches!(place, Start::At(_)) { *place } else { Start::Before(start) };
-        }
-        (self.unneeded_until, self.looked_at, self.stamps_ready) = (Some(start), (0, 0), 0);
-        self.accepted.is_none_or(|(seal, _)| seal.header.timestamp < start)
-    }
-
-    /// Opens the log at its first record, unless it is open.
-    pub(super) fn open_at_beginning(&mut self) {
-        if !self.is_open() {
-            (self.to_receive, self.to_accept) = (Start::At(Sequence(0)), Start::At(Sequence(0)));
+    /// Notes a record of the validator's own that could not be received. If its stream begins too late, asking again would
+    /// bring the same one.
+    pub(super) fn handle_unwanted(&mut self, record: &Record, now: Timestamp) {
+        let is_ahead = record.seal.header.sequence > self.to_receive && self.needs_votes_of(record);
+        if self.seeking().is_some() && self.is_pruned() && is_ahead {
+            (self.is_late, self.heard_at) = (true, now);
         }
     }
 
     fn needs_votes_of(&self, record: &Record) -> bool {
-        Some(record.seal.header.timestamp) > self.unneeded_until
+        Some(record.seal.header.timestamp) > self.start
     }
 
     /// Notes a sign that the validator's stream is alive.
@@ -172,17 +180,13 @@ impl Chain {
     /// If `record` is the next one, and so worth checking, returns what it must show when it has been checked.
     pub(super) fn receive(&mut self, record: &Record, origin: Origin, now: Timestamp) -> Option<Ticket> {
         let header = &record.seal.header;
-        let in_sequence = match self.to_receive {
-            Start::At(next) => {
-                next == header.sequence || (next < header.sequence && !self.needs_votes_of(record))
-            }
-            _ => true,
-        };
+        let next = self.to_receive;
+        let in_sequence = next == header.sequence || (next < header.sequence && !self.needs_votes_of(record));
         let welcome = self.has_room() && (now >= self.held_down_until || origin != Origin::Validator);
         if !(in_sequence && welcome && header.validator == self.validator) {
             return None;
         }
-        self.to_receive = Start::At(header.sequence.next());
+        self.to_receive = header.sequence.next();
         self.weight += weight(record);
         self.spent += weight(record) as isize;
         Some(Ticket { validator: self.validator, stream: self.stream, origin })
@@ -207,7 +211,7 @@ impl Chain {
                 evidence.push(Evidence::TimeReversed(SealOrVote::Seal(last), SealOrVote::Seal(seal)));
             }
         }
-        self.to_accept = Start::At(seal.header.sequence.next());
+        self.to_accept = seal.header.sequence.next();
         self.queue.push_back((Arc::new(record), now));
         evidence
     }
@@ -270,10 +274,11 @@ impl Chain {
         if self.link != Link::Up || !self.has_room() || now < self.held_down_until {
             self.heard_at = now;
         }
-        let can_start = !self.has_stream && !self.is_pruned() && self.link == Link::Up;
+        let may_have_it = self.seeking().is_some() || !self.is_pruned();
+        let can_start = !self.has_stream && may_have_it && self.link == Link::Up;
         (can_start || now.since(self.heard_at) >= REQUEST_TIMEOUT).then(|| {
-            (self.heard_at, self.has_stream) = (now, !self.is_pruned());
-            self.to_receive
+            (self.heard_at, self.has_stream) = (now, may_have_it);
+            self.request()
         })
     }
 
@@ -300,11 +305,7 @@ impl Chain {
 
     /// Whether the validator is known to have a good deal more than has been taken.
     pub(super) fn is_behind(&self) -> bool {
-        let next = match (self.queue.front(), self.to_accept) {
-            (Some((record, _)), _) => record.header().sequence,
-            (None, Start::At(next)) => next,
-            (None, _) => Sequence(0),
-        };
+        let next = self.queue.front().map_or(self.to_accept, |(record, _)| record.header().sequence);
         next < self.backlog_end.max(self.retained_from) || self.weight >= BACKLOG_WEIGHT
     }
 

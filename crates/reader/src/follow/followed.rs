@@ -10,7 +10,7 @@ use tallyline_protocol::{
 /// What a [`crate::Follower`] yields.
 #[derive(Clone, Debug)]
 pub enum Followed {
-    /// Logs are read from this time on, or earlier, and not from their beginnings. It comes again if it has to be moved up.
+    /// Logs are read from this time on, or earlier, and not from their beginnings.
     Start(Timestamp),
     /// A bundle that some validator stamped. Its payments' signatures are not checked. It comes before any
     /// record that names it, and comes again only if it was released or is very old.

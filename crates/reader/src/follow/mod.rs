@@ -4,7 +4,8 @@
 //! consumer that moves a head on each record never moves it past a payment that it does not hold, unless the
 //! record was made before the start.
 //!
-//! It never jumps over a part of a log. What a validator does not supply comes from an archive, and until then that log waits.
+//! It never moves the start, and never jumps over a later part of a log.
+//! What a validator does not supply comes from an archive, and until then that log waits.
 
 mod backfill;
 mod bodies;
@@ -14,7 +15,6 @@ mod checks;
 mod followed;
 mod held;
 mod losses;
-mod opening;
 mod pace;
 mod source;
 mod sources;
@@ -26,7 +26,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::wire::{FromArchive, FromValidator, Greeting, Start, ToArchive, ToValidator};
+use tallyline_protocol::wire::{FromArchive, FromValidator, Greeting, ToArchive, ToValidator};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Network, PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex,
 };
@@ -37,7 +37,6 @@ use self::chain::{Chain, Link};
 use self::checks::{CheckQueue, Origin, Ticket};
 pub(crate) use self::checks::{Checks, Verdicts};
 pub use self::followed::{Followed, Progress};
-use self::opening::Opening;
 use self::pace::Pace;
 pub(crate) use self::source::Peer;
 use crate::options::{Begin, Options};
@@ -50,7 +49,6 @@ pub struct Follower {
     network: Arc<Network>,
     skip_holes: bool,
     chains: Vec<Chain>,
-    opening: Opening,
     bodies: Bodies,
     backfill: Backfill,
     pace: Pace,
@@ -66,11 +64,7 @@ impl Follower {
 
     /// A follower with no links yet. `now`, here and below, need only be steady, not right.
     pub fn new(network: Arc<Network>, options: &Options, now: Timestamp) -> Self {
-        let (opening, archives) =
-            (Opening::new(&network, &options.begin, now), network.file().archives.len());
-        let start =
-            if matches!(options.begin, Begin::After(_)) { Start::At(Sequence(0)) } else { opening.request() };
-        let followed = (opening.start() > Timestamp::ZERO).then_some(Followed::Start(opening.start()));
+        let (start, archives) = (options.begin.start(now), network.file().archives.len());
         let (validators, pace) = (network.quorum().validators(), Pace::new(network.quorum()));
         let mut follower = Self {
             skip_holes: options.skip_holes,
@@ -79,13 +73,12 @@ impl Follower {
                 .map(|(validator, _)| Chain::new(validator, pace.most_saved(), start, now))
                 .collect(),
             bodies: Bodies::new(network.quorum(), archives, options.lone_bytes_per_s),
-            opening,
             backfill: Backfill::new(archives, validators),
             pace,
             checks: CheckQueue::default(),
             accused: BTreeSet::new(),
             transmits: VecDeque::new(),
-            followed: followed.into_iter().collect(),
+            followed: start.map(Followed::Start).into_iter().collect(),
             network,
         };
         if let Begin::After(seals) = &options.begin {
@@ -124,9 +117,6 @@ impl Follower {
         match (chain.link, message) {
             (Link::Greeted(greeted_at), FromValidator::Welcome { first, next }) => {
                 self.bodies.sources.get(Peer::Validator(validator)).set_link(Some(now.since(greeted_at)));
-                if first == Sequence(0) && self.opening.start() == Timestamp::ZERO {
-                    chain.open_at_beginning();
-                }
                 chain.welcomed(next, now);
                 self.handle_pruned(validator, first, now);
             }
@@ -252,9 +242,7 @@ impl Follower {
         }
         let need = |validator: ValidatorIndex| {
             let chain = &self.chains[validator.as_usize()];
-            let is_late = !chain.is_open() && self.opening.is_late(validator);
-            let is_cut_off = chain.link != Link::Up || chain.is_pruned() || is_late;
-            Need { next: chain.to_receive(), has_room: chain.has_room(), is_cut_off }
+            Need { next: chain.request(), has_room: chain.has_room(), is_cut_off: chain.is_cut_off() }
         };
         self.backfill.handle_timeout(need, now);
     }
@@ -318,47 +306,13 @@ impl Follower {
     }
 
     fn handle_record(&mut self, validator: ValidatorIndex, record: Record, now: Timestamp) {
-        let is_open = self.chains[validator.as_usize()].is_open();
-        if !is_open {
-            self.handle_offer(validator, &record);
-        }
-        let is_received = self.receive(validator, record, Origin::Validator, now);
-        // Asking again would bring the same stream, if it starts too late.
-        if is_received || (!is_open && self.opening.is_late(validator)) {
-            self.chains[validator.as_usize()].heard(now);
-        }
-        if is_received {
-            self.backfill.handle_supplied(validator);
-        }
-    }
-
-    /// If the start has to be moved up, every log that has not reached it is asked for again.
-    fn handle_offer(&mut self, validator: ValidatorIndex, record: &Record) {
-        let before = self.opening.start();
-        self.opening.handle_offer(validator, &record.seal.header);
-        if self.opening.start() == before {
-            return;
-        }
-        self.followed.push_back(Followed::Start(self.opening.start()));
-        for chain in &mut self.chains {
-            self.bodies.withdraw(chain.validator);
-            if chain.move_start(self.opening.start())
-                && chain.link == Link::Up
-                && chain.validator != validator
-            {
-                self.transmits.push_back((chain.validator, ToValidator::Follow(self.opening.request())));
-            }
-        }
-    }
-
-    fn receive(&mut self, validator: ValidatorIndex, record: Record, origin: Origin, now: Timestamp) -> bool {
         let chain = &mut self.chains[validator.as_usize()];
-        let is_admitted = chain.is_open() || self.opening.admits(&record.seal.header);
-        let Some(ticket) = is_admitted.then(|| chain.receive(&record, origin, now)).flatten() else {
-            return false;
+        let Some(ticket) = chain.receive(&record, Origin::Validator, now) else {
+            return chain.handle_unwanted(&record, now);
         };
+        chain.heard(now);
+        self.backfill.handle_supplied(validator);
         self.checks.waiting.push_back((ticket, record));
-        true
     }
 
     /// Takes what archives have sent, as far as there is room.
@@ -367,7 +321,9 @@ impl Follower {
             while self.wants_records(validator)
                 && let Some((record, archive)) = self.backfill.poll_record(validator)
             {
-                if self.receive(validator, record, Origin::Archive(archive), now) {
+                let chain = &mut self.chains[validator.as_usize()];
+                if let Some(ticket) = chain.receive(&record, Origin::Archive(archive), now) {
+                    self.checks.waiting.push_back((ticket, record));
                     self.backfill.handle_useful(validator);
                 }
             }

@@ -3,24 +3,26 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, ValidatorSet};
+use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, Seal, Timestamp, ValidatorIndex};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::dialer::Arrivals;
 use super::links::Links;
-use crate::{Core, Event, Followed, Options};
+use crate::timing::REQUEST_TIMEOUT;
+use crate::{Core, Event, Follower, Options, ScratchError};
 
 /// Batches of events that may wait for the user: a second or two.
 const QUEUED_BATCHES: usize = 512;
 const QUEUED_QUESTIONS: usize = 64;
 
+type Batch = Result<Vec<Event>, ScratchError>;
 type Question = Box<dyn FnOnce(&mut Core) + Send>;
 
 /// A running full reader. It stops when dropped, and pauses while its events are not being taken.
 #[derive(Debug)]
 pub struct Reader {
-    batches: mpsc::Receiver<Vec<Event>>,
+    batches: mpsc::Receiver<Batch>,
     questions: mpsc::Sender<Question>,
     arrivals: Arc<Arrivals>,
     _task: JoinSet<()>,
@@ -39,8 +41,8 @@ impl Reader {
         Self { batches, questions, arrivals, _task: task }
     }
 
-    /// The next events, in order and never none. Cancel-safe.
-    pub async fn next(&mut self) -> Vec<Event> {
+    /// The next events, in order and never none. After an error, every call gives that error. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Vec<Event>, ScratchError> {
         self.batches.recv().await.expect("the task lives as long as the reader")
     }
 
@@ -67,11 +69,12 @@ async fn run(
     network: Arc<Network>,
     options: Options,
     mut links: Links,
-    reports: mpsc::Sender<Vec<Event>>,
+    reports: mpsc::Sender<Batch>,
     mut asked: mpsc::Receiver<Question>,
 ) {
+    let mut waits = Waits::new(&network, links.now());
     let mut core = Core::new(network, &options, links.now());
-    let mut warned = ValidatorSet::default();
+    core.view.open_scratch();
     loop {
         // Questions are answered even while the user takes no events, since it may be waiting for the answer.
         let room = tokio::select! {
@@ -82,22 +85,54 @@ async fn run(
             }
         };
         let Ok(room) = room else { return };
+        if let Some(failure) = core.view.failure() {
+            room.send(Err(failure.clone()));
+            continue;
+        }
         let now = links.turn(&mut core.follower).await;
         let questions = std::iter::from_fn(|| asked.try_recv().ok());
         questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
         core.follower.handle_timeout(now);
         // Requests leave before the view's work. After a long turn they would be overdue as soon as they were sent.
         links.flush(&mut core.follower);
-        core.feed_view(now, |followed| {
-            if let Followed::Pruned(validator, _) = followed
-                && warned.insert(*validator)
-            {
-                tracing::warn!(%validator, "a validator has pruned what is still unread; its log waits for an archive");
-            }
-        });
+        core.feed_view(now, |_| {});
+        waits.warn(&core.follower, now);
         let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
         if !batch.is_empty() {
-            room.send(batch);
+            room.send(Ok(batch));
+        }
+    }
+}
+
+/// Tells the user of logs that wait for a part which nobody supplies.
+struct Waits {
+    /// As of the last look.
+    taken: Vec<Option<Seal>>,
+    waiting: usize,
+    look_at: Timestamp,
+}
+
+impl Waits {
+    fn new(network: &Network, now: Timestamp) -> Self {
+        Self { taken: vec![None; network.quorum().validators()], waiting: 0, look_at: now + REQUEST_TIMEOUT }
+    }
+
+    fn warn(&mut self, follower: &Follower, now: Timestamp) {
+        if now < self.look_at {
+            return;
+        }
+        self.look_at = now + REQUEST_TIMEOUT;
+        let mut waiting = 0;
+        for (validator, taken) in (0..).map(ValidatorIndex).zip(&mut self.taken) {
+            let progress = follower.progress(validator);
+            waiting +=
+                usize::from(std::mem::replace(taken, progress.taken) == progress.taken && progress.pruned);
+        }
+        if std::mem::replace(&mut self.waiting, waiting) != waiting && waiting > 0 {
+            tracing::warn!(
+                "{waiting} logs are waiting for history that their validators have pruned and no archive has supplied; \
+                 nothing is skipped, so if it is gone for good, start from a later time"
+            );
         }
     }
 }

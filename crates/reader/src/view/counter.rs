@@ -14,6 +14,7 @@ use tallyline_protocol::{Bundle, Evidence, Fate, Network, PaymentId, Place, Time
 use super::coverage::Coverage;
 use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
+use super::past::Past;
 use super::report::Report;
 use super::store::Store;
 use super::tally::Cast;
@@ -39,8 +40,8 @@ pub(super) struct Counter {
 }
 
 impl Counter {
-    pub(super) fn new(network: Arc<Network>) -> Self {
-        let (store, coverage) = (Store::new(network.quorum()), Coverage::new(network.quorum()));
+    pub(super) fn new(network: Arc<Network>, past: Past) -> Self {
+        let (store, coverage) = (Store::new(network.quorum(), past), Coverage::new(network.quorum()));
         let (report, (arrived, counted, changed, unchecked)) =
             (Report::new(network.clone()), Default::default());
         Self { store, coverage, report, arrived, counted, network, changed, unchecked }
@@ -162,9 +163,13 @@ impl Counter {
                 store.voters(key).iter().for_each(|voter| heads.set_aside(voter, issued_at));
             }
         }
+        let from_before =
+            store.waiting(bundle).filter(|&key| Some(store.terms(key).issued_at) <= heads.horizon());
+        let listings: Vec<_> = from_before.map(|key| (store.id(key), store.entry(key).listed_at)).collect();
         // The votes on later copies of its undecided payments still count.
         let copies = store.waiting(bundle).flat_map(|key| store.places(key)).map(|copy| copy.bundle);
         let others: Vec<_> = copies.filter(|&other| other != bundle).collect();
+        listings.iter().for_each(|(id, listed_at)| self.store.past.add_listed(id, *listed_at));
         self.store.remove(bundle, far_ahead);
         others.into_iter().for_each(|other| self.mark_changed(other));
         self.count();
@@ -255,7 +260,7 @@ impl Counter {
             .get(&seen.id())
             .map_or(self.report.past_perfect(), |lost| lost.listed_at);
         let entry = self.store.entry_mut(key);
-        entry.fate = Some(Fate::Pending);
+        (entry.fate, entry.listed_at) = (Some(Fate::Pending), listed_at);
         entry.sway.min = if historical { Timestamp::ZERO } else { listed_at };
         self.report.push(Event::Pending { seen, historical });
     }
@@ -267,13 +272,25 @@ impl Counter {
             else {
                 continue;
             };
+            let is_earlier = self.is_from_before_the_start(key, timestamp);
             let (timing, entry) = (Timing { timestamp, sway, historical }, self.store.entry_mut(key));
             let was_wider = std::mem::replace(&mut entry.sway, sway) != sway;
             if entry.fate.replace(Fate::Confirmed) != Some(Fate::Confirmed) {
-                self.report.push(Event::Confirmed(self.store.seen(key), timing));
-            } else if was_wider {
+                entry.is_earlier = is_earlier;
+                let event = if is_earlier { Event::Earlier } else { Event::Confirmed };
+                self.report.push(event(self.store.seen(key), timing));
+            } else if was_wider && !is_earlier && !entry.is_earlier {
                 self.report.push(Event::Narrowed(self.store.seen(key), timing));
             }
         }
+    }
+
+    /// A payment that is first stamped after the start is listed before the past-perfect point passes any timestamp that it
+    /// can get. So one that was not had votes before the start. That rests on what was reported, which no liar can change.
+    fn is_from_before_the_start(&mut self, key: Key, timestamp: Timestamp) -> bool {
+        let id = self.store.id(key);
+        timestamp < self.store.entry(key).listed_at
+            && Some(self.store.terms(key).issued_at) <= self.coverage.heads.horizon()
+            && !self.store.past.was_listed_by(&id, timestamp)
     }
 }

@@ -40,7 +40,7 @@ impl Heads {
     }
 
     pub(super) fn handle_start(&mut self, start: Timestamp) {
-        self.start = self.start.max(Some(start));
+        self.start = Some(start);
     }
 
     pub(super) fn handle_seal(&mut self, header: &SealHeader) {

@@ -1,7 +1,7 @@
-//! Finding a payment by its id, and knowing for a while afterwards that it was forgotten.
+//! Finding a payment by its id, and knowing afterwards that it was forgotten.
 //!
 //! A bundle with its votes takes about 900 bytes a payment, and at the peak is kept for seconds. A row here takes 16, and
-//! outlives it by a minute or more. So a late copy of a decided payment is not listed again.
+//! outlives it by a minute or more. The row of a decided payment then goes to the [`Past`], so no late copy is ever listed again.
 //!
 //! There is one table for each second of `issued_at`, which the id fixes. New payments therefore meet only a small
 //! table, and the rows of the oldest second go together. The end of that second is the **horizon**: a payment issued at
@@ -13,6 +13,8 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use tallyline_protocol::{PaymentId, Timestamp};
+
+use super::past::Past;
 
 /// A row, in a table that is about half full.
 const ROW_BYTES: usize = 2 * (size_of::<Row>() + 1);
@@ -39,6 +41,8 @@ pub(super) enum Found {
     At(Key),
     /// It was forgotten with some votes, and no verdict.
     Undecided,
+    /// It was confirmed or dead, so long ago that it has no row.
+    Decided,
 }
 
 #[derive(Debug, Default)]
@@ -52,7 +56,7 @@ pub(super) struct Index {
 }
 
 /// The fingerprint has 80 bits and a secret key, so nobody can aim at a collision. At the peak, chance brings one
-/// in three million years. Nothing here iterates in the table's order, so the key never shows.
+/// in three million years. No report depends on the table's order, so the key never shows.
 #[derive(Clone, Copy, Debug)]
 struct Row {
     fingerprint: u64,
@@ -77,9 +81,18 @@ impl Row {
 }
 
 impl Index {
-    /// Says what was known of a payment. Unless that is [`Found::At`], `key` is its first copy from now on.
-    pub(super) fn find_or_insert(&mut self, id: &PaymentId, issued_at: Timestamp, key: Key) -> Found {
+    /// Says what was known of a payment. If that is nothing, or no verdict, `key` is its first copy from now on.
+    pub(super) fn find_or_insert(
+        &mut self,
+        id: &PaymentId,
+        issued_at: Timestamp,
+        key: Key,
+        past: &mut Past,
+    ) -> Found {
         let ((fingerprint, more), second) = (self.fingerprint(id), issued_at.0 / SECOND_US);
+        if past.is_decided((second, fingerprint, more)) {
+            return Found::Decided;
+        }
         let table = self.seconds.entry(second).or_default();
         let row = Row { fingerprint, more, position: key.position, bundle: key.bundle };
         match table.find_mut(fingerprint, |row| (row.fingerprint, row.more) == (fingerprint, more)) {
@@ -139,7 +152,9 @@ impl Index {
         far_ahead: Timestamp,
         bytes: usize,
         is_remembered: impl Fn(BundleKey) -> bool,
+        past: &mut Past,
     ) {
+        let mut decided = Vec::new();
         while let Some(oldest) = self.forgotten.first_entry()
             && *oldest.key() <= far_ahead.0 / SECOND_US
             && (*oldest.key() < expiry.0 / SECOND_US || self.forgotten_rows * ROW_BYTES > bytes)
@@ -149,13 +164,19 @@ impl Index {
             self.horizon =
                 self.horizon.max(Some(Timestamp((second * SECOND_US).saturating_add(SECOND_US - 1))));
             let (table, mut kept) = (self.seconds.remove(&second).unwrap_or_default(), HashTable::new());
-            for row in table.into_iter().filter(|row| row.position != UNDECIDED && is_remembered(row.bundle))
-            {
-                kept.insert_unique(row.fingerprint, row, |row| row.fingerprint);
+            for row in table.into_iter().filter(|row| row.position != UNDECIDED) {
+                if is_remembered(row.bundle) {
+                    kept.insert_unique(row.fingerprint, row, |row| row.fingerprint);
+                } else {
+                    decided.push((second, row.fingerprint, row.more));
+                }
             }
             if !kept.is_empty() {
                 self.seconds.insert(second, kept);
             }
+        }
+        if !decided.is_empty() {
+            past.add_decided(decided);
         }
     }
 

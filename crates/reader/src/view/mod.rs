@@ -19,6 +19,7 @@ mod heads;
 mod index;
 mod inquiries;
 mod lost_votes;
+mod past;
 mod proofs;
 mod ranking;
 mod recovery;
@@ -43,6 +44,8 @@ use self::counter::Counter;
 use self::crosscheck::Crosscheck;
 use self::disputes::Dispute;
 use self::index::BundleKey;
+use self::past::Past;
+pub use self::past::ScratchError;
 use self::proofs::Backing;
 use self::recovery::Recovery;
 use self::retention::Retention;
@@ -57,7 +60,7 @@ use crate::resend::Resend;
 /// by narrowing ranges. One with more narrows none, and puts off checking signatures.
 const BUNDLES_PER_TURN: usize = 24;
 
-/// A reader's knowledge of payments, with no I/O. Feed it with `handle_*`, then call
+/// A reader's knowledge of payments, with no I/O but for [`Options::scratch`]. Feed it with `handle_*`, then call
 /// [`Self::handle_timeout`], which does the work in batches, then drain every `poll_*`.
 #[derive(Debug)]
 pub struct View {
@@ -92,7 +95,7 @@ impl View {
     pub fn new(network: Arc<Network>, options: &Options) -> Self {
         Self {
             catching_up: false,
-            counter: Counter::new(network.clone()),
+            counter: Counter::new(network.clone(), Past::new(options.scratch.clone())),
             crosscheck: Crosscheck::new(network.clone()),
             reviews: Reviews::default(),
             to_narrow: BTreeSet::new(),
@@ -181,9 +184,19 @@ impl View {
         self.counter.report.raise_horizon(self.horizon());
     }
 
-    /// The next event.
+    /// The next event. There is none after a [`Self::failure`].
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.counter.report.poll()
+        if self.failure().is_some() { None } else { self.counter.report.poll() }
+    }
+
+    /// Why the view has stopped for good, if it has.
+    pub fn failure(&self) -> Option<&ScratchError> {
+        self.counter.store.past.failure()
+    }
+
+    /// Finds out now whether [`Options::scratch`] can be used, and not when it is first needed.
+    pub(crate) fn open_scratch(&mut self) {
+        self.counter.store.past.open();
     }
 
     /// A bundle that the view has dropped, and must be given again before another record that names it.
@@ -289,6 +302,9 @@ impl View {
         for &id in &lost.ids {
             if self.counter.reported(&id).is_none() {
                 self.counter.report.push(Event::Lost(id, lost.validator));
+                if self.counter.coverage.heads.horizon().is_some() {
+                    self.counter.store.past.add_listed(&id, self.counter.report.past_perfect());
+                }
                 self.recovery.handle_lost(id, self.counter.coverage.lost_votes.possible_voters(&id), now);
             }
         }

@@ -40,7 +40,11 @@ pub(super) struct Entry {
     pub(super) fate: Option<Fate>,
     /// Whether some of its votes may have been forgotten.
     pub(super) is_partial: bool,
-    /// As last reported. Before that, the minimum is the past-perfect point when it was listed.
+    /// The past-perfect point when it was listed.
+    pub(super) listed_at: Timestamp,
+    /// Whether it was reported as [`crate::Event::Earlier`], and not as confirmed.
+    pub(super) is_earlier: bool,
+    /// As last reported. Before that, the minimum is `listed_at`, unless it is historical.
     pub(super) sway: Sway,
     pub(super) rare: Option<Box<Rare>>,
 }
@@ -60,7 +64,8 @@ impl Slot {
 
 impl Entry {
     pub(super) fn new(is_partial: bool) -> Self {
-        Self { fate: None, is_partial, sway: Sway { min: Timestamp::ZERO, max: None }, rare: None }
+        let sway = Sway { min: Timestamp::ZERO, max: None };
+        Self { fate: None, is_partial, listed_at: Timestamp::ZERO, is_earlier: false, sway, rare: None }
     }
 
     pub(super) fn is_waiting(&self) -> bool {

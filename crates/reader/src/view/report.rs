@@ -37,7 +37,7 @@ impl Report {
     /// The payments that the waiting events call confirmed or dead.
     pub(super) fn decided(&self) -> impl Iterator<Item = PaymentId> {
         self.events.iter().filter_map(|event| match event {
-            Event::Confirmed(seen, _) | Event::Dead(seen, _) => Some(seen.id()),
+            Event::Confirmed(seen, _) | Event::Earlier(seen, _) | Event::Dead(seen, _) => Some(seen.id()),
             _ => None,
         })
     }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Bundle, BundleRoot, CastVote, FirstVotes, Payment, PaymentId, Place, Quorum, Range, Terms,
+    Account, Bundle, BundleRoot, CastVote, Fate, FirstVotes, Payment, PaymentId, Place, Quorum, Range, Terms,
     Timestamp, ValidatorSet,
 };
 
 use super::claims::{Claim, Claims};
 use super::index::{BundleKey, Found, Index, Key};
+use super::past::Past;
 use super::remembered::{Entry, Rare, Remembered, Slot};
 use super::tally::{Cast, Tally};
 use crate::event::Seen;
@@ -25,6 +26,7 @@ const PAYMENT_BYTES: usize = size_of::<Payment>() + 3 * 32 + size_of::<Slot>() +
 pub(super) struct Store {
     pub(super) quorum: Quorum,
     pub(super) claims: Claims,
+    pub(super) past: Past,
     bundles: HashMap<BundleKey, Box<Remembered>>,
     by_root: HashMap<BundleRoot, BundleKey>,
     index: Index,
@@ -33,9 +35,9 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub(super) fn new(quorum: Quorum) -> Self {
+    pub(super) fn new(quorum: Quorum, past: Past) -> Self {
         let (claims, bundles, by_root, index, next) = Default::default();
-        Self { quorum, claims, bundles, by_root, index, next, bytes: 0 }
+        Self { quorum, claims, past, bundles, by_root, index, next, bytes: 0 }
     }
 
     pub(super) fn get(&self, key: BundleKey) -> Option<&Remembered> {
@@ -72,11 +74,11 @@ impl Store {
     }
 
     fn resolve(&mut self, id: &PaymentId, terms: &Terms, key: Key) -> Slot {
-        match self.index.find_or_insert(id, terms.issued_at, key) {
+        match self.index.find_or_insert(id, terms.issued_at, key, &mut self.past) {
             Found::At(first) if first.bundle == key.bundle || self.bundles.contains_key(&first.bundle) => {
                 Slot::CopyOf(first)
             }
-            Found::At(_) => Slot::Decided,
+            Found::At(_) | Found::Decided => Slot::Decided,
             Found::Undecided => Slot::Entry(Entry::new(true)),
             Found::Nothing => Slot::Entry(Entry::new(Some(terms.issued_at) <= self.index.horizon())),
         }
@@ -87,7 +89,7 @@ impl Store {
         self.bytes += bytes;
     }
 
-    /// Forgets a bundle. The index keeps each payment that had votes, unless it was issued after `far_ahead`.
+    /// Forgets a bundle. The index keeps each payment that had votes, unless it is unconfirmed and issued after `far_ahead`.
     pub(super) fn remove(&mut self, key: BundleKey, far_ahead: Timestamp) {
         for position in std::mem::take(&mut self[key].copies) {
             let copy = Key { bundle: key, position };
@@ -105,7 +107,8 @@ impl Store {
         for ((slot, id), payment) in remembered.slots.iter().zip(bundle.ids()).zip(bundle.payments()) {
             let (Slot::Entry(entry), issued_at) = (slot, payment.terms.issued_at) else { continue };
             // A payment that was never listed has no votes, or only liars' on forged copies.
-            if issued_at > far_ahead || (entry.fate.is_none() && !entry.is_partial) {
+            let is_far = issued_at > far_ahead && entry.fate != Some(Fate::Confirmed);
+            if is_far || (entry.fate.is_none() && !entry.is_partial) {
                 self.index.remove(id, issued_at);
             } else if entry.is_decided() {
                 self.index.forget_decided(issued_at);
@@ -122,7 +125,7 @@ impl Store {
 
     /// See [`Index::trim`].
     pub(super) fn trim_index(&mut self, expiry: Timestamp, far_ahead: Timestamp, bytes: usize) {
-        self.index.trim(expiry, far_ahead, bytes, |key| self.bundles.contains_key(&key));
+        self.index.trim(expiry, far_ahead, bytes, |key| self.bundles.contains_key(&key), &mut self.past);
     }
 
     pub(super) fn index(&self) -> &Index {

@@ -1,8 +1,9 @@
 //! Memory stays flat, and nothing forgotten makes a later report wrong.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Payment, Signature};
+use tallyline_protocol::{Bundle, Payment, PaymentId, Signature};
 use tallyline_reader::{Followed, Options};
 
 use crate::stage::{Stage, VALIDATORS, at, stamp};
@@ -40,6 +41,82 @@ fn a_stragglers_vote_does_not_bring_back_a_forgotten_payment_however_it_is_dated
     (0..10).for_each(|_| stage.settle());
     bundle.ids().iter().for_each(|&id| assert_eq!(stage.story(id), ["pending", "confirmed"]));
     assert!(stage.view.poll_resend().is_none());
+}
+
+/// Nine validators confirm a full bundle in each of so many seconds, and then the reader's memory of them all expires.
+fn confirm_and_forget(stage: &mut Stage, seconds: u64) -> Vec<Arc<Bundle>> {
+    let mut confirm = |second| {
+        // Nine stamps vouch for the signatures, so nobody checks them.
+        let mut payments = vec![stage.payment_at(second, at(second)); 1024];
+        (0..).zip(&mut payments).for_each(|(index, payment)| payment.terms.offset.0 = 10 * index);
+        let bundle = stage.bundle(&payments);
+        stage.seal(0..9, at(second), &[stamp(&bundle, &[])]);
+        bundle
+    };
+    let bundles = (0..seconds).map(&mut confirm).collect();
+    stage.turn(Options::default().retention);
+    stage.seal(0..VALIDATORS, at(10_000), &[]);
+    bundles
+}
+
+/// The first eight seconds go to a file, and the last stays in line for the next.
+#[test]
+fn a_confirmed_payment_is_never_listed_again_however_little_memory_there_is() {
+    let mut stage = Stage::with(&Options { memory_bytes: 0, ..Options::default() });
+    let bundles = confirm_and_forget(&mut stage, 9);
+    assert_eq!(stage.view.memory_bytes(), 0);
+    let (old, new) = (bundles.iter().map(|bundle| bundle.payments()[0]), stage.payment_at(100, at(0)));
+    let again = stage.bundle(&Vec::from_iter(old.chain([new])));
+    stage.seal([9, 10], at(10_001), &[stamp(&again, &[])]);
+    stage.settle();
+    bundles.iter().for_each(|bundle| assert_eq!(stage.story(bundle.ids()[0]), ["pending", "confirmed"]));
+    assert_eq!(stage.story(again.ids()[9]), ["pending historical"]);
+}
+
+#[test]
+fn a_reader_whose_scratch_folder_fails_says_no_more() {
+    let scratch = "/dev/null/nowhere".into();
+    let mut stage = Stage::with(&Options { memory_bytes: 0, scratch, ..Options::default() });
+    let bundles = confirm_and_forget(&mut stage, 9);
+    assert!(stage.view.failure().unwrap().to_string().contains("/dev/null/nowhere"));
+    let (said, again) = (stage.events.len(), stage.bundle(&bundles[0].payments()[..1]));
+    stage.seal([9, 10], at(10_001), &[stamp(&again, &[])]);
+    stage.settle();
+    assert_eq!(stage.events.len(), said);
+}
+
+/// A reader that started at 100 s is past-perfect up to 110 s when one validator stamps a payment that was issued at 0.
+fn late_reader_lists(stage: &mut Stage) -> (Arc<Bundle>, PaymentId) {
+    stage.view.handle_followed(Followed::Start(at(100)), stage.now);
+    stage.seal(0..VALIDATORS, at(110), &[]);
+    let bundle = stage.bundle(&[stage.payment_at(1, at(0))]);
+    stage.seal([10], at(111), &[stamp(&bundle, &[])]);
+    stage.settle();
+    (bundle.clone(), bundle.ids()[0])
+}
+
+#[test]
+fn a_payment_from_before_the_start_is_not_confirmed_below_a_past_perfect_time() {
+    let mut stage = Stage::new();
+    let (bundle, id) = late_reader_lists(&mut stage);
+    stage.view.handle_receipt(&stage.sample.receipt(&bundle, 0), stage.now).unwrap();
+    stage.settle();
+    stage.seal([9], at(112), &[stamp(&bundle, &[])]);
+    stage.settle();
+    assert_eq!(stage.story(id), ["pending historical", "earlier"]);
+}
+
+#[test]
+fn a_payment_from_after_the_start_is_confirmed_though_it_was_forgotten_and_past_perfect_went_by() {
+    let mut stage = Stage::with(&Options { memory_bytes: 0, ..Options::default() });
+    let (bundle, id) = late_reader_lists(&mut stage);
+    stage.seal(0..VALIDATORS, at(200), &[]);
+    let mut receipt = stage.sample.receipt(&bundle, 0);
+    let vote = |voter| stage.sample.vote(voter, 1, at(111), &stamp(&bundle, &[]));
+    receipt.0.parts[0].votes = (0..9).map(vote).collect();
+    stage.view.handle_receipt(&receipt, stage.now).unwrap();
+    stage.settle();
+    assert_eq!(stage.story(id), ["pending historical", "pending historical", "historical"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tallyline_protocol::{Bundle, LostBody, PaymentId, Receipt, Stamp, Timestamp, ValidatorIndex};
-use tallyline_reader::{Begin, Line, Options};
+use tallyline_reader::{Begin, Followed, Line, Options};
 
 use crate::rig::{Rig, Serves, ms};
 use crate::stage::{VALIDATORS, at};
@@ -204,8 +204,8 @@ fn logs_are_not_read_far_ahead_of_a_quorum_that_stands_still() {
     assert_eq!(confirmed(&rig).len(), 1200);
 }
 
-/// Starts a reader after logs with these first records, one every 100 ms. Returns its start and how much it confirms.
-fn opened(firsts: [usize; 11], archives: &[Serves], begin: Begin) -> (Option<Timestamp>, usize) {
+/// Starts a reader after logs with these first records, one every 100 ms.
+fn open(firsts: [usize; 11], archives: &[Serves], begin: Begin) -> Rig {
     let mut rig = Rig::with_archives(&Options::default(), Some(archives));
     (0..100).for_each(|number| _ = pay(&mut rig, number, 0..9));
     rig.now = at(12);
@@ -216,22 +216,47 @@ fn opened(firsts: [usize; 11], archives: &[Serves], begin: Begin) -> (Option<Tim
     );
     (0..archives.len()).for_each(|archive| rig.core.follower.set_archive_link(archive, true));
     rig.validators.iter_mut().zip(firsts).for_each(|(validator, first)| validator.first = first);
+    rig
+}
+
+/// The starts that such a reader states, how many bundles it confirms, and its past-perfect time.
+fn opened(firsts: [usize; 11], archives: &[Serves], begin: Begin) -> (Vec<Timestamp>, usize, Timestamp) {
+    let mut rig = open(firsts, archives, begin);
     rig.connect();
     rig.run(ms(5000));
-    assert_eq!(rig.core.view.past_perfect(), at(10) + ms(900));
     let start = |line: &Line| if let Line::Start { timestamp } = line { Some(*timestamp) } else { None };
-    (rig.lines.iter().filter_map(start).next_back(), confirmed(&rig).len() / 4)
+    (rig.lines.iter().filter_map(start).collect(), confirmed(&rig).len() / 4, rig.core.view.past_perfect())
 }
 
 #[test]
-fn every_log_is_read_from_a_start_that_liars_cannot_move() {
-    let archive = &[Serves::Honestly];
-    assert_eq!(opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Oldest), (None, 100));
-    assert_eq!(
-        opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Horizon(at(33))),
-        (Some(at(3)), 81)
-    );
-    let (start, bundles) = opened([90, 80, 50, 40, 0, 0, 0, 0, 0, 0, 0], archive, Begin::Oldest);
-    assert!(start == Some(at(6)) && bundles >= 49, "{start:?}, {bundles}");
-    assert_eq!(opened([90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], &[], Begin::Oldest), (Some(at(10)), 9));
+fn every_log_is_read_from_a_start_that_nobody_can_move() {
+    let (archive, end) = (&[Serves::Honestly], at(10) + ms(900));
+    for firsts in [[90, 80, 0, 0, 0, 0, 0, 0, 0, 0, 0], [90, 80, 50, 40, 0, 0, 0, 0, 0, 0, 0], [90; 11]] {
+        assert_eq!(opened(firsts, archive, Begin::Oldest), (vec![], 100, end));
+        assert_eq!(opened(firsts, archive, Begin::Horizon(at(33))), (vec![at(3)], 79, end));
+    }
+}
+
+#[test]
+fn a_reader_waits_for_a_start_that_nobody_has() {
+    for archives in [&[Serves::Nothing][..], &[]] {
+        assert_eq!(opened([90; 11], archives, Begin::Oldest), (vec![], 0, Timestamp::ZERO));
+        assert_eq!(opened([90; 11], archives, Begin::Horizon(at(33))), (vec![at(3)], 0, Timestamp::ZERO));
+    }
+}
+
+/// The first archive answers before any validator does, and always with the beginning of the log. In the second case only the
+/// other archive has the start.
+#[test]
+fn an_archive_cannot_rewind_a_starting_reader() {
+    for first in [0, 95] {
+        let mut rig =
+            open([first; 11], &[Serves::Honestly, Serves::FromTheBeginning], Begin::Horizon(at(39)));
+        rig.run(ms(if first == 0 { 1050 } else { 0 }));
+        rig.connect();
+        rig.run(ms(5000));
+        let records = rig.followed.iter().filter(|it| matches!(it, Followed::Record(_))).count();
+        assert!(records <= 11 * 25, "{records}");
+        assert_eq!((confirmed(&rig).len(), rig.core.view.past_perfect()), (4 * 19, at(10) + ms(900)));
+    }
 }

@@ -174,8 +174,14 @@ proptest! {
 fn assert_no_overclaim(stage: &Stage, naive: &Naive, began: Option<Timestamp>) {
     let truth = |id: &PaymentId| stage.sample.network.quorum().sway(&naive.votes[id], &naive.heads);
     let is_promised = |id: &PaymentId| naive.votes[id].iter().flatten().all(|&vote| Some(vote) > began);
-    let (mut horizon, mut listed) = (None, BTreeSet::new());
+    let (mut horizon, mut listed, mut decided) = (None, BTreeSet::new(), BTreeSet::new());
     for event in &stage.events {
+        if let Some(id) = event.seen().map(|seen| seen.id()) {
+            assert_eq!(decided.contains(&id), matches!(event, Event::Narrowed(..)), "{event:?}");
+            decided.extend(
+                matches!(event, Event::Confirmed(..) | Event::Earlier(..) | Event::Dead(..)).then_some(id),
+            );
+        }
         match event {
             Event::Horizon(later) => horizon = Some(*later),
             Event::Pending { seen, historical } => match listed.insert(seen.id()) {
@@ -187,6 +193,7 @@ fn assert_no_overclaim(stage: &Stage, naive: &Naive, began: Option<Timestamp>) {
                 assert!(encloses(&timing.sway, &truth(&seen.id())), "{event:?}");
                 assert!(listed.contains(&seen.id()));
             }
+            Event::Earlier(seen, _) => assert!(!is_promised(&seen.id())),
             Event::PastPerfect(point) => {
                 let mut unlisted = naive.valid.keys().filter(|id| is_promised(id) && !listed.contains(id));
                 assert!(unlisted.all(|id| truth(id).min >= *point));

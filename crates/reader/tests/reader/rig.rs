@@ -48,6 +48,8 @@ pub enum Serves {
     Honestly,
     Nothing,
     Rubbish,
+    /// Asked for a log from some time on, it gives the first record.
+    FromTheBeginning,
 }
 
 impl Rig {
@@ -96,6 +98,9 @@ impl Rig {
             }
             (_, Serves::Nothing) => Vec::new(),
             (ToArchive::Records(validator, from), _) => page(validator, from.0 as usize),
+            (ToArchive::RecordsSince(validator, _), Serves::FromTheBeginning) => {
+                vec![FromArchive::Records(log(validator)[..1].to_vec())]
+            }
             (ToArchive::RecordsSince(validator, time), _) => {
                 page(validator, self.validators[validator.as_usize()].before(time))
             }

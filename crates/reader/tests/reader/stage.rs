@@ -112,6 +112,7 @@ impl Stage {
             Event::Pending { .. } => "pending",
             Event::Confirmed(_, Timing { historical: true, .. }) => "historical",
             Event::Confirmed(..) => "confirmed",
+            Event::Earlier(..) => "earlier",
             Event::Narrowed(..) => "narrowed",
             Event::Contested(_) => "contested",
             _ => "dead",

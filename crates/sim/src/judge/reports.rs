@@ -15,6 +15,8 @@ pub(super) enum Report {
     Timed(Timestamp, Sway),
     Ranged(Sway),
     Dead,
+    /// It is said to have had an honest vote by this start.
+    Earlier(Option<Timestamp>),
     /// The payment was still unseen when this reader reported this past-perfect point.
     /// It is of no account if the payment had an honest vote by the reader's start, which comes second.
     Unseen(Timestamp, Option<Timestamp>),
@@ -31,8 +33,8 @@ pub(super) struct Reporter {
     seen: BTreeMap<PaymentId, Timestamp>,
     /// The same for payments that a loss notice named first.
     lost: BTreeMap<PaymentId, Timestamp>,
-    /// With the range that it has given since it last listed the payment.
-    confirmed: BTreeMap<PaymentId, Option<Sway>>,
+    /// With the range that it gave last.
+    confirmed: BTreeMap<PaymentId, Sway>,
 }
 
 impl Reporter {
@@ -74,7 +76,10 @@ impl Judge {
             self.require(is_valid, Promise::P8, || format!("{by:?} reports invalid {seen:?}"));
         }
         match event {
-            Event::Start(start) => self.reader(by).start = Some(start),
+            Event::Start(start) => {
+                let before = self.reader(by).start.replace(start);
+                self.require(before.is_none(), Promise::P3, || format!("{by:?} moves its start to {start}"));
+            }
             Event::Pending { seen, historical } => self.pending(by, &seen, historical),
             Event::Lost(id, _) => {
                 self.count("payments listed from a loss notice");
@@ -84,11 +89,18 @@ impl Judge {
             Event::Confirmed(seen, timing) => {
                 self.count(if timing.historical { "historical confirmations" } else { "confirmations" });
                 let reader = self.reader(by);
-                let again = reader.confirmed.get(&seen.id()).is_some_and(Option::is_some);
+                let again = reader.has_confirmed(&seen.id());
                 let is_news = !again && reader.seen.contains_key(&seen.id());
                 let detail = || format!("{by:?} confirms {seen:?} twice, or without having listed it");
                 self.require(is_news, Promise::P3, detail);
                 self.narrowed(by, seen.id(), timing);
+            }
+            Event::Earlier(seen, Timing { timestamp, sway, .. }) => {
+                let reader = self.reader(by);
+                let (start, before) = (reader.start, reader.confirmed.insert(seen.id(), sway));
+                self.require(before.is_none(), Promise::P1, || format!("{by:?} takes back {seen:?}"));
+                self.reports.push((by.address, seen.id(), Report::Earlier(start)));
+                self.timed(by.address, seen.id(), timestamp, sway);
             }
             Event::Narrowed(seen, timing) => self.narrowed(by, seen.id(), timing),
             Event::Dead(seen, death) => {
@@ -128,6 +140,7 @@ impl Judge {
                 }
                 Report::Ranged(sway) => (sway.contains(earliest) && sway.contains(latest), Promise::P1),
                 Report::Dead => (false, Promise::P8),
+                Report::Earlier(start) => (self.votes.first(&id) <= start, Promise::P1),
                 Report::Unseen(past_perfect, start) => {
                     (past_perfect <= earliest || self.votes.first(&id) <= start, Promise::P3)
                 }
@@ -149,14 +162,15 @@ impl Judge {
         &mut self.readers.iter_mut().find(|(process, _)| *process == reader).expect("it has started").1
     }
 
-    /// A payment is listed again only as historical, and is historical the first time only below the horizon.
+    /// Only an unconfirmed payment is listed again, as historical. It is historical the first time only below the horizon.
     fn pending(&mut self, by: Process, seen: &Seen, historical: bool) {
         let reader = self.reader(by);
         let is_again = reader.seen.contains_key(&seen.id());
         let is_old = Some(seen.payment().terms.issued_at) <= reader.horizon;
         let point = reader.lost.get(&seen.id()).copied().unwrap_or(reader.past_perfect);
         reader.seen.entry(seen.id()).or_insert(point);
-        reader.confirmed.entry(seen.id()).and_modify(|sway| *sway = None);
+        let is_confirmed = reader.has_confirmed(&seen.id());
+        self.require(!is_confirmed, Promise::P1, || format!("{by:?} lists {seen:?} after confirming it"));
         let is_marked_rightly = if is_again { historical } else { !historical || is_old };
         self.require(is_marked_rightly, Promise::P3, || {
             format!("{by:?} lists {seen:?}, historical: {historical}")
@@ -173,11 +187,10 @@ impl Judge {
 
     fn narrowed(&mut self, by: Process, id: PaymentId, Timing { timestamp, sway, historical }: Timing) {
         let reader = self.reader(by);
-        let (before, point) =
-            (reader.confirmed.insert(id, Some(sway)).flatten(), reader.seen.get(&id).copied());
+        let (before, point) = (reader.confirmed.insert(id, sway), reader.seen.get(&id).copied());
         let narrows = before.is_none_or(|before| sway.narrowed_by(&before) == sway);
         self.require(narrows, Promise::P1, || format!("{by:?} widens {id:?} from {before:?} to {sway:?}"));
-        let is_above = historical || point <= Some(sway.min);
+        let is_above = point <= Some(if historical { timestamp } else { sway.min });
         self.require(is_above, Promise::P3, || {
             format!("{by:?} puts {id:?} in {sway:?}, first seen at {point:?}")
         });
