@@ -110,12 +110,6 @@ def a_source_had_the_other_side_of_a_fork(h: History):
             yield f"{' '.join(command['arguments'])} was refused"
 
 
-@exemption("P7")
-def every_copy_of_a_body_was_lost(h: History):
-    lost = {id for loss in h.export.losses.values() for id in loss.ids}
-    yield from (f"the log has only the id of {id}" for id in lost - h.ledger.payments.keys())
-
-
 @exemption("requests")
 def a_restored_till_counted_what_it_had_turned_down(h: History):
     yield from (change for change, is_excused in paybacks.changed_outcomes(h) if is_excused)

@@ -13,7 +13,6 @@ from .registry import STUCK, check
 
 MOST_AHEAD = 30 * SECOND
 CRASHES = ("kill", "power_loss")
-LOST_DISKS = ("empty disk", "old disk", "empty_disk", "old_disk", "both disks rolled back", "second copy")
 
 
 @check("P5")
@@ -30,10 +29,10 @@ def each_log_is_one_signed_chain(h: History):
             elif seal.timestamp < time and validator in h.honest:
                 yield f"validator {validator} goes back in time at {sequence}"
             previous, time = seal.hash(h.network), seal.timestamp
-    # A notice excuses a missing body above, and only a lost disk excuses the notice.
+    # A notice excuses a missing body above, and only the ruin of both copies excuses the notice.
     ruined = {v for e in h.events["damage"] if not e["mendable"] for v in indexes(e["nodes"], "validator")}
-    for validator in {v for v, *_ in h.export.losses} - h.liars - h.validators_in(*LOST_DISKS) - ruined:
-        yield f"validator {validator} kept its disk, and has lost a body"
+    for validator in {v for v, *_ in h.export.losses} - h.liars - ruined:
+        yield f"validator {validator} had a sound disk, and has lost a body"
 
 
 @check("P5")

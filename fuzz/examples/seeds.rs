@@ -80,11 +80,7 @@ const STATUS: WitnessStatus = WitnessStatus { clock: sample::Sample::EPOCH, shor
 fn entries() -> Vec<Entry> {
     let memory = Memory::replay(&identity(), &pace(), chain().history()).unwrap();
     let mut stamper = Stamper::new(identity(), pace(), memory, STATUS, Duration::ZERO);
-    stamper.handle_bundle(
-        Client(0),
-        Arc::new(HISTORY.bundle.clone()).verify(network()).unwrap(),
-        tallyline_validator::rules::Spread::Narrow,
-    );
+    stamper.handle_bundle(Client(0), Arc::new(HISTORY.bundle.clone()).verify(network()).unwrap());
     let moment = |second| Moment { wall: STATUS.clock, uptime: Duration::from_secs(second) };
     (0..2).map(|second| stamper.poll_entry(moment(second)).unwrap()).collect()
 }

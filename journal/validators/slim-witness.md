@@ -1,5 +1,7 @@
 # A witness that keeps no payments
 
+This was undone, because it [lost confirmed payments](../bugs/L1-slim-witness.md).
+
 ## The problem
 
 At full size (150 validators on 712 cores, 120,000 payments a second, `53a01c0`) p99 was 174 ms with no fault, and 369, 500 and 428 with the nearest 29 frozen.

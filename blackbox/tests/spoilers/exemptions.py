@@ -2,7 +2,6 @@
 
 from ...check import History
 from ...journal import SECOND
-from ...protocol.log import Loss
 from .network import confirmations, sent
 from .registry import caught_by
 
@@ -76,8 +75,3 @@ def a_validator_forgets_its_last_votes(h):
 def a_source_refuses_a_forked_cut(h):
     fault(h, "equivocate", "validator-1")
     h.commands("same cut")[0].update(code=1, error="validator 1 has forked")
-
-
-@caught_by("P7 every_copy_of_a_body_was_lost")
-def a_body_is_lost(h):
-    h.export.losses[1, 0, b""] = Loss(1, 0, 0, b"", ["00"], b"")

@@ -174,6 +174,12 @@ def a_body_is_lost_with_no_disk(h):
     h.export.losses[1, 0, bytes(32)] = Loss(1, 0, 0, bytes(32), [], bytes(64))
 
 
+@caught_by("each_log_is_one_signed_chain")
+def a_body_is_lost_with_one_disk(h):
+    h.events["fault"].append({"kind": "empty disk", "nodes": ["validator-1"], "start": 0, "end": 1})
+    a_body_is_lost_with_no_disk(h)
+
+
 @caught_by("every_vote_given_out_is_in_the_log")
 def a_validator_rewrites_its_log(h):
     for log in h.export.logs[:2]:

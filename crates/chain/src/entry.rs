@@ -1,4 +1,4 @@
-//! One group commit: a seal's header, its stamps, the ranges that they take, and a slice of the range checkpoint.
+//! One group commit: a seal's header, its stamps and their bodies, the ranges that they take, and a slice of the range checkpoint.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,15 +21,14 @@ pub struct Head {
     pub replay_from: Sequence,
 }
 
-/// A head and its payload.
+/// A head, its payload and its bodies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The seal and stamps.
     pub head: Head,
     /// What rebuilds the validator's ranges. Only the validator can read it.
     pub payload: Bytes,
-    /// Each stamp's body, in a new entry, and otherwise none. They go to the validator's own disk and no further.
-    #[serde(skip)]
+    /// Each stamp's body, or none if the copy that the entry was read from has lost them.
     pub bodies: Vec<Body>,
 }
 

@@ -85,11 +85,17 @@ impl History {
         Ok(Entry { head: self.decode(sequence, &record.head)?, payload: record.payload, bodies: Vec::new() })
     }
 
-    /// The bodies of an entry's stamps, in order. There are none if they are damaged, or if it came from the other copy.
+    /// The bodies of an entry's stamps, in order. There are none only if the other copy was found to have lost them too.
     pub fn bodies(&self, sequence: Sequence) -> Result<Vec<Body>, Error> {
-        match self.reader.attachment(sequence.0) {
-            Err(store::Error::Corrupt { .. }) => Ok(Vec::new()),
-            attachment => split_bodies(&attachment?).ok_or(Error::Foreign(sequence)),
+        split_bodies(&self.read(sequence, LogReader::attachment)?).ok_or(Error::Foreign(sequence))
+    }
+
+    /// An entry for the other copy. Damaged bodies are left out, since its seal and its ranges are still worth having.
+    fn copy(&self, sequence: Sequence) -> Result<Entry, Error> {
+        let entry = self.entry(sequence)?;
+        match self.bodies(sequence) {
+            Err(error) if error.damaged().is_some() => Ok(entry),
+            bodies => Ok(Entry { bodies: bodies?, ..entry }),
         }
     }
 
@@ -97,11 +103,12 @@ impl History {
     pub fn run(&self, wanted: Range<Sequence>) -> Result<Vec<Entry>, Error> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for sequence in (wanted.start.0..wanted.end.min(self.next()).0).take(RUN_ENTRIES) {
-            let entry = match self.entry(Sequence(sequence)) {
+            let entry = match self.copy(Sequence(sequence)) {
                 Err(error) if error.damaged().is_some() && !entries.is_empty() => break,
                 entry => entry?,
             };
             bytes += entry.payload.len() + STAMP_BYTES * entry.head.stamps.len();
+            bytes += entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
             entries.push(entry);
             if bytes >= RUN_BYTES {
                 break;
@@ -124,9 +131,9 @@ impl History {
         Ok(Sequence(low).max(self.first()))
     }
 
-    /// Whether a retained entry does not read back.
+    /// Whether a retained entry, or any of its bodies, does not read back.
     pub fn is_damaged(&self, sequence: Sequence) -> Result<bool, Error> {
-        match self.entry(sequence) {
+        match self.entry(sequence).and_then(|_| self.bodies(sequence)) {
             Err(error) if error.damaged().is_some() => Ok(true),
             Ok(_) | Err(Error::Store(store::Error::Pruned { .. } | store::Error::NotYet { .. })) => Ok(false),
             Err(error) => Err(error),

@@ -4,8 +4,7 @@
 //! among the bytes that they write. Ed25519 is deterministic, so the validator signs again whenever it
 //! serves an old seal, and a stolen or stale copy of the log can convict nobody.
 //!
-//! The two copies are the same but for the bodies of bundles, which the validator attaches to its own. Safety needs only each
-//! payment's id and range, and many others hold the payments.
+//! The two copies are the same, bodies included. So whatever proves a vote is on two disks before the vote is given.
 
 mod chain;
 mod entry;

@@ -156,8 +156,6 @@ impl Setting {
                 heartbeat: dice.pick(&[ms(100), ms(200), ms(400)]),
                 seals_in_flight: dice.pick(&[1, 2, 2, Pace::default().seals_in_flight]),
                 recent_payments: if retention.is_some() && !mild { dice.pick(&[64, 4096]) } else { 4096 },
-                // Every entry is small here, and bodies must be lost as they can be at the peak.
-                witnessed_body_bytes: 0,
                 checkpoint_cycle_bytes: dice.pick(&[1, 16 << 10, 1 << 20]),
                 shard_bits: dice.pick(&[0, 2]),
                 replay_threads: 0,

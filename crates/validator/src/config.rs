@@ -36,8 +36,8 @@ pub struct Config {
     pub witness: WitnessAddress,
     /// Where `/metrics` and `/ready` are served.
     pub http: HttpConfig,
-    /// Speed against cost. An operator sets at most `verify_threads`, `stranger_payments_per_s`, `reserve_mib` and
-    /// `witnessed_body_kib`. The others are for tests, which lower them to reach a limit quickly.
+    /// Speed against cost. An operator sets at most `verify_threads`, `stranger_payments_per_s` and
+    /// `reserve_mib`. The others are for tests, which lower them to reach a limit quickly.
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -61,9 +61,6 @@ pub struct Tuning {
     pub verify_threads: usize,
     /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
     pub seal_interval_ms: u64,
-    /// The witness gets all the payments of a seal if they take no more than this, which by default is up to about 7,000
-    /// payments a second. Of a larger seal it gets ids and ranges, this much of the gateways' bundles on average, and all other bundles.
-    pub witnessed_body_kib: usize,
     /// How many recent payments are answered with their original vote when they come again.
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
@@ -88,7 +85,6 @@ impl Default for Tuning {
         Self {
             verify_threads: 4,
             seal_interval_ms: pace.seal_interval.as_millis() as u64,
-            witnessed_body_kib: pace.witnessed_body_bytes >> 10,
             recent_payments: pace.recent_payments,
             most_holes: pace.most_holes,
             stranger_payments_per_s: quotas.stranger_payments_per_s,
@@ -103,7 +99,6 @@ impl Tuning {
     pub(crate) fn pace(&self) -> Pace {
         Pace {
             seal_interval: Duration::from_millis(self.seal_interval_ms),
-            witnessed_body_bytes: self.witnessed_body_kib.saturating_mul(1024),
             recent_payments: self.recent_payments,
             checkpoint_cycle_bytes: self.checkpoint_cycle_kib << 10,
             replay_threads: self.verify_threads,

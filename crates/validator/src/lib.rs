@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! Intake ──► signature checks ──► Stamper ──► own disk ──► witness ──► sign and release
-//! (quotas)   (worker threads)     (ranges)                 (no bodies) (answers, readers' streams)
+//! (quotas)   (worker threads)     (ranges)                             (answers, readers' streams)
 //! ```
 
 mod config;

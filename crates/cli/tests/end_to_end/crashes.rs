@@ -114,12 +114,10 @@ fn a_validator_and_its_witness_can_each_lose_their_disk_in_turn() {
 }
 
 #[test]
-fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audit_names_its_payment() {
-    // As when none of those who stamp a bundle has its turn to have it witnessed.
-    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 0 } })].into();
-    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+fn a_payment_that_only_a_bare_quorum_stamped_outlives_all_their_disks() {
+    let mut rig = Rig::bare();
     rig.kill(Validator, 5..6);
-    let id = rig.submit(0, &rig.payment(0, 10)).unwrap().id();
+    rig.submit(0, &rig.payment(0, 10)).unwrap();
     rig.kill(Gateway, 0..2);
     rig.kill(Validator, 0..5);
     rig.wipe(Validator, 0..5);
@@ -130,20 +128,18 @@ fn if_every_copy_of_a_gateways_bundle_is_lost_its_money_stays_taken_and_the_audi
         assert_eq!(rig.offer(validator, &[rig.payment(0, 1)]).unwrap().vote, None);
     }
     rig.stamp_at(0..6, rig.payment(10, 10));
-    rig.assert_audit(1);
+    rig.assert_audit(2);
     rig.run("audit --network network.toml --save-cut cut.json --json").json();
     let cut = std::fs::read(rig.devnet.dir().join("cut.json")).unwrap();
     let cut: tallyline_audit::Cut = serde_json::from_slice(&cut).unwrap();
-    assert_eq!(cut.losses.iter().map(|notice| &notice.lost.ids[..]).collect::<Vec<_>>(), [[id]; 5]);
+    assert_eq!(cut.losses, []);
 }
 
 #[test]
-fn payments_outlive_every_validators_disk_though_each_witness_keeps_only_some_bodies() {
-    const BUNDLES: u64 = 80;
-    const SIZE: u64 = 10;
-    // Each witness gets about half of such bundles.
-    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 1 } })].into();
-    let mut rig = Rig::start(&Plan { archives: 1, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+fn payments_outlive_every_validators_disk_however_large_their_bundles() {
+    const BUNDLES: u64 = 4;
+    const SIZE: u64 = 1000;
+    let mut rig = Rig::start(&Plan { archives: 1, banks: 0, key_only_banks: 2, ..Plan::default() });
     rig.kill(Archive, 0..1);
     rig.kill(Gateway, 0..2);
     let gateway = rig.devnet.keys(Gateway.node(0)).unwrap().link;

@@ -173,7 +173,7 @@ fn a_damaged_entry_is_repaired_from_the_witness_or_else_named() {
     assert!(rig.last_words(validator).contains(&format!("record {sequence} is damaged")));
 }
 
-/// A body lies beside its entry, under a checksum of its own. This one came from no gateway, so the witness has it too.
+/// A body lies beside its entry, under a checksum of its own.
 #[test]
 fn a_damaged_body_is_never_served_and_is_not_lost() {
     let mut rig = Rig::bare();
@@ -205,10 +205,8 @@ fn a_damaged_body_is_never_served_and_is_not_lost() {
 }
 
 #[test]
-fn a_damaged_body_that_the_witness_lacks_is_declared_lost_and_comes_from_the_others() {
-    // As at the peak, when entries are too large to go to the witness whole.
-    let tuning = [(Validator, toml::toml! { tuning = { witnessed_body_kib = 0 } })].into();
-    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+fn a_body_that_is_damaged_on_both_disks_is_declared_lost_and_comes_from_the_others() {
+    let mut rig = Rig::bare();
     let (validator, payment) = (Validator.node(0), rig.payment(0, 10));
     // So that the quorum needs validator 0.
     rig.kill(Validator, 5..6);
@@ -217,12 +215,15 @@ fn a_damaged_body_that_the_witness_lacks_is_declared_lost_and_comes_from_the_oth
     (10..14).for_each(|offset| rig.stamp_at(0..5, rig.payment(offset, 1)));
 
     rig.kill(Validator, 0..1);
-    rot(&rig, validator, &wire::encode(&payment.signature));
+    for node in [validator, Witness.node(0)] {
+        rot(&rig, node, &wire::encode(&payment.signature));
+    }
     rig.restart(Validator, 0..1);
     rig.restart(Validator, 5..6);
     rig.wait_ready();
-    let said = ask(&rig, &ToValidator::GetBodies(vec![(vote.sequence, bundle)]));
-    assert!(matches!(&said, Some(FromValidator::Lost(notice)) if notice.lost.ids == [id]), "{said:?}");
+    let request = ToValidator::GetBodies(vec![(vote.sequence, bundle)]);
+    let said = eventually("it has asked its witness", || ask(&rig, &request));
+    assert!(matches!(&said, FromValidator::Lost(notice) if notice.lost.ids == [id]), "{said:?}");
     assert_eq!(rig.offer(0, &[rig.payment(0, 1)]).unwrap().vote, None);
     rig.assert_audit(5);
 }

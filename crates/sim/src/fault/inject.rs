@@ -63,7 +63,6 @@ impl World {
         let is_safe = !other_is_lost && !self.twins.contains(&index);
         if is_safe || self.scenario.setting.amnesiacs.contains(&index) {
             self.judge.count(if is_safe { "disks lost" } else { "both disks lost" });
-            self.judge.disk_replaced(address);
             self.crash(address, true, lasts);
             self.host(address).disk.restore(contents);
             self.lost_copies.insert(index, (address, self.now));
@@ -77,7 +76,6 @@ impl World {
             return;
         }
         self.judge.count("twins");
-        self.judge.disk_replaced(Address::Twin(index));
         let contents = if self.dice.percent(70) {
             self.host(original).disk.snapshot()
         } else {

@@ -114,13 +114,8 @@ impl Judge {
         answers
     }
 
-    /// How many honest votes for a payment cannot be proved, because their bundle is on no disk any more.
-    pub(super) fn unprovable(&self, id: &PaymentId) -> usize {
-        self.votes.lost_bundles(id).filter(|bundle| !self.archived.bodies.contains_key(bundle)).count()
-    }
-
     pub(super) fn has_honest_quorum(&self, id: &PaymentId) -> bool {
-        self.votes.honest(id) - self.unprovable(id) >= self.scenario.network.quorum().size()
+        self.votes.honest(id) >= self.scenario.network.quorum().size()
     }
 
     pub(super) fn check_audit(&mut self) {

@@ -36,12 +36,10 @@ impl Judge {
         self.receipts.contains_key(id)
     }
 
-    /// Whether the payer has a receipt, or could get one from the archive where validators have pruned, or too many have lost
-    /// their votes for the rest to make a quorum.
+    /// Whether the payer has a receipt, or could get one from the archive where validators have pruned.
     pub fn is_settled(&self, id: &PaymentId) -> bool {
-        let is_forgotten =
-            self.scenario.setting.retention.is_some() || self.breaks_quorum(self.votes.forgotten(id));
-        self.has_receipt(id) || (is_forgotten && self.archive().has_confirmed(id))
+        self.has_receipt(id)
+            || (self.scenario.setting.retention.is_some() && self.archive().has_confirmed(id))
     }
 
     /// Something that a healed network has yet to do.
@@ -67,12 +65,6 @@ impl Judge {
     fn outstanding_for(&self, &Planned { id, kind, by_rogue, due, .. }: &Planned) -> Option<String> {
         let is_served =
             if due > self.scenario.setting.heals_at { self.has_receipt(&id) } else { self.is_settled(&id) };
-        // A validator that has lost the only copy of a bundle is as good as silent about its payments. That excuses
-        // nobody if the archive has a receipt all the same.
-        let unprovable = self.unprovable(&id);
-        if self.breaks_quorum(unprovable) && !self.archive().has_confirmed(&id) {
-            return None;
-        }
         if kind.must_confirm() && !by_rogue && !is_served {
             return Some(format!("honest {id:?} has no receipt"));
         }
@@ -85,8 +77,7 @@ impl Judge {
             return Some(format!("{reader:?} has not confirmed {id:?}, and the archive has"));
         }
         // Readers re-send, so one honest vote is enough to get an uncontested payment confirmed.
-        let must_confirm =
-            (kind.must_confirm() && self.votes.honest(&id) > unprovable) || self.has_honest_quorum(&id);
+        let must_confirm = (kind.must_confirm() && self.votes.honest(&id) > 0) || self.has_honest_quorum(&id);
         (must_confirm && !self.archive().has_confirmed(&id))
             .then(|| format!("the archive has not confirmed {id:?}"))
     }
@@ -94,13 +85,6 @@ impl Judge {
     /// The readers that promise to miss nothing.
     fn full_readers(&self) -> impl Iterator<Item = &(Process, Reporter)> {
         self.readers.iter().filter(|(reader, _)| !self.scenario.skips_holes(reader.address))
-    }
-
-    /// Whether the honest validators make no quorum without so many of them.
-    fn breaks_quorum(&self, missing: usize) -> bool {
-        let setting = &self.scenario.setting;
-        let honest = setting.indexes().filter(|&index| setting.is_honest(index)).count();
-        missing > 0 && honest - missing < self.scenario.network.quorum().size()
     }
 
     fn stuck(&mut self, address: Address, reason: &str) {

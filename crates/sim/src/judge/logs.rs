@@ -7,13 +7,13 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Gap, LostBody, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
+    Body, Bundle, BundleRoot, Gap, MAX_ISSUED_AHEAD, Record, SealHash, SealHeader, Sequence, Stamp,
     Timestamp, ValidatorIndex,
 };
 
 use super::{Judge, Promise};
 use crate::dice::ms;
-use crate::host::{Address, Process};
+use crate::host::Process;
 
 /// A validator that has made no seal for this long was away.
 const ABSENCE: Duration = ms(1000);
@@ -86,27 +86,11 @@ impl Judge {
         record.stamps.iter().for_each(|stamp| self.stamped((validator, sequence, timestamp), stamp));
     }
 
-    /// Only this excuses a validator that lacks a body or an entry. Its own word does not.
-    pub fn disk_replaced(&mut self, address: Address) {
-        if let Address::Validator(index) | Address::Twin(index) = address {
-            self.put_back.insert(index);
-        }
-    }
-
-    /// A validator has started from its checkpoint before getting this older entry back.
-    pub fn not_replayed(&mut self, validator: ValidatorIndex, sequence: Sequence) {
-        if self.put_back.contains(&validator) {
-            self.votes.forget(validator, sequence);
-        }
-    }
-
-    pub fn lost(&mut self, lost: &LostBody) {
-        if self.scenario.setting.is_honest(lost.validator) {
-            let has_cause = self.put_back.contains(&lost.validator);
-            self.require(has_cause, Promise::P7, || format!("it kept its disk, and has lost {lost:?}"));
-            let is_true = self.votes.lose(lost);
-            self.require(is_true, Promise::P3, || format!("it voted for other payments than {lost:?}"));
-        }
+    /// A validator would sign a loss notice. No simulated disk rots, so an honest one never has cause.
+    pub fn lost(&mut self, validator: ValidatorIndex, sequence: Sequence) {
+        self.require(!self.scenario.setting.is_honest(validator), Promise::P7, || {
+            format!("validator {validator} has lost the bodies of seal {sequence}")
+        });
     }
 
     pub fn answered(&mut self, answer: &Answer) {

@@ -12,11 +12,11 @@ mod promise;
 mod reports;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, PaymentId, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, PaymentId};
 
 use self::audit::Archived;
 use self::logs::SignedLog;
@@ -37,8 +37,6 @@ pub(crate) struct Judge {
     readers: Vec<(Process, Reporter)>,
     /// When each payment's first receipt reached its payer.
     receipts: BTreeMap<PaymentId, Duration>,
-    /// The validators that have run on an old or empty disk, or beside a twin.
-    put_back: BTreeSet<ValidatorIndex>,
     violation: Option<Violation>,
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -53,7 +51,6 @@ impl Judge {
             reports: Vec::new(),
             readers: Vec::new(),
             receipts: BTreeMap::new(),
-            put_back: BTreeSet::new(),
             violation: None,
             counts: BTreeMap::new(),
             scenario,

@@ -1,8 +1,8 @@
 //! Every honest vote, and what liars could make of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use tallyline_protocol::{BundleRoot, LostBody, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Terms, Timestamp, ValidatorIndex};
 
 use super::logs::Position;
 use crate::Scenario;
@@ -12,10 +12,6 @@ pub(super) struct Votes {
     liars: usize,
     terms: BTreeMap<PaymentId, Terms>,
     cast: BTreeMap<PaymentId, BTreeMap<ValidatorIndex, (Sequence, Timestamp, BundleRoot)>>,
-    /// The stamps whose validators have lost their bodies.
-    lost: BTreeSet<(ValidatorIndex, BundleRoot)>,
-    /// The seals whose votes their validators no longer give again.
-    forgotten: BTreeSet<(ValidatorIndex, Sequence)>,
 }
 
 impl Votes {
@@ -26,8 +22,6 @@ impl Votes {
             liars: setting.indexes().filter(|&index| !setting.is_honest(index)).count(),
             terms: scenario.payments.iter().map(|planned| (planned.id, planned.payment.terms)).collect(),
             cast: BTreeMap::new(),
-            lost: BTreeSet::new(),
-            forgotten: BTreeSet::new(),
         }
     }
 
@@ -44,39 +38,6 @@ impl Votes {
         }
         self.cast.entry(id).or_default().insert(validator, vote);
         Ok(())
-    }
-
-    /// Says whether the notice names just the payments that the stamp voted for.
-    pub fn lose(&mut self, &LostBody { validator, sequence, timestamp, bundle, ref ids }: &LostBody) -> bool {
-        self.lost.insert((validator, bundle));
-        let voted = self
-            .cast
-            .iter()
-            .filter(|(_, votes)| votes.get(&validator) == Some(&(sequence, timestamp, bundle)));
-        voted.map(|(id, _)| id).eq(BTreeSet::from_iter(ids))
-    }
-
-    pub fn forget(&mut self, validator: ValidatorIndex, sequence: Sequence) {
-        self.forgotten.insert((validator, sequence));
-    }
-
-    /// How many validators a lost disk keeps from proving their votes for a payment again.
-    pub fn forgotten(&self, id: &PaymentId) -> usize {
-        let votes = self.cast.get(id).into_iter().flatten();
-        votes
-            .filter(|&(&validator, &(sequence, _, bundle))| {
-                self.lost.contains(&(validator, bundle)) || self.forgotten.contains(&(validator, sequence))
-            })
-            .count()
-    }
-
-    /// The bundles of those votes for a payment whose validators have lost them.
-    pub fn lost_bundles(&self, id: &PaymentId) -> impl Iterator<Item = BundleRoot> {
-        let votes = self.cast.get(id).into_iter().flatten();
-        votes
-            .map(|(&validator, &(_, _, bundle))| (validator, bundle))
-            .filter(|it| self.lost.contains(it))
-            .map(|it| it.1)
     }
 
     /// Each vote's validator and seal.

@@ -9,7 +9,6 @@ impl Load {
         Pace {
             seal_interval: self.seal_interval,
             recent_payments: self.scaled(self.recent_payments),
-            witnessed_body_bytes: self.scaled(Pace::default().witnessed_body_bytes),
             shard_bits: 4,
             ..Pace::default()
         }

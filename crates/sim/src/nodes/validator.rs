@@ -10,8 +10,8 @@ use tallyline_protocol::{
     Body, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
 };
 use tallyline_validator::rules::{
-    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Spread, Stamper, Step,
-    Submission, check_batch, check_shown, held_bodies, loss_notice, prunable,
+    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
+    check_batch, check_shown, prunable,
 };
 
 use super::dialer::{Dialer, News};
@@ -189,11 +189,6 @@ impl Validator {
             if self.chain.extent().first > Sequence(0) {
                 context.judge().count("restarts from a checkpoint");
             }
-            let (history, extent) = (self.chain.history(), self.chain.extent());
-            let older = (extent.first.0..extent.needed.0).map(Sequence);
-            for sequence in older.filter(|&sequence| history.is_damaged(sequence).unwrap_or(false)) {
-                context.judge().not_replayed(self.identity.index, sequence);
-            }
             let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
         }
@@ -249,7 +244,7 @@ impl Validator {
                 for (sequence, root) in wanted {
                     let body = match context.is_under_load() {
                         true => Ok(context.meter().body(&root)),
-                        false => self.body(context, link, sequence, root),
+                        false => self.body(context, sequence, root),
                     };
                     if body.as_ref().is_err_and(|error| self.chain.scrubber().note(error)) {
                         context.close(link);
@@ -274,11 +269,9 @@ impl Validator {
         })
     }
 
-    /// Sends a notice first if the body is lost.
     fn body(
         &mut self,
         context: &mut Context,
-        link: LinkId,
         sequence: Sequence,
         root: BundleRoot,
     ) -> Result<Option<Body>, tallyline_chain::Error> {
@@ -286,16 +279,11 @@ impl Validator {
             return Ok(None);
         }
         let history = self.chain.history();
-        let (bodies, is_whole) = held_bodies(history, sequence)?;
-        let body = bodies.into_iter().find(|(held, _)| *held == root).map(|(_, body)| body);
-        if body.is_none()
-            && !is_whole
-            && let Some(notice) = loss_notice(&self.identity, history, sequence, root)?
-        {
-            context.judge().lost(&notice.lost);
-            context.send(link, &FromValidator::Lost(Box::new(notice)));
+        let (stamps, bodies) = (history.head(sequence)?.stamps, history.bodies(sequence)?);
+        if bodies.len() < stamps.len() {
+            context.judge().lost(self.identity.index, sequence);
         }
-        Ok(body)
+        Ok(stamps.iter().zip(bodies).find(|(stamp, _)| stamp.bundle == root).map(|(_, body)| body))
     }
 
     fn servable(&mut self) -> Sequence {
@@ -385,12 +373,7 @@ impl Validator {
     fn handle_checked(&mut self, context: &mut Context, Checking { batch, verdicts, .. }: Checking) {
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
-                Ok(bundle) => {
-                    // Every promise must hold whichever bodies the witness gets, so under faults it gets a quarter.
-                    let is_narrow = !context.is_under_load() && sent.root.0[0] < 64;
-                    let spread = if is_narrow { Spread::Narrow } else { Spread::Wide };
-                    self.stamper().handle_bundle(sent.client, bundle, spread);
-                }
+                Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
                 Err(error) => {
                     self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
                     let refusal = FromValidator::Rejected(sent.root, error);
@@ -418,7 +401,8 @@ impl Validator {
         while let Some(link) = self.witness.link(0)
             && let Some(mut entry) = self.stamper().poll_witness()
         {
-            let payment_bytes = entry.payload.len();
+            let payment_bytes =
+                entry.payload.len() + entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
             if context.is_under_load() {
                 drop_payments(&mut entry);
             }

@@ -12,7 +12,7 @@ use super::ranges::{Ranges, Slice};
 /// account with no holes. Lower means faster restarts and less disk held, but more written.
 const SPACING_AN_ACCOUNT: usize = 44;
 
-/// Holes make slices larger, and then they come no less often, until they are half of what the witness gets.
+/// Holes make slices larger, and then they come no less often, until they are as large as the claims.
 const LEAST_SPACING_A_BYTE: usize = 1;
 
 /// What an entry counts for at the least, so that a long idle time does not make a long replay.

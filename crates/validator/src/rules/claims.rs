@@ -1,13 +1,9 @@
-//! What the log says of each stamped payment, which is all that the witness gets of it: a quarter of its bytes.
-//!
-//! A gateway sends its bundles to every validator, so the witnesses take [turns](turn) to keep their bodies. Anyone else may have
-//! sent a bundle to this validator alone. Those are few, and the witness gets them all.
+//! What the log says of each stamped payment apart from its body. A start reads only this, which is a quarter of the bytes.
 
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Entry, Error, History};
 use tallyline_protocol::{
-    Amount, Body, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms,
-    ValidatorIndex, wire,
+    Amount, BundleRoot, LossNotice, LostBody, Offset, PaymentId, Range, SealHeader, Terms, wire,
 };
 
 use super::Identity;
@@ -30,8 +26,6 @@ pub(super) struct Claim {
 pub(super) struct Payload<'a> {
     /// For each stamp, the payments that it does not leave out.
     pub claims: Vec<Vec<Claim>>,
-    /// The bodies that the witness gets.
-    pub bodies: Vec<(BundleRoot, Body)>,
     /// The checkpoint's share.
     pub slices: &'a [u8],
 }
@@ -50,12 +44,8 @@ impl Claim {
 
 impl<'a> Payload<'a> {
     /// `slices` is told how many bytes the rest took.
-    pub fn encode(
-        claims: &[Vec<Claim>],
-        bodies: &[(BundleRoot, Body)],
-        slices: impl FnOnce(usize) -> Vec<u8>,
-    ) -> bytes::Bytes {
-        let claims = wire::encode(&(claims, bodies));
+    pub fn encode(claims: &[Vec<Claim>], slices: impl FnOnce(usize) -> Vec<u8>) -> bytes::Bytes {
+        let claims = wire::encode(&claims);
         let slices = slices(claims.len());
         [&claims, &wire::encode(&slices.len()), &slices[..]].concat().into()
     }
@@ -69,29 +59,8 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// A number below `turns`, which differs from bundle to bundle. Steps of the golden ratio spread any run of validators evenly,
-/// so a bundle's lowest turns go to validators that are far apart, and one of n has a turn in the first 2 / n.
-pub(super) fn turn(bundle: BundleRoot, validator: ValidatorIndex, turns: usize) -> usize {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    let start = u64::from_le_bytes(std::array::from_fn(|at| bundle.0[at]));
-    let fraction = start.wrapping_add(GOLDEN_RATIO.wrapping_mul(validator.0.into()));
-    ((u128::from(fraction) * turns as u128) >> 64) as usize
-}
-
-/// The bodies that the validator still has of an entry's stamps, and whether that is all of them.
-pub fn held_bodies(
-    history: &History,
-    sequence: tallyline_protocol::Sequence,
-) -> Result<(Vec<(BundleRoot, Body)>, bool), Error> {
-    let (stamps, own) = (history.head(sequence)?.stamps, history.bodies(sequence)?);
-    if own.len() == stamps.len() {
-        return Ok((stamps.iter().map(|stamp| stamp.bundle).zip(own).collect(), true));
-    }
-    Ok((Payload::decode(&history.entry(sequence)?)?.bodies, false))
-}
-
-/// Signs what the validator knows of a bundle that seal `sequence` stamps, for when it does not have the body. The caller
-/// answers for the seal having been released.
+/// Signs what the validator knows of a bundle that seal `sequence` stamps, for when the body has rotted on both disks. The
+/// caller answers for the seal having been released.
 pub fn loss_notice(
     identity: &Identity,
     history: &History,

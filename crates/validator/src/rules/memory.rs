@@ -8,9 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyline_chain::{Error, Head, History};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{
-    Body, BundleRoot, Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle,
-};
+use tallyline_protocol::{Exclusions, MAX_ISSUED_AHEAD, SealHeader, Sequence, Stamp, Timestamp, ValidBundle};
 
 use super::ahead::in_order;
 use super::checkpoint::Checkpoint;
@@ -134,15 +132,9 @@ impl Memory {
     }
 
     /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
-    pub(super) fn payload(
-        &mut self,
-        sequence: Sequence,
-        claims: &[Vec<Claim>],
-        bodies: &[(BundleRoot, Body)],
-    ) -> (Bytes, Sequence) {
-        let payload = Payload::encode(claims, bodies, |bytes| {
-            self.checkpoint.slices_due(&self.ranges, sequence, bytes)
-        });
+    pub(super) fn payload(&mut self, sequence: Sequence, claims: &[Vec<Claim>]) -> (Bytes, Sequence) {
+        let payload =
+            Payload::encode(claims, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
         (payload, self.checkpoint.replay_from())
     }
 }
@@ -162,7 +154,7 @@ fn recent_from(history: &History, payments: usize) -> Result<Sequence, Error> {
 
 fn decode(history: &History, sequence: Sequence, shards: usize) -> Result<Decoded, Error> {
     let entry = history.entry(sequence)?;
-    let Payload { claims, slices, .. } = Payload::decode(&entry)?;
+    let Payload { claims, slices } = Payload::decode(&entry)?;
     let slices = Slice::decode_all(slices, shards).ok_or(Error::Foreign(sequence))?;
     Ok(Decoded { head: entry.head, claims, slices })
 }

@@ -26,7 +26,7 @@ mod timekeeper;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use claims::{held_bodies, loss_notice};
+pub use claims::loss_notice;
 pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
 pub use ranges::MOST_HOLES;
@@ -34,7 +34,7 @@ pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::prunable;
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown};
-pub use stamper::{Release, Spread, Stamper};
+pub use stamper::{Release, Stamper};
 use tallyline_chain::MAX_UNSIGNED;
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Timestamp, ValidatorIndex};
 
@@ -74,8 +74,6 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// How many entries may wait for the disks at once.
     pub seals_in_flight: usize,
-    /// The witness gets this much of an entry's bodies from gateways, on average, and so all those of a small entry.
-    pub witnessed_body_bytes: usize,
     /// How many payments are remembered with their votes.
     pub recent_payments: usize,
     /// A checkpoint of few accounts is still spread over this much log.
@@ -94,7 +92,6 @@ impl Default for Pace {
             seal_interval: SEAL_INTERVAL,
             heartbeat: HEARTBEAT,
             seals_in_flight: MAX_UNSIGNED as usize,
-            witnessed_body_bytes: 8 << 10,
             recent_payments: 3_600_000,
             checkpoint_cycle_bytes: 256 << 20,
             shard_bits: 11,

@@ -4,8 +4,7 @@
 //! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
 //! validator continues after it, and the ranges that it took are still taken.
 //!
-//! The witness gets an entry only once the local disk has it, since it does not get most bodies. A restart signs whatever
-//! the witness holds. So if it could be ahead, a mere power cut would leave ranges taken for payments that nobody has.
+//! The witness gets the whole entry, bodies and all, once the local disk has it. So a vote can be proved from either disk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +15,6 @@ use tallyline_protocol::{
     BundleRoot, Gap, MAX_SEAL_STAMPS, Record, SealHeader, Sequence, Timestamp, ValidBundle,
 };
 
-use super::claims::turn;
 use super::memory::{Memory, Outcome};
 use super::timekeeper::Timekeeper;
 use super::{Client, HEARTBEAT, Identity, Moment, Pace};
@@ -38,15 +36,6 @@ pub struct Release {
     pub answers: Vec<(Client, Answer)>,
 }
 
-/// How widely a bundle was probably sent. It decides only whether the witness gets the body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Spread {
-    /// By a gateway, to every validator.
-    Wide,
-    /// By anyone else, perhaps to no other.
-    Narrow,
-}
-
 struct Unsigned {
     entry: Entry,
     outcomes: Vec<(Client, BundleRoot, Outcome)>,
@@ -58,7 +47,7 @@ pub struct Stamper {
     pace: Pace,
     memory: Memory,
     timekeeper: Timekeeper,
-    waiting: VecDeque<(Client, ValidBundle, Spread)>,
+    waiting: VecDeque<(Client, ValidBundle)>,
     waiting_payments: usize,
     unsigned: VecDeque<Unsigned>,
     /// The sequence numbers after the newest entry that each copy has synced.
@@ -106,9 +95,9 @@ impl Stamper {
     }
 
     /// Queues a bundle for the next entry. The caller bounds the queue by [`Self::waiting_payments`].
-    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle, spread: Spread) {
+    pub fn handle_bundle(&mut self, client: Client, bundle: ValidBundle) {
         self.waiting_payments += bundle.ids().len();
-        self.waiting.push_back((client, bundle, spread));
+        self.waiting.push_back((client, bundle));
     }
 
     /// Says whether payments can reach the validator: some client that submits is connected, and there is room
@@ -159,14 +148,12 @@ impl Stamper {
         let (sequence, timestamp) = (tip.sequence.next(), self.timekeeper.read(now).max(tip.timestamp));
         let (mut stamps, mut claims, mut bodies, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let mut witnessed = Vec::new();
-        for (client, bundle, spread) in self.take_bundles() {
+        for (client, bundle) in self.take_bundles() {
             let mut outcome = self.memory.stamp(&bundle, sequence, timestamp);
             if let Some(logged) = &outcome.stamp {
                 stamps.push(logged.stamp.clone());
                 claims.push(std::mem::take(&mut outcome.claims));
                 bodies.push(bundle.body().clone());
-                witnessed.push((spread, (bundle.root(), bundle.body().clone())));
             }
             outcomes.push((client, bundle.root(), outcome));
         }
@@ -178,11 +165,7 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime),
         };
-        let bytes = bodies.iter().map(|body| body.0.len()).sum();
-        let is_our_turn = |root| turn(root, self.identity.index, bytes) < self.pace.witnessed_body_bytes;
-        witnessed.retain(|&(spread, (root, _))| spread == Spread::Narrow || is_our_turn(root));
-        let witnessed: Vec<_> = witnessed.into_iter().map(|(_, body)| body).collect();
-        let (payload, replay_from) = self.memory.payload(sequence, &claims, &witnessed);
+        let (payload, replay_from) = self.memory.payload(sequence, &claims);
         let payments = claims.iter().map(Vec::len).sum::<usize>() as u32;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
@@ -198,7 +181,7 @@ impl Stamper {
         let mut entries = self.unsigned.iter().map(|unsigned| &unsigned.entry);
         let entry = entries.find(|entry| due.contains(&entry.sequence())).filter(|_| self.witness_in_step)?;
         self.sent = entry.sequence().next();
-        Some(Entry { head: entry.head.clone(), payload: entry.payload.clone(), bodies: Vec::new() })
+        Some(entry.clone())
     }
 
     /// Signs the oldest unsigned entry, if both copies hold it.
@@ -237,9 +220,9 @@ impl Stamper {
         &self.memory
     }
 
-    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle, Spread)> {
+    fn take_bundles(&mut self) -> Vec<(Client, ValidBundle)> {
         let mut payments = 0;
-        let fits = |(_, bundle, _): &&(Client, ValidBundle, Spread)| {
+        let fits = |(_, bundle): &&(Client, ValidBundle)| {
             let before = payments;
             payments += bundle.ids().len();
             before < MAX_ENTRY_PAYMENTS
@@ -247,7 +230,7 @@ impl Stamper {
         let count = self.waiting.iter().take(MAX_SEAL_STAMPS).take_while(fits).count();
         self.waiting
             .drain(..count)
-            .inspect(|(_, bundle, _)| self.waiting_payments -= bundle.ids().len())
+            .inspect(|(_, bundle)| self.waiting_payments -= bundle.ids().len())
             .collect()
     }
 

@@ -237,7 +237,7 @@ impl Connection {
                 if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
                     held = feed.bodies(sequence, self.kind()).await?;
                 }
-                if held.as_ref().is_some_and(|bodies| bodies.may_have_lost(root))
+                if held.as_ref().is_some_and(|bodies| bodies.are_lost)
                     && let Some(notice) = feed.loss_notice(sequence, root, self.kind()).await?
                 {
                     self.send(&FromValidator::Lost(Box::new(notice))).await?;

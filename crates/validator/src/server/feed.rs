@@ -14,7 +14,7 @@ use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, SealOrVote, Sequence};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, check_shown, held_bodies, loss_notice};
+use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
 
@@ -57,21 +57,19 @@ struct Tail {
 pub(super) struct Bodies {
     pub(super) sequence: Sequence,
     held: Vec<(BundleRoot, Body)>,
-    is_whole: bool,
+    /// Whether they have rotted on both disks.
+    pub(super) are_lost: bool,
 }
 
 impl Bodies {
     fn new(head: &Head, bodies: Vec<Body>) -> Arc<Self> {
+        let are_lost = bodies.len() < head.stamps.len();
         let held = head.stamps.iter().map(|stamp| stamp.bundle).zip(bodies).collect();
-        Arc::new(Self { sequence: head.header.sequence, held, is_whole: true })
+        Arc::new(Self { sequence: head.header.sequence, held, are_lost })
     }
 
     pub(super) fn get(&self, root: BundleRoot) -> Option<Body> {
         self.held.iter().find(|(held, _)| *held == root).map(|(_, body)| body.clone())
-    }
-
-    pub(super) fn may_have_lost(&self, root: BundleRoot) -> bool {
-        !self.is_whole && self.get(root).is_none()
     }
 
     fn bytes(&self) -> usize {
@@ -164,8 +162,7 @@ impl Feed {
             return Ok(Some(bodies.clone()));
         }
         let read = move |history: &History| {
-            let (held, is_whole) = held_bodies(history, sequence)?;
-            Ok(Some(Arc::new(Bodies { sequence, held, is_whole })))
+            Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
         };
         unless_pruned(self.read(kind, read).await)
     }

@@ -23,9 +23,7 @@ use super::pruning::{Pruned, Pruning};
 use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
-use crate::rules::{
-    Client, Intake, Phase, ReconcileError, Release, Sender, Spread, Stamper, Submission, check_batch,
-};
+use crate::rules::{Client, Intake, Phase, ReconcileError, Release, Stamper, Submission, check_batch};
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
@@ -244,13 +242,7 @@ impl Node {
         self.checking -= 1;
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
-                Ok(bundle) => {
-                    // Gateways are numbered before archives.
-                    let gateways = self.parts.feed.identity.network.file().gateways.len();
-                    let is_gateway = matches!(sent.sender, Sender::Listed(number) if number < gateways);
-                    let spread = if is_gateway { Spread::Wide } else { Spread::Narrow };
-                    self.parts.stamper.handle_bundle(sent.client, bundle, spread);
-                }
+                Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),
                 Err(error) => {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();

@@ -6,6 +6,7 @@ use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
 use tallyline_store::{FaultyDisk, Options};
+use tallyline_validator::rules::{Release, loss_notice};
 
 use crate::rig::{Running, Site, open};
 
@@ -25,8 +26,12 @@ fn unpruned_site() -> (Site, Vec<Record>) {
 
 /// Flips a bit `before` bytes before a record's seal.
 fn rot(disk: &FaultyDisk, record: &Record, before: usize) {
-    let (mut files, seal) = (disk.snapshot(), wire::encode(&record.seal.header));
-    let find = |bytes: &[u8]| bytes.windows(seal.len()).position(|it| it == seal);
+    rot_before(disk, &wire::encode(&record.seal.header), before);
+}
+
+fn rot_before(disk: &FaultyDisk, sought: &[u8], before: usize) {
+    let mut files = disk.snapshot();
+    let find = |bytes: &[u8]| bytes.windows(sought.len()).position(|it| it == sought);
     let (at, bytes) = files.values_mut().find_map(|bytes| Some((find(bytes)?, bytes))).unwrap();
     bytes[at - before] ^= 1;
     disk.restore(&files);
@@ -138,4 +143,39 @@ fn a_damaged_header_in_the_last_file_is_not_taken_for_a_torn_tail() {
     assert_eq!(chain.extent().next, Sequence(5), "signed seals were dropped");
     let readable: Vec<_> = (0..5).map(|it| chain.history().entry(Sequence(it)).is_ok()).collect();
     assert_eq!(readable, [true, true, false, true, true]);
+}
+
+#[test]
+fn a_rotten_body_is_repaired_and_is_called_lost_only_once_both_copies_are_gone() {
+    for (at_validator, at_witness) in [(true, false), (false, true), (true, true)] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let [first, second] = [1, 2].map(|payer| site.sample.payment(payer, 0, 0, 10));
+        site.commit(&mut running, &[first]);
+        let Release { entry, answers, .. } = site.commit(&mut running, &[first, second]);
+        (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
+        for (disk, rots) in [(&site.disk, at_validator), (&site.witness_disk, at_witness)] {
+            if rots {
+                rot_before(disk, &wire::encode(&second.signature), 0);
+            }
+        }
+        site.restart_witness_on(site.witness_disk.clone());
+        let mut running = site.start().unwrap();
+        let (history, header) = (running.chain.history().clone(), entry.head.header);
+        assert_eq!(history.bodies(header.sequence).is_err(), at_validator, "it gave up without asking");
+
+        scrub(&mut site, &running);
+        let left = if at_validator && at_witness { Vec::new() } else { entry.bodies };
+        for copy in [&history, site.witness.chain().history()] {
+            assert_eq!(copy.bodies(header.sequence).unwrap(), left);
+        }
+        let notice = loss_notice(&site.identity, &history, header.sequence, entry.head.stamps[0].bundle);
+        let notice = notice.unwrap().unwrap();
+        let lost = notice.verify(&site.sample.network).unwrap();
+        assert_eq!(
+            (&lost.ids[..], lost.timestamp),
+            (&[second.id(&site.sample.network)][..], header.timestamp)
+        );
+        assert_eq!(Some(&site.submit(&mut running, &[second]).earlier[0].1), answers[0].1.vote.as_ref());
+    }
 }

@@ -4,7 +4,7 @@ use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
-    Amnesia, Memory, Phase, ReconcileError, Reconciler, Release, RivalWatch, check_shown, loss_notice,
+    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
 };
 
 use crate::rig::{PACE, Running, Site, open};
@@ -307,30 +307,24 @@ fn the_witness_is_sent_an_entry_only_once_its_bodies_are_on_disk() {
     let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
     assert_eq!(running.stamper.poll_witness(), None);
     site.save_locally(&mut running, &entry);
-    assert_eq!(
-        running.stamper.poll_witness(),
-        Some(tallyline_chain::Entry { bodies: Vec::new(), ..entry.clone() })
-    );
+    assert_eq!(running.stamper.poll_witness(), Some(entry.clone()));
     assert_eq!(running.stamper.poll_witness(), None);
     site.disk.crash(1);
     assert_eq!(site.start().unwrap().chain.history().bodies(entry.sequence()).unwrap(), entry.bodies);
 }
 
 #[test]
-fn a_body_that_only_the_lost_disk_held_is_named_by_the_ids_that_it_voted_for() {
+fn every_body_outlives_each_disk_in_turn() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
-    let [first, second] = [1, 2].map(|payer| site.sample.payment(payer, 0, 0, 10));
-    site.commit(&mut running, &[first]);
-    let Release { record, answers, .. } = site.commit(&mut running, &[first, second]);
-    site.disk = FaultyDisk::new();
-    let mut running = site.start().unwrap();
-
-    let (history, header) = (running.chain.history(), record.seal.header);
-    assert_eq!(history.bodies(header.sequence).unwrap(), []);
-    let notice =
-        loss_notice(&site.identity, history, header.sequence, record.stamps[0].bundle).unwrap().unwrap();
-    let lost = notice.verify(&site.sample.network).unwrap();
-    assert_eq!((&lost.ids[..], lost.timestamp), (&[second.id(&site.sample.network)][..], header.timestamp));
-    assert_eq!(Some(&site.submit(&mut running, &[second]).earlier[0].1), answers[0].1.vote.as_ref());
+    let payments: Vec<_> = (1..=100).map(|payer| site.sample.payment(payer, 0, 0, 10)).collect();
+    let entry = site.commit(&mut running, &payments).entry;
+    assert_eq!(entry.bodies.len(), 1);
+    for _ in 0..2 {
+        site.disk = FaultyDisk::new();
+        let mut running = site.start().unwrap();
+        assert_eq!(running.chain.history().bodies(entry.sequence()).unwrap(), entry.bodies);
+        site.restart_witness_on(FaultyDisk::new());
+        site.reconnect(&mut running).unwrap();
+    }
 }

@@ -17,7 +17,6 @@ pub const PACE: Pace = Pace {
     seal_interval: Duration::from_millis(5),
     heartbeat: Duration::from_millis(100),
     seals_in_flight: 2,
-    witnessed_body_bytes: 0,
     recent_payments: 400,
     checkpoint_cycle_bytes: 32 << 10,
     shard_bits: 2,
@@ -127,11 +126,7 @@ impl Site {
     pub fn entry(&mut self, running: &mut Running, payments: &[Payment]) -> Entry {
         if !payments.is_empty() {
             let bundle = Arc::new(Bundle::new(&self.sample.network, payments.to_vec()));
-            running.stamper.handle_bundle(
-                Client(1),
-                bundle.verify(&self.sample.network).unwrap(),
-                tallyline_validator::rules::Spread::Wide,
-            );
+            running.stamper.handle_bundle(Client(1), bundle.verify(&self.sample.network).unwrap());
         }
         self.wait(running.stamper.deadline().unwrap().saturating_sub(self.now.uptime));
         running.stamper.poll_entry(self.now).unwrap()
@@ -144,7 +139,8 @@ impl Site {
     }
 
     pub fn save_at_witness(&mut self, running: &mut Running, entry: &Entry) -> FromWitness {
-        let reply = self.tell_witness(running, ToWitness::Append(vec![entry.clone()]));
+        let entry = running.stamper.poll_witness().unwrap_or_else(|| entry.clone());
+        let reply = self.tell_witness(running, ToWitness::Append(vec![entry]));
         if let FromWitness::Saved { through: Some(next), status } = reply {
             running.stamper.handle_witnessed(next, status, self.now.uptime);
         }
