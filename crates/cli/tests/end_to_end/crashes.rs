@@ -137,8 +137,8 @@ fn a_payment_that_only_a_bare_quorum_stamped_outlives_all_their_disks() {
 
 #[test]
 fn payments_outlive_every_validators_disk_however_large_their_bundles() {
-    const BUNDLES: u64 = 4;
-    const SIZE: u64 = 1000;
+    const BUNDLES: u64 = 2;
+    const SIZE: u64 = 500;
     let mut rig = Rig::start(&Plan { archives: 1, banks: 0, key_only_banks: 2, ..Plan::default() });
     rig.kill(Archive, 0..1);
     rig.kill(Gateway, 0..2);

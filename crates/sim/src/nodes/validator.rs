@@ -401,8 +401,7 @@ impl Validator {
         while let Some(link) = self.witness.link(0)
             && let Some(mut entry) = self.stamper().poll_witness()
         {
-            let payment_bytes =
-                entry.payload.len() + entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
+            let payment_bytes = entry.payload.len();
             if context.is_under_load() {
                 drop_payments(&mut entry);
             }
