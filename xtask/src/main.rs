@@ -27,6 +27,7 @@ const STEPS: &[Step] = &[
     ("explorer", node::explorer),
     ("api", api::test),
     ("blackbox", python::blackbox),
+    ("known-issues", python::known_issues),
 ];
 
 fn main() -> ExitCode {

@@ -7,10 +7,12 @@ use anyhow::Result;
 
 use crate::shell::{command, require_package, root, run, target};
 
+const CRYPTOGRAPHY: &str = "cryptography==48.0.0";
+
 /// Lints the black-box check, and shows on a real network that each of its checks can fail.
 pub fn blackbox() -> Result<()> {
     crate::rust::build()?;
-    let tools = install(&["cryptography==48.0.0", "ruff==0.17.8"])?;
+    let tools = install(&[CRYPTOGRAPHY, "ruff==0.17.8"])?;
     let tool = |name: &str, arguments: &str| {
         let mut tool = Command::new(tools.join(name));
         run(tool.args(arguments.split(' ')).env("TALLYLINE_BIN", target().join("debug")).current_dir(root()))
@@ -18,6 +20,13 @@ pub fn blackbox() -> Result<()> {
     tool("ruff", "format --no-cache --check blackbox")?;
     tool("ruff", "check --no-cache blackbox")?;
     tool("python", "-m unittest discover -s blackbox -t .")
+}
+
+/// Runs the script of each bug that is still open, which is expected to fail.
+pub fn known_issues() -> Result<()> {
+    run(&mut command("cargo build --release --workspace"))?;
+    let mut python = Command::new(install(&[CRYPTOGRAPHY])?.join("python"));
+    run(python.args(["reproductions/run", "--open", "--jobs", "4"]).current_dir(root()))
 }
 
 /// Installs `packages`, and returns the folder of the environment's programs.

@@ -14,8 +14,12 @@ use serde_json::json;
 use tallyline_devnet::Probe;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo};
+use tallyline_protocol::{
+    Account, BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex,
+    ValidatorInfo,
+};
 use tallyline_service::amendments::Amendments;
+use tallyline_service::api::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
 
@@ -30,7 +34,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 LAG is this machine's clock minus the timestamp of a validator's latest seal, so it shows skew too. WITNESS is the
 version of a validator's witness, or DOWN. Whatever a node did not say is shown as `?`.
-Exits with 1 if wallets cannot pay: too few validators are sealing, no gateway is ready, or no bank is.")]
+Exits with 1 if wallets cannot pay: too few validators are sealing, no gateway is ready, or no bank gives allowances.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
@@ -46,6 +50,9 @@ struct Row {
     index: usize,
     name: String,
     ready: bool,
+    /// A bank that is not ready, and gives allowances all the same.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    serving: bool,
     version: Option<String>,
     witness: Option<WitnessCell>,
     sequence: Option<Sequence>,
@@ -68,9 +75,8 @@ pub async fn run(args: Args) -> Result<()> {
     let services = |role, all: &'_ [ServiceInfo]| {
         join_all(all.iter().cloned().enumerate().map(move |(index, info)| service(probe, role, index, info)))
     };
-    let banks = network.banks().filter_map(|(index, bank)| {
-        Some(own_word(probe, Row::new("bank", index.as_usize(), &bank.name), bank.http.as_ref()?))
-    });
+    let banks =
+        network.banks().filter_map(|(index, info)| Some(bank(probe, index, info, info.http.as_ref()?)));
     let rows: [Vec<Row>; 4] = tokio::join!(
         join_all(network.validators().map(|(index, info)| validator(network, probe, index, info))),
         services("gateway", &file.gateways),
@@ -80,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     .into();
 
     let [sealing, gateways, archives, banks] =
-        rows.each_ref().map(|rows| rows.iter().filter(|row| row.ready).count());
+        rows.each_ref().map(|rows| rows.iter().filter(|row| row.ready || row.serving).count());
     let (quorum, validators, listed_banks) = (network.quorum().size(), rows[0].len(), rows[3].len());
     let obstacles = [
         (sealing < quorum, "too few validators are sealing"),
@@ -186,6 +192,22 @@ async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceI
     row
 }
 
+/// A bank that has stopped crediting is not ready, but its customers can pay. So it is asked what a wallet would ask.
+async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> Row {
+    let row = own_word(probe, Row::new("bank", index.as_usize(), &info.name), http).await;
+    let ask = async {
+        let url = format!("{http}/v1/accounts/{}", Account { bank: index, key: info.key });
+        client::open(client::new()?.get(url).timeout(PROBE_TIMEOUT)).await
+    };
+    let serving = !row.ready
+        && match ask.await {
+            Ok(_) => true,
+            Err(CallError::Refused(problem)) => problem.code != "catching_up",
+            Err(_) => false,
+        };
+    Row { serving, ..row }
+}
+
 async fn own_word(probe: &Probe, row: Row, http: &str) -> Row {
     let (version, readiness) = probe.version_and_readiness(http).await;
     Row { version, ready: readiness.is_ok(), reason: readiness.err(), ..row }
@@ -219,7 +241,11 @@ fn print_table(rows: &[Row]) {
             row.sequence.map(|sequence| sequence.to_string()).unwrap_or_default(),
             row.lag_ms.map(|ms| format!("{ms} ms")).unwrap_or_default(),
             row.round_trip_ms.map(|ms| format!("{ms} ms")).unwrap_or_default(),
-            row.reason.as_ref().map_or("ready".to_owned(), |why| format!("DOWN: {why}")),
+            match &row.reason {
+                None => "ready".to_owned(),
+                Some(why) if row.serving => format!("SERVING, but {why}"),
+                Some(why) => format!("DOWN: {why}"),
+            },
         ]
     };
     println!("{}", table::lines(columns, rows.iter().map(cells)).join("\n"));

@@ -22,6 +22,13 @@ fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
     }
     rig.kill(Archive, 0..2);
     assert!(rig.run(STATUS).stdout.contains("No archive is ready"));
+
+    let status = eventually("both banks say that their credits have stopped", || {
+        let status = rig.run(STATUS);
+        let banks = status.stdout.lines().filter(|row| row.starts_with("bank"));
+        (banks.filter(|row| !row.ends_with("ready")).count() == 2).then_some(status)
+    });
+    assert_eq!(status.expect(0).stdout.matches("SERVING, but").count(), 2);
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# A11. `status` said that wallets could not pay while they could
+
+Status: fixed
+
+**How it showed.** With the archives down for 15 s, it exited with 1 for want of a bank, while a new wallet got an allowance and paid.
+
+**Cause.** It took a bank's `/ready` for whether the bank gives allowances. A bank whose credits have stopped is not ready, and goes on
+serving.
+
+**Fix.** A bank that is not ready is asked about an account, as a wallet would ask. If it answers, its row says `SERVING, but` and the
+reason, and it counts.
+
+**Tests.** `status::status_fails_without_any_gateway_or_any_bank_and_not_for_less`. `known/status-says-cannot-pay` showed the bug, and now
+passes.
+
+**Cost.** None.
