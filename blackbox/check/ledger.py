@@ -33,10 +33,17 @@ class Ledger:
         self.losses = [loss for loss in export.losses.values() if loss.sequence < lengths[loss.validator]]
         self.payments: dict[str, Payment] = {}
         self.votes: dict[str, dict[int, int]] = defaultdict(dict)
+        # A payment is valid if any stamped bundle has a valid copy, and then the votes on forged copies count too.
+        stamps = ((v, seal, stamp) for v, length in enumerate(lengths) for seal, stamps in export.logs[v][:length] for stamp in stamps)
+        roots = {stamp.bundle for v, seal, stamp in stamps if (v, seal.sequence, stamp.bundle) not in export.losses}
+        valid: dict[str, Payment] = {}
+        for payment in (payment for root in roots for payment in export.bodies.get(root, [])):
+            if payment.id not in valid and payment.is_valid(network):
+                valid[payment.id] = payment
         for validator, length in enumerate(lengths):
             for seal, payment in stamped(export, validator, length):
-                if self.payments.get(payment.id) is payment or payment.is_valid(network):
-                    self.payments[payment.id] = payment
+                if payment.id in valid:
+                    self.payments[payment.id] = valid[payment.id]
                     self.votes[payment.id].setdefault(validator, seal.timestamp)
         self.confirmed = {id: p for id, p in self.payments.items() if len(self.votes[id]) >= self.quorum.alpha}
         self.against: dict[str, set[int]] = defaultdict(set)

@@ -1,7 +1,8 @@
 //! The log as a table, for other programs.
 //!
 //! Confirmed payments come first, by timestamp, and then the rest. That is one of the total orders which the
-//! log allows; only `min` and `max` say what every reader agrees on.
+//! log allows; only `min` and `max` say what every reader agrees on. Last come the payments that are known only
+//! from loss notices, which have an id, the state `lost`, and nothing else.
 
 use std::io::{self, Write};
 
@@ -29,6 +30,7 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
         });
         writeln!(out, "{row}")?;
     }
+    log.lost().iter().try_for_each(|id| writeln!(out, "{}", json!({"id": id, "state": "lost"})))?;
     out.flush()
 }
 
@@ -43,6 +45,7 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
         let (state, offset, amount, min) = (name(state), range.start, range.amount(), sway.min);
         writeln!(out, "{id},{state},{payer},{payee},{offset},{amount},{votes},{timestamp},{min},{max}")?;
     }
+    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,"))?;
     out.flush()
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, PaymentId, Quorum, Receipt, Timestamp};
+use tallyline_protocol::{Network, PaymentId, Quorum, Receipt, Timestamp, ValidatorIndex, ValidatorSet};
 
-use super::register::{Change, Register, Transfer, Votes, Watch};
+use super::register::{Change, Notices, Register, Transfer, Votes, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -19,9 +19,25 @@ use crate::votes::stamps::{self, Stamped};
 /// A payment that has waited this long at a cut is not merely on its way into the next.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
-/// A valid payment, and either its new votes in one bundle or the news that it is due to be asked about.
+/// A reason to look at a payment.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Claim(Transfer, Votes, Option<Box<Watch>>);
+pub(super) enum Claim {
+    /// Its new votes in one bundle.
+    Voted(Transfer, Votes),
+    /// A new loss notice names it.
+    Lost(PaymentId, ValidatorIndex),
+    /// It is due to be asked about.
+    Due(Box<Watch>),
+}
+
+/// All the claims about one payment.
+struct News {
+    id: PaymentId,
+    transfer: Option<Transfer>,
+    votes: Votes,
+    lost_by: ValidatorSet,
+    watch: Option<Watch>,
+}
 
 pub(super) struct Draft {
     pub payments: Sorted<PaymentId>,
@@ -42,24 +58,28 @@ struct Count<'a> {
 /// Checks all that lies between two cuts.
 pub(super) fn claims(
     network: &Network,
-    cuts: (&Cut, &Cut),
+    cuts @ (from, to): (&Cut, &Cut),
     source: &dyn Source,
     progress: &Progress,
 ) -> Result<Sorter<Claim>, Error> {
     let (claims, quorum) = (Sorter::new(), network.quorum());
     let visit = |stamped: &Stamped, payments: &[Checked]| {
-        let votes = |index| counted(quorum, stamped.votes(quorum.validators(), index));
-        let shared = stamped.is_whole().then(|| votes(0));
-        payments.iter().filter(|payment| payment.valid).try_for_each(
-            |&Checked { index, id, terms, .. }| {
-                claims.push(Claim(
-                    Transfer::new(id, terms),
-                    shared.clone().unwrap_or_else(|| votes(index)),
-                    None,
-                ))
+        let votes = |index| stamped.votes(quorum.validators(), index);
+        let shared = stamped.is_whole().then(|| counted(quorum, votes(0)));
+        payments.iter().filter(|it| it.is_voted).try_for_each(
+            |&Checked { index, id, terms, valid, .. }| {
+                let votes = match &shared {
+                    _ if !valid => Votes::Unproven(votes(index)),
+                    Some(shared) => shared.clone(),
+                    None => counted(quorum, votes(index)),
+                };
+                claims.push(Claim::Voted(Transfer::new(id, terms), votes))
             },
         )
     };
+    for lost in to.losses.iter().filter(|notice| !from.covers(notice)).map(|notice| &notice.lost) {
+        lost.ids.iter().try_for_each(|&id| claims.push(Claim::Lost(id, lost.validator)))?;
+    }
     let (stamps, _) = stamps::read(network, cuts, source, progress)?;
     bundles::open_each(network, stamps, source, progress, visit).map(|()| claims)
 }
@@ -97,6 +117,7 @@ impl Draft {
             if register.votes(&transfer)? != Some(Votes::Quorum) {
                 self.positions.add(transfer.banks, transfer.amount);
                 self.changes.push(Change::Voted(transfer.issued_at, id, Votes::Quorum))?;
+                self.changes.push(Change::Lost(id, Notices::Settled))?;
                 ids.push(id);
                 receipts.push(receipt);
             }
@@ -108,38 +129,80 @@ impl Draft {
 impl Count<'_> {
     fn shard(&self, mut shard: Merge<Claim>) -> Result<Positions, Error> {
         let (quorum, mut positions) = (self.network.quorum(), Positions::new(self.network));
-        while let Some(Claim(transfer, mut votes, mut watch)) = shard.next().transpose()? {
-            while let Some(Claim(_, more, due)) = shard.next_if(|next| next.0.id == transfer.id)? {
-                (votes, watch) = (merged(quorum, votes, &more), watch.or(due));
-            }
-            let known = self.register.votes(&transfer)?;
-            let votes = known.iter().fold(votes, |votes, known| merged(quorum, votes, known));
-            match (&votes, watch) {
-                (Votes::Quorum, Some(watch)) => self.changes.push(Change::Unwatched(*watch))?,
-                (Votes::Short(votes), Some(watch)) => self.ask_if_overdue(*watch, votes)?,
-                (Votes::Short(votes), None) if known.is_none() => {
+        while let Some(news) = News::next(quorum, &mut shard)? {
+            let News { id, transfer, .. } = news;
+            let known = transfer.map(|transfer| self.register.votes(&transfer)).transpose()?.flatten();
+            let was_unproven = matches!(known, None | Some(Votes::Unproven(_)));
+            let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, votes, known));
+            let was_lost_by = match votes {
+                Votes::Quorum => None,
+                _ => self.add_notices(id, news.lost_by)?,
+            };
+            // A receipt has more than β honest votes, so if the logs show none of them, more than β notices name it.
+            let is_now_lost = was_lost_by.is_some_and(|before| {
+                before.len() <= quorum.byzantine() && (before | news.lost_by).len() > quorum.byzantine()
+            });
+            let is_new = is_now_lost || (was_unproven && matches!(votes, Votes::Short(_)));
+            match news.watch {
+                Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
+                Some(watch) => self.ask_if_overdue(watch, &votes)?,
+                None if is_new => {
                     let now = self.register.next_number();
-                    let watch = Watch { transfer, since: now, due: now };
+                    let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, votes)?;
+                    self.ask_if_overdue(watch, &votes)?;
                 }
-                _ => {}
+                None => {}
             }
-            if known.as_ref() != Some(&votes) {
+            if let Some(transfer) = transfer.filter(|_| known.as_ref() != Some(&votes)) {
                 if votes == Votes::Quorum {
                     positions.add(transfer.banks, transfer.amount);
-                    self.payments.push(transfer.id)?;
+                    self.payments.push(id)?;
                 }
-                self.changes.push(Change::Voted(transfer.issued_at, transfer.id, votes))?;
+                self.changes.push(Change::Voted(transfer.issued_at, id, votes))?;
             }
         }
         Ok(positions)
     }
 
-    fn ask_if_overdue(&self, watch: Watch, votes: &[Option<Timestamp>]) -> Result<(), Error> {
+    /// Returns whose notices had named the payment before these, unless a receipt has settled it.
+    fn add_notices(&self, id: PaymentId, new: ValidatorSet) -> Result<Option<ValidatorSet>, Error> {
+        let Notices::From(before) = self.register.notices(&id)? else { return Ok(None) };
+        if !(new - before).is_empty() {
+            self.changes.push(Change::Lost(id, Notices::From(before | new)))?;
+        }
+        Ok(Some(before))
+    }
+
+    /// A payment that is known only from loss notices is not on its way into any cut.
+    fn ask_if_overdue(&self, watch: Watch, votes: &Votes) -> Result<(), Error> {
         let quorum = self.network.quorum();
-        let waited = quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
-        if waited >= OVERDUE_AFTER { self.overdue.push(watch) } else { Ok(()) }
+        let waited = |votes| quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
+        match votes {
+            Votes::Short(votes) if waited(votes) < OVERDUE_AFTER => Ok(()),
+            _ => self.overdue.push(watch),
+        }
+    }
+}
+
+impl News {
+    fn next(quorum: Quorum, shard: &mut Merge<Claim>) -> Result<Option<Self>, Error> {
+        let Some(first) = shard.next().transpose()? else { return Ok(None) };
+        let (id, votes, lost_by) = (*first.id(), Votes::Unproven(Vec::new()), ValidatorSet::default());
+        let (mut news, mut next) = (Self { id, transfer: None, votes, lost_by, watch: None }, Some(first));
+        while let Some(claim) = next {
+            match claim {
+                Claim::Voted(transfer, more) => {
+                    (news.transfer, news.votes) = (Some(transfer), merged(quorum, news.votes, &more));
+                }
+                Claim::Lost(_, validator) => _ = news.lost_by.insert(validator),
+                Claim::Due(watch) => {
+                    (news.transfer, news.watch) = (news.transfer.or(watch.transfer), Some(*watch));
+                }
+            }
+            next = shard.next_if(|next| *next.id() == id)?;
+        }
+        Ok(Some(news))
     }
 }
 
@@ -149,30 +212,37 @@ fn counted(quorum: Quorum, votes: Vec<Option<Timestamp>>) -> Votes {
 
 /// A validator that votes twice counts once.
 fn merged(quorum: Quorum, votes: Votes, more: &Votes) -> Votes {
-    let (Votes::Short(mut votes), Votes::Short(more)) = (votes, more) else { return Votes::Quorum };
+    let is_unproven = matches!((&votes, more), (Votes::Unproven(_), Votes::Unproven(_)));
+    let (Votes::Short(mut votes) | Votes::Unproven(mut votes), Votes::Short(more) | Votes::Unproven(more)) =
+        (votes, more)
+    else {
+        return Votes::Quorum;
+    };
     votes.resize(quorum.validators(), None);
     votes.iter_mut().zip(more).for_each(|(vote, other)| *vote = vote.iter().chain(other).min().copied());
-    counted(quorum, votes)
+    if is_unproven { Votes::Unproven(votes) } else { counted(quorum, votes) }
 }
 
-/// A claim with no votes, which only has the payment looked at again.
-impl From<Watch> for Claim {
-    fn from(watch: Watch) -> Self {
-        Self(watch.transfer, Votes::Short(Vec::new()), Some(Box::new(watch)))
+impl Claim {
+    fn id(&self) -> &PaymentId {
+        match self {
+            Self::Voted(Transfer { id, .. }, _) | Self::Lost(id, _) => id,
+            Self::Due(watch) => &watch.id,
+        }
     }
 }
 
 impl Item for Claim {
     fn shard(&self) -> u8 {
-        self.0.id.shard()
+        self.id().shard()
     }
 
     fn key(&self) -> impl Ord {
-        &self.0.id
+        self.id()
     }
 
     fn heap_bytes(&self) -> usize {
-        self.1.heap_bytes()
+        if let Self::Voted(_, votes) = self { votes.heap_bytes() } else { 0 }
     }
 }
 

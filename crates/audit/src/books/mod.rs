@@ -17,7 +17,7 @@ use std::path::Path;
 
 use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
 
-use self::draft::Draft;
+use self::draft::{Claim, Draft};
 use self::register::{Change, Register, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
@@ -33,8 +33,8 @@ const ENOUGH_RECEIPTS: usize = 8192;
 
 /// Given overdue payments, finds what receipts and proofs of death it can. They need not be true.
 ///
-/// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked. Then it is
-/// pending or contested in the log for ever, and only a receipt can settle it. A dead one is not asked about again,
+/// A payment can be final on votes that no cut will ever hold, because a liar hid them or forked, or their bodies
+/// are lost. Then it is pending, contested or lost in the log for ever, and only a receipt can settle it. A dead one is not asked about again,
 /// and one that stays stuck is asked about less and less often.
 pub type Inquiry<'a> = &'a mut dyn FnMut(&[PaymentId]) -> Vec<ProofFile>;
 
@@ -90,7 +90,7 @@ impl<'a> Books<'a> {
         let cut = &cut.following(&from);
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         if inquiry.is_some() {
-            self.register.each_due(|watch| claims.push(watch.into()))?;
+            self.register.each_due(|watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
         let (draft, overdue) = Draft::count(network, &self.register, cut, claims.finish()?)?;
         if let Some(inquiry) = inquiry {
@@ -130,7 +130,7 @@ impl<'a> Books<'a> {
         let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
         while overdue.peek().is_some() && offered.len() < enough {
             let watches = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
-            let ids = watches.iter().map(|watch| watch.transfer.id);
+            let ids = watches.iter().map(|watch| watch.id);
             let (ids, mut dead) =
                 (Vec::from_iter(ids.filter(|id| !offered.contains_key(id))), BTreeSet::new());
             for proof in inquiry(&ids) {
@@ -147,7 +147,7 @@ impl<'a> Books<'a> {
             }
             for watch in watches {
                 draft.changes.push(Change::Unwatched(watch))?;
-                if !offered.contains_key(&watch.transfer.id) && !dead.contains(&watch.transfer.id) {
+                if !offered.contains_key(&watch.id) && !dead.contains(&watch.id) {
                     draft.changes.push(Change::Watched(watch.postponed(self.register.next_number())))?;
                 }
             }

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | 0 | `issued_at`, id | that the payment is settled, or its votes so far |
 //! | 1 | statement, id | a payment that was neither settled nor known to be dead, to be asked about at that statement |
+//! | 2 | 0, id | the validators whose loss notices name a payment, or that a receipt has settled it |
 //!
 //! The index's note is the statement that all this is true of.
 //!
@@ -15,7 +16,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp, wire};
+use tallyline_protocol::{
+    Amount, BankIndex, Digest, Network, PaymentId, Terms, Timestamp, ValidatorSet, wire,
+};
 
 use crate::cut::Cut;
 use crate::error::Error;
@@ -25,7 +28,8 @@ use crate::statement::Statement;
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
-const TABLES: u8 = 2;
+const LOST: u8 = 2;
+const TABLES: u8 = 3;
 
 pub(super) struct Register {
     index: Index,
@@ -40,7 +44,7 @@ pub(super) struct Head {
     pub cut: Cut,
 }
 
-/// All that a statement needs to know of a valid payment.
+/// All that a statement needs to know of a payment.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Transfer {
     pub id: PaymentId,
@@ -53,7 +57,9 @@ pub(super) struct Transfer {
 /// A payment that may have a receipt which the log does not bear out.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Watch {
-    pub transfer: Transfer,
+    pub id: PaymentId,
+    /// Loss notices give only the id.
+    pub transfer: Option<Transfer>,
     /// The statement whose cut first had a vote for it.
     pub since: u64,
     /// The next statement at which to ask about it.
@@ -67,14 +73,26 @@ pub(super) enum Votes {
     Quorum,
     /// By validator, and possibly fewer than there are validators.
     Short(Vec<Option<Timestamp>>),
+    /// The same, while every copy that has a vote is forged. They count once a valid one has.
+    Unproven(Vec<Option<Timestamp>>),
 }
 
-/// Of two changes to one key, a quorum beats votes, and to stop watching beats to start.
+/// Of two changes to one key, a quorum beats votes, a receipt beats notices, and to stop watching beats to start.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Change {
     Voted(Timestamp, PaymentId, Votes),
     Watched(Watch),
     Unwatched(Watch),
+    Lost(PaymentId, Notices),
+}
+
+/// What is known of a payment by its id alone.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Notices {
+    /// These validators have named it in loss notices.
+    From(ValidatorSet),
+    /// A statement carries its receipt, so no notice is news.
+    Settled,
 }
 
 impl Register {
@@ -100,6 +118,10 @@ impl Register {
 
     pub fn votes(&self, transfer: &Transfer) -> Result<Option<Votes>, Error> {
         self.index.get(PAYMENT, &key((transfer.issued_at.0, &transfer.id)))
+    }
+
+    pub fn notices(&self, id: &PaymentId) -> Result<Notices, Error> {
+        Ok(self.index.get(LOST, &key((0, id)))?.unwrap_or(Notices::From(ValidatorSet::default())))
     }
 
     /// The number of the statement after the last.
@@ -164,13 +186,13 @@ impl Item for Watch {
     }
 
     fn key(&self) -> impl Ord {
-        (self.due, &self.transfer.id)
+        (self.due, &self.id)
     }
 }
 
 impl Votes {
     pub fn heap_bytes(&self) -> usize {
-        if let Self::Short(votes) = self { size_of_val(&votes[..]) } else { 0 }
+        if let Self::Short(votes) | Self::Unproven(votes) = self { size_of_val(&votes[..]) } else { 0 }
     }
 }
 
@@ -178,7 +200,8 @@ impl Change {
     fn place(&self) -> (u64, &PaymentId) {
         match self {
             Self::Voted(issued_at, id, _) => (issued_at.0, id),
-            Self::Watched(watch) | Self::Unwatched(watch) => (watch.due, &watch.transfer.id),
+            Self::Watched(watch) | Self::Unwatched(watch) => (watch.due, &watch.id),
+            Self::Lost(id, _) => (0, id),
         }
     }
 
@@ -188,6 +211,7 @@ impl Change {
             Self::Voted(.., votes) => (key, Some(wire::encode(votes))),
             Self::Watched(watch) => (key, Some(wire::encode(watch))),
             Self::Unwatched(_) => (key, None),
+            Self::Lost(_, notices) => (key, Some(wire::encode(notices))),
         }
     }
 }
@@ -195,11 +219,19 @@ impl Change {
 impl Item for Change {
     /// Its table.
     fn shard(&self) -> u8 {
-        if let Self::Voted(..) = self { PAYMENT } else { WATCHED }
+        match self {
+            Self::Voted(..) => PAYMENT,
+            Self::Watched(_) | Self::Unwatched(_) => WATCHED,
+            Self::Lost(..) => LOST,
+        }
     }
 
     fn key(&self) -> impl Ord {
-        (self.place(), matches!(self, Self::Voted(.., Votes::Short(_)) | Self::Watched(_)))
+        let wins = matches!(
+            self,
+            Self::Voted(.., Votes::Quorum) | Self::Unwatched(_) | Self::Lost(_, Notices::Settled)
+        );
+        (self.place(), !wins)
     }
 
     fn heap_bytes(&self) -> usize {

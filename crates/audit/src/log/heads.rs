@@ -24,6 +24,11 @@ impl Heads {
         Self { times: cut.timestamps(), lost }
     }
 
+    /// Every payment that a notice names.
+    pub fn lost_ids(&self) -> impl Iterator<Item = PaymentId> {
+        self.lost.keys().copied()
+    }
+
     pub fn has_lost_vote(&self, id: &PaymentId) -> bool {
         self.lost.contains_key(id)
     }

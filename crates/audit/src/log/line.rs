@@ -38,6 +38,7 @@ impl Sweep<'_> {
     pub fn run(&self, mut shard: Merge<Sighting>) -> Result<Offences, Error> {
         let (mut offences, mut behind) = (Offences::default(), Behind::default());
         while let Some(payment) = shard.next().transpose()? {
+            // Valid copies come first, so this payment has none.
             if !payment.valid {
                 payment.ballots(self.shelf)?.for_each(|ballot| offences.note(Offence::InvalidVote(ballot)));
                 continue;
@@ -52,7 +53,9 @@ impl Sweep<'_> {
                 Some(summary) => self.entries.push(payment.entry(summary))?,
                 None => {
                     let tally = self.tally(&payment, &mut shard, &mut offences)?;
-                    self.judge(&payment, &tally, &mut behind, &mut offences)?;
+                    if !tally.voters().is_empty() {
+                        self.judge(&payment, &tally, &mut behind, &mut offences)?;
+                    }
                 }
             }
         }
@@ -69,6 +72,9 @@ impl Sweep<'_> {
         let (mut tally, mut next) = (FirstVotes::new(self.quorum), Some(*first));
         while let Some(copy) = next {
             for ballot in copy.ballots(self.shelf)? {
+                if !copy.valid {
+                    offences.note(Offence::InvalidVote(ballot.clone()));
+                }
                 if copy.is_forged {
                     offences.note(Offence::ForgedAllowance(ballot.clone(), copy.payer.bank));
                 }

@@ -14,6 +14,7 @@ mod offence;
 mod sightings;
 mod summary;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use rayon::prelude::*;
@@ -43,6 +44,7 @@ pub struct Log {
     pub(crate) entries: Sorted<Entry>,
     /// By [`Fate`].
     counts: [u64; 4],
+    lost: BTreeSet<PaymentId>,
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
     evidence: Vec<Evidence>,
@@ -78,6 +80,11 @@ impl Log {
         let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
         let (entries, offences) = judge(network.quorum(), &heads, sightings)?;
 
+        let mut lost: BTreeSet<_> = heads.lost_ids().collect();
+        if !lost.is_empty() {
+            entries.iter().try_for_each(|entry| entry.map(|entry| _ = lost.remove(&entry.id)))?;
+        }
+
         let mut evidence = offences.prove(network, source)?;
         evidence.extend(reversals);
         evidence.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
@@ -89,7 +96,7 @@ impl Log {
         let convictions: Vec<_> = found_by_all.map(|it| (it.accused(), it.kind())).collect();
         let losses: Vec<_> = cut.losses.iter().map(|notice| notice.lost.hash(network)).collect();
         let content = (network.id(), cut.hashes(network), losses, past_perfect, runs, &gaps, convictions);
-        Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, past_perfect, gaps, evidence })
+        Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
     }
 
     /// A hash of the cut and of all that follows from it. Two audits of one cut agree on it.
@@ -110,6 +117,11 @@ impl Log {
     /// How many payments are in `state`.
     pub fn count(&self, state: Fate) -> u64 {
         self.counts[state as usize]
+    }
+
+    /// The payments that are known only from loss notices. One may be final, which only its receipt can show.
+    pub fn lost(&self) -> &BTreeSet<PaymentId> {
+        &self.lost
     }
 
     /// How one confirmed payment stands to another.

@@ -1,4 +1,4 @@
-//! Every payment that has a vote, sorted along its payer's line.
+//! Every copy of a payment that has a vote or is valid, sorted along its payer's line.
 
 use std::sync::Arc;
 
@@ -52,14 +52,14 @@ impl Sighting {
     }
 }
 
-/// Copies of one payment are adjacent, and invalid ones are out of the way.
+/// Copies of one payment are adjacent, with the valid ones first.
 impl Item for Sighting {
     fn shard(&self) -> u8 {
         self.payer.key.0[0]
     }
 
     fn key(&self) -> impl Ord {
-        (self.valid, &self.payer, self.range, &self.id)
+        (&self.payer, self.range, &self.id, !self.valid)
     }
 }
 
@@ -78,7 +78,8 @@ pub(super) fn read(
             (once_each && summary.timestamp.is_some()).then_some(summary)
         };
         let shared = stamped.is_whole().then(|| summary(0));
-        payments.iter().try_for_each(|&Checked { index, id, terms, valid }| {
+        let mut telling = payments.iter().filter(|it| it.valid || it.is_voted);
+        telling.try_for_each(|&Checked { index, id, terms, valid, .. }| {
             let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
             let alone = shared.unwrap_or_else(|| summary(index)).filter(|_| !heads.has_lost_vote(&id));
             // Honest validators have checked the allowance of a payment that has a quorum.

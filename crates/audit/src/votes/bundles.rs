@@ -1,6 +1,7 @@
 //! The second pass: every payment in a stamped bundle, with its signatures checked. This is most of the work.
 //!
-//! A verdict belongs to a copy and never to an id, which a forged copy shares with the true payment.
+//! A forged copy shares its id with the true payment. As in receipts, readers and archives, a payment is valid once any
+//! copy of it is, even one that every stamp leaves out, and then the votes on all its copies count.
 
 use tallyline_protocol::{Network, Payment, PaymentId, Terms};
 
@@ -15,19 +16,22 @@ const BATCH_PAYMENTS: usize = 1024;
 /// Or this many stamps, which bounds the memory where bundles are tiny.
 const BATCH_STAMPS: usize = 65_536;
 
-/// A payment that has a vote, at one place in one bundle.
+/// A payment at one place in one bundle.
 pub(crate) struct Checked<'a> {
     pub index: u16,
     pub id: PaymentId,
     pub terms: &'a Terms,
+    /// Whether this copy is.
     pub valid: bool,
+    /// Whether any stamp covers it.
+    pub is_voted: bool,
 }
 
 #[derive(Default)]
 struct Batch {
     /// Each with the number of its payments that follow.
     bundles: Vec<(Stamped, usize)>,
-    places: Vec<(u16, PaymentId)>,
+    places: Vec<(u16, PaymentId, bool)>,
     payments: Vec<Payment>,
     stamps: usize,
 }
@@ -66,10 +70,8 @@ impl Batch {
     fn add(&mut self, network: &Network, stamped: Stamped, source: &dyn Source) -> Result<(), Flaw> {
         let (bundle, before) = (stamped.wanted(&stamped.casts[0]).read(network, source)?, self.places.len());
         for (index, (payment, &id)) in (0..).zip(bundle.payments().iter().zip(bundle.ids())) {
-            if stamped.casts.iter().any(|cast| cast.covers(index)) {
-                self.places.push((index, id));
-                self.payments.push(*payment);
-            }
+            self.places.push((index, id, stamped.casts.iter().any(|cast| cast.covers(index))));
+            self.payments.push(*payment);
         }
         self.stamps += stamped.casts.len();
         self.bundles.push((stamped, self.places.len() - before));
@@ -84,11 +86,12 @@ impl Batch {
     ) -> Result<(), Error> {
         let verdicts = Payment::verify_each(network, &self.payments);
         let mut checked = (self.places.drain(..).zip(&self.payments).zip(verdicts)).map(
-            |(((index, id), payment), verdict)| Checked {
+            |(((index, id, is_voted), payment), verdict)| Checked {
                 index,
                 id,
                 terms: &payment.terms,
                 valid: verdict.is_ok(),
+                is_voted,
             },
         );
         for (stamped, count) in self.bundles.drain(..) {

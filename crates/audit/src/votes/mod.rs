@@ -1,7 +1,7 @@
 //! The checked votes between two cuts, which both the log and a statement start from. Two passes over all cores:
 //!
 //! 1. `stamps` walks every chain from one head to the other, and sorts the stamps by bundle.
-//! 2. `bundles` opens every stamped bundle and checks both signatures of every payment that has a vote.
+//! 2. `bundles` opens every stamped bundle and checks both signatures of every payment in it.
 
 pub(crate) mod bundles;
 pub(crate) mod stamps;

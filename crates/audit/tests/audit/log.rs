@@ -165,7 +165,22 @@ fn no_number_of_votes_confirms_a_forgery() {
     forged.signature.0[3] ^= 1;
     transcript.submit(&[forged], 0..6);
     assert_eq!(transcript.audit().entries().count(), 0);
+    assert_eq!(transcript.settle(&[], &transcript.cut(), &[]).unwrap().payments, 0);
     assert_eq!(convictions(&transcript).len(), 6);
+}
+
+#[test]
+fn a_vote_on_a_forged_copy_counts_once_a_true_copy_is_stamped() {
+    let mut transcript = Transcript::new(6);
+    let payment = transcript.sample.payment(0, 1, 0, 10);
+    let mut forged = payment;
+    forged.signature.0[3] ^= 1;
+    transcript.submit(&[forged], [5]);
+    let first = transcript.settle(&[], &transcript.cut(), &[]).unwrap();
+    transcript.submit(&[payment], 0..4);
+    assert_eq!(state(&transcript, &payment), Some(Fate::Confirmed));
+    assert_eq!(convictions(&transcript), [(5, "invalid_vote")]);
+    assert_eq!(transcript.settle(&[first], &transcript.cut(), &[]).unwrap().payments, 1);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod books;
 mod exports;
 mod log;
+mod losses;
 mod model;
 mod money;
 mod statements;

@@ -53,11 +53,20 @@ fn votes(transcript: &Transcript, validator: usize) -> Vec<(Payment, Timestamp)>
 fn check(transcript: &Transcript) {
     let (network, quorum) = (transcript.network(), transcript.network().quorum());
     let (mut logs, mut offences) = (Vec::new(), BTreeSet::new());
+    let stamps = transcript.logs.iter().flatten().flat_map(|record| &record.stamps);
+    let true_copies: BTreeMap<_, _> = stamps
+        .flat_map(|stamp| transcript.bodies[&stamp.bundle].payments().unwrap())
+        .filter_map(|payment| Some((payment.verify(network).ok()?, payment)))
+        .collect();
     for validator in 0..quorum.validators() {
-        let (valid, invalid): (Vec<_>, Vec<_>) = votes(transcript, validator)
-            .into_iter()
-            .partition(|(payment, _)| payment.verify(network).is_ok());
-        offences.extend(invalid.first().map(|_| (validator, "invalid_vote")));
+        let mut valid = votes(transcript, validator);
+        if valid.iter().any(|(payment, _)| payment.verify(network).is_err()) {
+            offences.insert((validator, "invalid_vote"));
+        }
+        // A vote on a forged copy is a vote for the true payment, if any stamped bundle has that.
+        valid.retain_mut(|(payment, _)| {
+            true_copies.get(&payment.id(network)).map(|it| *payment = *it).is_some()
+        });
         for (position, (first, _)) in valid.iter().enumerate() {
             for (second, _) in
                 valid[..position].iter().filter(|(other, _)| other.terms.overlaps(&first.terms))

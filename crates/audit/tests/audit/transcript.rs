@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use tallyline_audit::{Books, Cut, Error, Fault, Log, Progress, Records, Source, Statement, Wanted};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Network, Payment, PaymentId, Receipt, Record, Sequence, Stamp, Timestamp,
-    ValidatorIndex,
+    Body, Bundle, BundleRoot, LossNotice, Network, Payment, PaymentId, Receipt, Record, Sequence, Stamp,
+    Timestamp, ValidatorIndex,
 };
 
 #[derive(Clone)]
@@ -14,6 +14,7 @@ pub struct Transcript {
     pub sample: Sample,
     pub logs: Vec<Vec<Record>>,
     pub bodies: BTreeMap<BundleRoot, Body>,
+    pub losses: Vec<LossNotice>,
     /// Each seal is a microsecond after the last.
     pub clock: Timestamp,
 }
@@ -25,7 +26,7 @@ pub fn stamp(bundle: &Bundle, left_out: impl IntoIterator<Item = usize>) -> Stam
 impl Transcript {
     pub fn new(validators: usize) -> Self {
         let (sample, logs) = (Sample::new(1, validators), vec![Vec::new(); validators]);
-        Self { sample, logs, bodies: BTreeMap::new(), clock: Sample::EPOCH }
+        Self { sample, logs, bodies: BTreeMap::new(), losses: Vec::new(), clock: Sample::EPOCH }
     }
 
     /// Six validators that have each stamped `bundles` bundles of two payments, one bundle to a seal.
@@ -65,7 +66,9 @@ impl Transcript {
 
     pub fn cut(&self) -> Cut {
         let heads = self.logs.iter().map(|log| log.last().map(|record| record.seal)).collect();
-        Cut::new(self.network(), heads)
+        let mut cut = Cut::new(self.network(), heads);
+        cut.add_losses(self.losses.iter().cloned());
+        cut
     }
 
     pub fn audit_at(&self, cut: &Cut) -> Result<Log, Error> {
@@ -100,6 +103,15 @@ impl Source for Transcript {
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         Ok(wanted.iter().map(|wanted| self.bodies.get(&wanted.bundle).cloned()).collect())
+    }
+
+    fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
+        let stamp = (wanted.validator, wanted.sequence, wanted.bundle);
+        Ok(self
+            .losses
+            .iter()
+            .find(|it| (it.lost.validator, it.lost.sequence, it.lost.bundle) == stamp)
+            .cloned())
     }
 }
 

@@ -60,6 +60,7 @@ struct Report {
     pending: u64,
     contested: u64,
     dead: u64,
+    lost: usize,
     past_perfect: Timestamp,
     evidence: usize,
     convictions: Vec<ConvictionRow>,
@@ -147,6 +148,7 @@ impl Report {
             pending: log.count(Fate::Pending),
             contested: log.count(Fate::Contested),
             dead: log.count(Fate::Dead),
+            lost: log.lost().len(),
             past_perfect: log.past_perfect(),
             evidence: evidence.len(),
             convictions: evidence.iter().map(conviction).collect(),
@@ -161,10 +163,13 @@ impl Report {
     }
 
     fn print(&self) {
-        let Self { digest, confirmed, pending, contested, dead, past_perfect, evidence, .. } = self;
+        let Self { digest, confirmed, pending, contested, dead, lost, past_perfect, evidence, .. } = self;
         println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
+        if *lost > 0 {
+            println!("  lost          {lost} (named only by loss notices; one with a receipt is final)");
+        }
         println!("  past_perfect  {past_perfect}");
         println!(
             "  gaps          {} (times in which a validator was starting, down or had no clients)",

@@ -1,6 +1,7 @@
 //! The writer against a plain count of votes, through power losses that tear the journal and checkpoints that stop
 //! half way.
 
+mod agreement;
 mod greedy;
 mod hedging;
 mod incomplete;
