@@ -55,7 +55,10 @@ class Sample(History):
         for part in readers:
             self.evidence |= {str(f.relative_to(folder)): f.read_bytes() for f in part.glob("evidence/**/*.evidence")}
             if rows := journal.read(part / "audit.jsonl"):
-                self.cuts[part.name] = json.loads((part / "cut.json").read_text()), [row for row in rows if row["state"] != "lost"]
+                self.cuts[part.name] = (
+                    json.loads((part / "cut.json").read_text()),
+                    [row for row in rows if row["state"] != "lost"],
+                )
                 self.audit += rows
             self.readers |= {file.stem: journal.read(file) for file in part.glob("reader-*.jsonl")}
             for event in journal.read(part / "clients.jsonl"):

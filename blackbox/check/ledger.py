@@ -34,7 +34,12 @@ class Ledger:
         self.payments: dict[str, Payment] = {}
         self.votes: dict[str, dict[int, int]] = defaultdict(dict)
         # A payment is valid if any stamped bundle has a valid copy, and then the votes on forged copies count too.
-        stamps = ((v, seal, stamp) for v, length in enumerate(lengths) for seal, stamps in export.logs[v][:length] for stamp in stamps)
+        stamps = (
+            (v, seal, stamp)
+            for v, length in enumerate(lengths)
+            for seal, stamps in export.logs[v][:length]
+            for stamp in stamps
+        )
         roots = {stamp.bundle for v, seal, stamp in stamps if (v, seal.sequence, stamp.bundle) not in export.losses}
         valid: dict[str, Payment] = {}
         for payment in (payment for root in roots for payment in export.bodies.get(root, [])):

@@ -33,7 +33,13 @@ async def close(session: Session) -> None:
     statements = sorted(folder.glob("books/statement-*.json"))
     if not statements:
         return
-    (folder / "cut.json").write_text(json.dumps(json.loads(statements[-1].read_text())["cut"]))
+    # Each statement carries only the loss notices that are new.
+    cuts = [json.loads(statement.read_text())["cut"] for statement in statements]
+    losses = sorted(
+        (loss for cut in cuts for loss in cut["losses"]),
+        key=lambda it: [it["lost"][k] for k in ("validator", "sequence", "bundle")],
+    )
+    (folder / "cut.json").write_text(json.dumps(cuts[-1] | {"losses": losses}))
     sources = ["network", *(f"archive-{i}" for i in range(len(session.network.archives)))]
     await asyncio.gather(
         run("audit", "--cut", "cut.json", "--from", "books/log", "--jsonl", "audit.jsonl", step="audit"),

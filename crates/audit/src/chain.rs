@@ -4,7 +4,7 @@ use tallyline_protocol::{
     Evidence, Network, Record, Seal, SealHash, Sequence, ValidatorIndex, VerifiedRecord,
 };
 
-use crate::cut::after;
+use crate::cut::{Cut, after};
 use crate::error::{Fault, Flaw};
 use crate::source::{Records, Source};
 
@@ -16,7 +16,9 @@ pub(crate) struct Chain<'a> {
     source: &'a dyn Source,
     validator: ValidatorIndex,
     head: Option<Seal>,
-    link: SealHash,
+    next: Sequence,
+    /// What the next record must name as its predecessor, unless it comes after a hole.
+    link: Option<SealHash>,
     unchecked: Option<Records<'a>>,
     checked: std::vec::IntoIter<Result<VerifiedRecord, Fault>>,
 }
@@ -29,8 +31,18 @@ impl<'a> Chain<'a> {
         validator: ValidatorIndex,
         head: Option<Seal>,
     ) -> Self {
-        let link = head.map_or(SealHash::GENESIS, |head| head.header.hash(network));
-        Self { network, source, validator, head, link, unchecked: None, checked: Vec::new().into_iter() }
+        let link = Some(head.map_or(SealHash::GENESIS, |head| head.header.hash(network)));
+        let next = after(head.as_ref());
+        Self {
+            network,
+            source,
+            validator,
+            head,
+            next,
+            link,
+            unchecked: None,
+            checked: Vec::new().into_iter(),
+        }
     }
 
     /// The next record, or `None` where the source has no more. After a flaw the chain is of no more use.
@@ -38,14 +50,34 @@ impl<'a> Chain<'a> {
         self.take_of(BATCH_RECORDS)
     }
 
+    /// Goes on from the far side of a hole.
+    pub(crate) fn skip_to(&mut self, next: Sequence) {
+        (self.head, self.next, self.link) = (None, next, None);
+        (self.unchecked, self.checked) = (None, Vec::new().into_iter());
+    }
+
+    /// The next record that counts under `cut`, or `None` once its head has been taken.
+    pub(crate) fn take_under(&mut self, cut: &Cut) -> Result<Option<VerifiedRecord>, Flaw> {
+        if let Some(hole) = cut.holes_of(self.validator).find(|hole| self.next < hole.sequences().end) {
+            if self.next <= hole.sequences().start
+                && let Some(record) = self.take_until(hole.before.as_ref())?
+            {
+                return Ok(Some(record));
+            }
+            self.skip_to(hole.sequences().end);
+            return self.take_under(cut);
+        }
+        self.take_until(cut.head(self.validator))
+    }
+
     /// The next record on the way to `target`, or `None` once that very seal has been taken.
-    pub(crate) fn take_until(&mut self, target: Option<&Seal>) -> Result<Option<VerifiedRecord>, Flaw> {
+    fn take_until(&mut self, target: Option<&Seal>) -> Result<Option<VerifiedRecord>, Flaw> {
         let Some(target) = target else { return Ok(None) };
-        if let Some(beyond) = target.header.sequence.0.checked_sub(self.next_sequence().0) {
+        if let Some(beyond) = target.header.sequence.0.checked_sub(self.next.0) {
             let record = self.take_of(BATCH_RECORDS.min(beyond.saturating_add(1)))?;
             return record.map(Some).ok_or_else(|| self.flaw(Fault::Missing));
         }
-        if self.link == target.header.hash(self.network) {
+        if self.link == Some(target.header.hash(self.network)) {
             Ok(None)
         } else {
             Err(Fault::OtherBranch.at(self.validator, target.header.sequence))
@@ -59,21 +91,17 @@ impl<'a> Chain<'a> {
         }
         let Some(record) = self.checked.next() else { return Ok(None) };
         let record = record.and_then(|record| self.follows(record)).map_err(|fault| self.flaw(fault))?;
-        (self.head, self.link) = (Some(record.seal), record.hash());
+        (self.head, self.next, self.link) = (Some(record.seal), self.next.next(), Some(record.hash()));
         Ok(Some(record))
     }
 
     /// Blames the record that comes next.
     fn flaw(&self, fault: Fault) -> Flaw {
-        fault.at(self.validator, self.next_sequence())
-    }
-
-    fn next_sequence(&self) -> Sequence {
-        after(self.head.as_ref())
+        fault.at(self.validator, self.next)
     }
 
     fn check_batch(&mut self, batch: u64) -> Result<(), Fault> {
-        let (source, from, mut fault) = (self.source, self.next_sequence(), None);
+        let (source, from, mut fault) = (self.source, self.next, None);
         let unchecked = self.unchecked.take().map_or_else(|| source.records(self.validator, from), Ok)?;
         let read = self.unchecked.insert(unchecked).take(batch as usize);
         let records = read.map_while(|record| record.map_err(|found| fault = Some(found)).ok()).collect();
@@ -85,10 +113,10 @@ impl<'a> Chain<'a> {
 
     fn follows(&self, record: VerifiedRecord) -> Result<VerifiedRecord, Fault> {
         let header = record.header();
-        if (header.validator, header.sequence) != (self.validator, self.next_sequence()) {
+        if (header.validator, header.sequence) != (self.validator, self.next) {
             return Err(Fault::OutOfPlace(header.validator, header.sequence));
         }
-        if header.previous != self.link {
+        if self.link.is_some_and(|link| header.previous != link) {
             let evidence = self.head.map(|head| Box::new(Evidence::BrokenLink(head, record.seal)));
             return Err(Fault::BrokenLink(evidence));
         }

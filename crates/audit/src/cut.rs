@@ -3,6 +3,9 @@
 //! A head names the seal before it by hash, and its stamps name their bundles by root. So a cut fixes every
 //! byte that the log is computed from, even where a validator has forked. Where a body is lost, the cut says so
 //! with its validator's notice. That stamp then counts for nobody, not even for an auditor who could find the body.
+//! Where records are lost, the cut names the seals on both sides of the [`Hole`], and nothing between them counts.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
@@ -22,6 +25,47 @@ pub struct Cut {
     /// The stamps under those heads whose bodies are lost, by validator, seal and bundle.
     #[serde(default)]
     pub losses: Vec<LossNotice>,
+    /// The records under those heads that are left out, by validator and sequence number.
+    #[serde(default)]
+    pub holes: Vec<Hole>,
+}
+
+/// Consecutive records of one log that no source has. No signature can show that, so it takes an operator's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hole {
+    /// The last seal before it, unless the log starts with it. Like a head, this fixes the records that lead to it.
+    pub before: Option<Seal>,
+    /// The first seal after it.
+    pub after: Seal,
+}
+
+impl Hole {
+    /// Whose log.
+    pub fn validator(&self) -> ValidatorIndex {
+        self.after.header.validator
+    }
+
+    /// The sequence numbers that are missing.
+    pub fn sequences(&self) -> Range<Sequence> {
+        after(self.before.as_ref())..self.after.header.sequence
+    }
+
+    /// No vote in it is earlier than this.
+    pub fn began(&self) -> Timestamp {
+        self.before.map_or(Timestamp::ZERO, |seal| seal.header.timestamp)
+    }
+}
+
+impl std::fmt::Display for Hole {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Range { start, end }, ended) = (self.sequences(), self.after.header.timestamp);
+        let (validator, began) = (self.validator(), self.began());
+        write!(
+            f,
+            "validator {validator}, from sequence {start} until {end}, between the times {began} and {ended}"
+        )
+    }
 }
 
 impl Cut {
@@ -32,7 +76,7 @@ impl Cut {
 
     /// A cut under which no body is lost.
     pub fn new(network: &Network, heads: Vec<Option<Seal>>) -> Self {
-        Self { network: network.id(), heads, losses: Vec::new() }
+        Self { network: network.id(), heads, losses: Vec::new(), holes: Vec::new() }
     }
 
     /// Adds notices for stamps that have none yet.
@@ -63,6 +107,7 @@ impl Cut {
             head.verify(network)
                 .map_err(|error| Fault::Changed(error).at(validator, head.header.sequence))?;
         }
+        self.verify_holes(network)?;
         let is_under = |notice| self.covers(notice);
         if !self.losses.iter().all(is_under) || !self.losses.iter().map(stamp_of).is_sorted_by(|a, b| a < b) {
             return Err(Error::MisshapenCut);
@@ -73,6 +118,44 @@ impl Cut {
                 .map_err(|error| Fault::Changed(error).at(lost.validator, lost.sequence))?;
         }
         Ok(())
+    }
+
+    fn verify_holes(&self, network: &Network) -> Result<(), Error> {
+        let is_in_order = |one: &Hole, next: &Hole| {
+            (one.validator(), one.sequences().end) < (next.validator(), next.sequences().start)
+        };
+        let fits = |hole: &Hole| {
+            let is_before = |seal: Seal| {
+                seal.header.validator == hole.validator() && seal.header.sequence < hole.after.header.sequence
+            };
+            hole.before.is_none_or(is_before) && !hole.sequences().is_empty() && self.spans(hole)
+        };
+        if !self.holes.iter().all(fits) || !self.holes.is_sorted_by(is_in_order) {
+            return Err(Error::MisshapenCut);
+        }
+        for seal @ Seal { header, .. } in self.holes.iter().flat_map(|it| it.before.iter().chain([&it.after]))
+        {
+            seal.verify(network)
+                .map_err(|error| Fault::Changed(error).at(header.validator, header.sequence))?;
+        }
+        Ok(())
+    }
+
+    /// The holes in one log, in order.
+    pub(crate) fn holes_of(&self, validator: ValidatorIndex) -> impl Iterator<Item = &Hole> {
+        self.holes.iter().filter(move |hole| hole.validator() == validator)
+    }
+
+    /// The unbroken parts of one log, in order. Only the first can be empty.
+    pub(crate) fn stretches(&self, validator: ValidatorIndex) -> impl Iterator<Item = Range<Sequence>> {
+        let holes = || self.holes_of(validator).map(Hole::sequences);
+        let starts = [Sequence(0)].into_iter().chain(holes().map(|hole| hole.end));
+        starts.zip(holes().map(|hole| hole.start).chain([self.end(validator)])).map(|(start, end)| start..end)
+    }
+
+    /// Whether the log goes on to the far side of the hole.
+    pub fn spans(&self, hole: &Hole) -> bool {
+        hole.after.header.sequence < self.end(hole.validator())
     }
 
     /// A validator's head.
@@ -93,19 +176,36 @@ impl Cut {
             && !self.losses.iter().any(|notice| other.counts(notice))
     }
 
-    /// The same heads, and the notices of `earlier` for all that lies under that cut. A liar can give one auditor a notice
+    /// The same heads, and the notices and holes of `earlier` for all that lies under that cut. A liar can give one auditor a notice
     /// and another the body, and a chain of statements must keep to what it first decided.
     pub fn following(&self, earlier: &Self) -> Self {
         let new = self.losses.iter().filter(|notice| !earlier.covers(notice));
-        let mut cut = Self { network: self.network, heads: self.heads.clone(), losses: Vec::new() };
+        let beyond_earlier = |hole: &Hole| match earlier.head(hole.validator()) {
+            Some(&head) if hole.sequences().start <= head.header.sequence => {
+                Hole { before: Some(head), ..*hole }
+            }
+            _ => *hole,
+        };
+        let new_holes = self.holes.iter().map(beyond_earlier).filter(|hole| !hole.sequences().is_empty());
+        let mut holes =
+            Vec::from_iter(earlier.holes.iter().copied().filter(|it| self.spans(it)).chain(new_holes));
+        holes.sort_by_key(|hole| (hole.validator(), hole.after.header.sequence));
+        let mut cut = Self { network: self.network, heads: self.heads.clone(), losses: Vec::new(), holes };
         cut.add_losses(earlier.losses.iter().filter(|notice| self.covers(notice)).chain(new).cloned());
         cut
+    }
+
+    /// What a statement carries: the cut without the notices of earlier statements. [`Self::following`] puts them back.
+    pub(crate) fn since(&self, earlier: &Self) -> Self {
+        let losses = self.losses.iter().filter(|notice| !earlier.covers(notice)).cloned().collect();
+        Self { network: self.network, heads: self.heads.clone(), losses, holes: self.holes.clone() }
     }
 
     /// Whether it counts the stamp that this notice gives up.
     pub(crate) fn counts(&self, notice: &LossNotice) -> bool {
         let (validator, sequence, bundle) = stamp_of(notice);
-        self.covers(notice) && !self.has_lost(validator, sequence, bundle)
+        self.stretches(validator).any(|it| it.contains(&sequence))
+            && !self.has_lost(validator, sequence, bundle)
     }
 
     /// Whether the notice is about a seal under its heads.
@@ -123,7 +223,13 @@ impl Cut {
         self.heads.iter().map(|head| head.map_or(Timestamp::ZERO, |head| head.header.timestamp)).collect()
     }
 
-    /// What identifies the cut. Signatures do not, since a validator can sign one header in many ways.
+    /// What identifies the holes.
+    pub(crate) fn hole_hashes(&self, network: &Network) -> Vec<[Option<SealHash>; 2]> {
+        let hashes = |hole: &Hole| [hole.before, Some(hole.after)].map(|it| Some(it?.header.hash(network)));
+        self.holes.iter().map(hashes).collect()
+    }
+
+    /// What identifies the heads. Signatures do not, since a validator can sign one header in many ways.
     pub(crate) fn hashes(&self, network: &Network) -> Vec<Option<SealHash>> {
         self.heads.iter().map(|head| head.map(|head| head.header.hash(network))).collect()
     }

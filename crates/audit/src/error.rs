@@ -16,7 +16,7 @@ pub struct Flaw {
     pub fault: Fault,
 }
 
-/// Why a record cannot be taken. Only a broken link, another branch or too many losses are the validator's own doing.
+/// Why a record cannot be taken. Only a broken link, another branch, too many losses or too long a log are the validator's own doing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Fault {
@@ -41,9 +41,15 @@ pub enum Fault {
     #[error("the body of bundle {0}, which it stamps, was changed")]
     ChangedBody(BundleRoot),
     #[error(
-        "this validator has declared too many payments lost; if it did lose its disk, raise --max-lost-payments"
+        "this validator has declared more payments lost than one run takes; the next run with the same folder goes on from here, or raise --max-lost-payments"
     )]
     TooManyLost,
+    #[error(
+        "this log has grown far more than the others; the next run with the same folder goes on from here"
+    )]
+    TooLong,
+    #[error("the source gives this log too slowly")]
+    TooSlow,
     #[error("{0}")]
     Unavailable(String),
 }
@@ -56,7 +62,9 @@ pub enum Error {
     Flaw(#[from] Flaw),
     #[error("the cut is for another network, {0}")]
     WrongNetwork(NetworkId),
-    #[error("a cut has one place for each validator, which holds that validator's seal or nothing")]
+    #[error(
+        "a cut has one place for each validator, which holds that validator's seal or nothing, and its notices and holes lie in order under those seals"
+    )]
     MisshapenCut,
     #[error("the head of validator {0} in the cut is behind its head in the cut before")]
     CutGoesBack(ValidatorIndex),

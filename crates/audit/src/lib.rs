@@ -27,7 +27,7 @@ mod statement;
 mod votes;
 
 pub use books::{Books, Inquiry, Settlement};
-pub use cut::Cut;
+pub use cut::{Cut, Hole};
 pub use error::{Error, Fault, Flaw};
 pub use export::{Export, Goal};
 pub use log::{Entry, Log};

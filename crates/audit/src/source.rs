@@ -27,6 +27,12 @@ pub trait Source: Sync {
     /// The body of each bundle, in order, where the source has it. All are wanted for the same validator.
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault>;
 
+    /// The lowest record of a log that the source has, from `from` on. It is asked only where a hole may be skipped.
+    fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        let first = self.records(validator, from)?.next().transpose()?;
+        Ok(first.map(|record| record.seal.header.sequence))
+    }
+
     /// The validator's word that it has lost this body, if the source has that.
     fn loss(&self, _wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {
         Ok(None)

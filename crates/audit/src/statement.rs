@@ -25,7 +25,7 @@ pub struct Statement {
     pub payments_digest: Digest,
     /// By bank, up to the last that is a founder or has dealings in it. The net positions sum to zero.
     pub positions: Vec<Position>,
-    /// Its heads extend the predecessor's, or stay put.
+    /// Its heads extend the predecessor's, or stay put. It has every hole so far, and only the loss notices that are new.
     pub cut: Cut,
     /// For the payments that it holds and its cut does not confirm, by id.
     pub receipts: Vec<Receipt>,
@@ -106,8 +106,8 @@ impl Statement {
             self.require(!stays_put || head == earlier, "its cut changes to another branch of a fork")?;
         }
         self.require(
-            self.cut == self.cut.following(&previous.cut),
-            "it changes which earlier bodies are lost",
+            self.cut == self.cut.following(&previous.cut).since(&previous.cut),
+            "it changes which earlier bodies or records are lost",
         )
     }
 

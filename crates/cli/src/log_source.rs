@@ -35,9 +35,16 @@ pub struct LogSources {
     /// If it is repeated, each log comes from the first source that has it
     #[arg(long, value_name = "SOURCE")]
     from: Vec<LogSource>,
-    /// Read a validator's log no further once it has declared this many payments lost, in all
-    #[arg(long, value_name = "COUNT", default_value_t = Export::MAX_LOST_PAYMENTS)]
-    max_lost_payments: usize,
+    /// In this run, read a validator's log no further once it has declared this many payments lost. The next run with the
+    /// same folder goes on from there
+    #[arg(long, value_name = "COUNT")]
+    max_lost_payments: Option<usize>,
+    /// Go on past records that every source says it lacks, and name those holes in the cut. A payment in one is settled only
+    /// by its receipt, so first look for any backup or export that has them
+    #[arg(long)]
+    pub skip_lost_history: bool,
+    #[arg(skip = Export::LEAST_GROWTH_BYTES)]
+    least_growth_bytes: u64,
 }
 
 /// An export to audit, and why it is shorter than the validators' logs, where it is.
@@ -65,6 +72,17 @@ impl LogSources {
         Self { from: if self.from.is_empty() { vec![otherwise] } else { self.from.clone() }, ..*self }
     }
 
+    /// For an audit, which leaves nothing in anyone's books and may have no next run. Only memory limits it: all the
+    /// liars together may name about two million payments.
+    pub fn for_audit(self, network: &Network) -> Self {
+        let share = ((2 << 20) / (network.quorum().byzantine() + 1)).max(Export::MAX_LOST_PAYMENTS);
+        Self {
+            max_lost_payments: self.max_lost_payments.or(Some(share)),
+            least_growth_bytes: u64::MAX,
+            ..self
+        }
+    }
+
     /// Gets all that lies under `cut`, or else the newest there is, into `folder` or else a temporary one.
     pub fn fetch(
         &self,
@@ -88,15 +106,22 @@ impl LogSources {
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
         let mut export = Export::open_or_create(network, &folder)?;
-        export.max_lost_payments = self.max_lost_payments;
+        export.max_lost_payments = self.max_lost_payments.unwrap_or(Export::MAX_LOST_PAYMENTS);
+        export.least_growth_bytes = self.least_growth_bytes;
+        export.skip_lost_history = self.skip_lost_history;
         let began = SystemClock.now();
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
         let only_copies =
             self.from.iter().all(|source| matches!(source, LogSource::Archive(_) | LogSource::Folder(_)));
         for flaw in &flaws {
-            // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged.
-            if only_copies && flaw.evidence().is_none() && flaw.fault != Fault::TooManyLost {
+            // A validator may be away or lie. An archive or a folder that cannot make good its word is damaged, but a
+            // lying validator can bring about these flaws in an honest archive's copy.
+            let may_be_a_lie = matches!(
+                flaw.fault,
+                Fault::BrokenLink(_) | Fault::MissingBody(_) | Fault::TooManyLost | Fault::TooLong
+            );
+            if only_copies && !may_be_a_lie {
                 return Err(flaw.clone()).context("this source cannot be relied on; try another");
             }
             tracing::warn!("the cut stops short at {flaw}");
@@ -180,6 +205,14 @@ pub fn with_progress<T>(work: impl FnOnce(&Progress) -> Result<T>) -> Result<T> 
 
 /// Says what to do about a log that a source has, but not as the cut has it.
 fn with_advice(error: anyhow::Error) -> anyhow::Error {
+    if let Some(Error::TooFewLogs { first: Flaw { fault: Fault::Missing | Fault::Pruned, .. }, .. }) =
+        error.downcast_ref()
+    {
+        return anyhow!(
+            "{error:#}\nAdd `--from` with any archive or export that has those records. If they are gone for good, \
+             `--skip-lost-history` goes on after them."
+        );
+    }
     let Some(Error::Flaw(Flaw { validator, fault, .. })) = error.downcast_ref() else { return error };
     let why = match fault {
         Fault::OtherBranch | Fault::BrokenLink(Some(_)) => "",

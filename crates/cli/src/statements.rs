@@ -3,13 +3,13 @@
 //! ```text
 //! statement-000000.json   and so on, with none left out
 //! log/                    an export of all that they rest on
-//! index/                  the books as of one of them. It can be deleted, and is never used to check
+//! index/books/            the books as of one of them. It can be deleted, and is never used to check
 //! ```
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tallyline_audit::{Books, Error, Progress, Source, Statement, json};
+use tallyline_audit::{Books, Cut, Error, Progress, Source, Statement, json};
 use tallyline_protocol::Network;
 use tallyline_store::FolderLock;
 
@@ -58,9 +58,17 @@ impl StatementFolder {
         self.count.checked_sub(1).map(|number| json::read(&self.file(number))).transpose()
     }
 
+    /// The last statement's cut, with the loss notices of them all. It reads only those that `books` lack.
+    pub fn cut(&self, books: &Books) -> Result<Cut, Error> {
+        let mut later = books.last().map_or(0, |(number, _)| number + 1)..self.count;
+        later.try_fold(books.cut(), |cut, number| {
+            Ok(json::read::<Statement>(&self.file(number))?.cut.following(&cut))
+        })
+    }
+
     /// The kept books if they are those of a statement here, and otherwise empty ones.
     pub fn books<'a>(&self, network: &'a Network) -> Books<'a> {
-        let mut books = Books::open(network, &self.path.join("index"));
+        let mut books = Books::open(network, &self.path.join("index/books"));
         if let Some((number, hash)) = books.last() {
             let is_entered = |it: Statement| (it.hash, it.content_hash()) == (hash, hash);
             if number >= self.count || !json::read(&self.file(number)).is_ok_and(is_entered) {

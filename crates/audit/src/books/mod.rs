@@ -18,7 +18,7 @@ use std::path::Path;
 use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
 
 use self::draft::{Claim, Draft};
-use self::register::{Change, Register, Watch};
+use self::register::{Change, Head, Register, Watch};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
@@ -68,6 +68,11 @@ impl<'a> Books<'a> {
         self.register.head.as_ref().map(|head| (head.number, head.hash))
     }
 
+    /// The cut of the last statement entered, with the loss notices of them all.
+    pub fn cut(&self) -> Cut {
+        self.register.head.as_ref().map_or_else(|| Cut::empty(self.network), |head| head.cut.clone())
+    }
+
     /// Goes back to before the first statement.
     pub fn clear(&mut self) {
         self.register.clear();
@@ -86,7 +91,7 @@ impl<'a> Books<'a> {
         for receipt in receipts {
             offered.entry(verify_receipt(network, receipt)?).or_insert_with(|| receipt.clone());
         }
-        let from = self.register.head.as_ref().map_or_else(|| Cut::empty(network), |head| head.cut.clone());
+        let from = self.cut();
         let cut = &cut.following(&from);
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         if inquiry.is_some() {
@@ -96,7 +101,7 @@ impl<'a> Books<'a> {
         if let Some(inquiry) = inquiry {
             self.inquire(&overdue, inquiry, &mut offered, &draft)?;
         }
-        self.close(draft, cut, offered)
+        self.close(draft, cut.since(&from), offered)
     }
 
     /// Draws up `statement` again as the next, and refuses it if anything differs.
@@ -117,7 +122,8 @@ impl<'a> Books<'a> {
             self.register.head.as_ref().map(|head| head.hash),
             "it was drawn up here"
         );
-        self.register.apply(&changes, statement)
+        let cut = statement.cut.following(&self.cut());
+        self.register.apply(&changes, Head { number: statement.number, hash: statement.hash, cut })
     }
 
     fn inquire(
@@ -158,7 +164,7 @@ impl<'a> Books<'a> {
     fn close(
         &self,
         mut draft: Draft,
-        cut: &Cut,
+        cut: Cut,
         offered: BTreeMap<PaymentId, Receipt>,
     ) -> Result<Settlement, Error> {
         let receipts = draft.import(&self.register, offered)?;
@@ -170,7 +176,7 @@ impl<'a> Books<'a> {
             payments: payments.count(),
             payments_digest: payments_digest(payments.count(), payments.iter())?,
             positions: positions.0,
-            cut: cut.clone(),
+            cut,
             receipts,
         };
         statement.hash = statement.content_hash();

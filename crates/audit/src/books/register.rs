@@ -24,7 +24,6 @@ use crate::cut::Cut;
 use crate::error::Error;
 use crate::index::Index;
 use crate::scratch::{Item, Sorted};
-use crate::statement::Statement;
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
@@ -41,6 +40,7 @@ pub(super) struct Register {
 pub(super) struct Head {
     pub number: u64,
     pub hash: Digest,
+    /// With the loss notices of the statements before it too.
     pub cut: Cut,
 }
 
@@ -136,9 +136,7 @@ impl Register {
     }
 
     /// All or nothing.
-    pub fn apply(&mut self, changes: &Sorted<Change>, statement: Statement) -> Result<(), Error> {
-        let Statement { number, hash, cut, .. } = statement;
-        let head = Head { number, hash, cut };
+    pub fn apply(&mut self, changes: &Sorted<Change>, head: Head) -> Result<(), Error> {
         self.index.load(&head, |load| {
             (0..TABLES).try_for_each(|table| {
                 let (rows, mut last) = (changes.shard(table)?.map(|change| change.map(|it| it.row())), None);

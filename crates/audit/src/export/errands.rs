@@ -33,14 +33,16 @@ impl<'a> Needs<'a> {
         }
         copied.heads.par_iter().flatten().try_for_each(|head| {
             let validator = head.header.validator;
-            let from = export.cut().end(validator);
-            let records = export.logs.records(validator, from, copied.end(validator));
-            for (sequence, record) in
-                (from.0..).map(Sequence).zip(records.map_err(|it| it.at(validator, from))?)
-            {
-                for stamp in record.map_err(|fault| fault.at(validator, sequence))?.stamps {
-                    if !copied.has_lost(validator, sequence, stamp.bundle) {
-                        sorter.push(Need(Wanted { validator, sequence, bundle: stamp.bundle }))?;
+            for stretch in copied.stretches(validator).filter(|it| it.end > export.cut().end(validator)) {
+                let from = export.cut().end(validator).max(stretch.start);
+                let records = export.logs.records(validator, stretch, from);
+                for (sequence, record) in
+                    (from.0..).map(Sequence).zip(records.map_err(|it| it.at(validator, from))?)
+                {
+                    for stamp in record.map_err(|fault| fault.at(validator, sequence))?.stamps {
+                        if !copied.has_lost(validator, sequence, stamp.bundle) {
+                            sorter.push(Need(Wanted { validator, sequence, bundle: stamp.bundle }))?;
+                        }
                     }
                 }
             }

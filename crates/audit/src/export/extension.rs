@@ -1,45 +1,73 @@
 //! Extending an export, in rounds. In each, every validator's log has a thread of its own.
 //!
-//! 1. Copy the records, checking the chain.
+//! 1. Copy the records, checking the chain. No log may grow much more than an honest one has.
 //! 2. Fetch the bodies that they stamp, each for one log, which spreads the load. That is usually all.
 //! 3. Share out what was withheld among the logs that withheld nothing, and then ask for the rest everywhere.
 //! 4. Put each head at the last record that has all its bodies, and those of every record before it. A body that nobody
 //!    has is given up if its validator says that it has lost it.
 
-use std::io::BufWriter;
+use std::ops::Range;
+use std::time::Instant;
 
-use tallyline_protocol::{LossNotice, Network, Seal, Sequence, ValidatorIndex, wire};
+use tallyline_protocol::{LossNotice, Network, Seal, Sequence, ValidatorIndex};
 
 use super::errands::{Errands, Needs};
+use super::pace::GRACE;
 use super::stragglers::{Hurried, Stragglers};
-use super::{Export, Goal, frames};
-use crate::chain::Chain;
-use crate::cut::{Cut, after};
+use super::{Export, Goal};
+use crate::cut::{Cut, Hole, after};
 use crate::error::{Error, Fault, Flaw};
 use crate::progress::Progress;
 use crate::source::{Source, Wanted};
 
 /// A thread holds at most this many bodies, which is 19 MB of the largest.
 const BATCH_BODIES: usize = 64;
+/// In one extension any log may grow by this many times what more than β logs have.
+const GROWTH_RATIO: u64 = 4;
 
 pub(super) struct Extension<'a> {
-    export: &'a Export,
-    network: &'a Network,
-    goal: Goal<'a>,
-    progress: &'a Progress,
+    pub export: &'a Export,
+    pub network: &'a Network,
+    pub sources: &'a [&'a dyn Source],
+    pub goal: Goal<'a>,
+    pub progress: &'a Progress,
 }
 
 /// How far one validator's log has got.
-struct Strand<'a> {
-    validator: ValidatorIndex,
-    head: Option<Seal>,
+pub(super) struct Strand<'a> {
+    pub validator: ValidatorIndex,
+    pub head: Option<Seal>,
+    /// All of them, old and new.
+    pub holes: Vec<Hole>,
     /// Why it got no further.
-    flaw: Option<Flaw>,
-    /// The sources that are still worth asking.
-    sources: Vec<&'a dyn Source>,
+    pub flaw: Option<Flaw>,
+    /// The order in which to ask for bodies.
+    pub sources: Vec<&'a dyn Source>,
+    pub copied_bytes: u64,
+    pub allowed_bytes: u64,
     /// Why the first body that could not be had could not be had.
     withheld: Option<Flaw>,
     losses: Vec<LossNotice>,
+}
+
+impl Strand<'_> {
+    pub fn next(&self) -> Sequence {
+        after(self.head.as_ref())
+    }
+
+    /// The records since its last hole.
+    pub fn stretch(&self) -> Range<Sequence> {
+        self.holes.last().map_or(Sequence(0), |hole| hole.sequences().end)..self.next()
+    }
+
+    pub fn go_back_to(&mut self, head: Option<Seal>) {
+        self.holes.retain(|hole| hole.sequences().end < after(head.as_ref()));
+        self.head = head;
+    }
+
+    fn is_too_long(&self) -> bool {
+        matches!(self.flaw, Some(Flaw { fault: Fault::TooLong, .. }))
+    }
 }
 
 impl<'a> Extension<'a> {
@@ -47,20 +75,23 @@ impl<'a> Extension<'a> {
     pub fn run(
         export: &'a Export,
         network: &'a Network,
-        sources: &[&'a dyn Source],
+        sources: &'a [&'a dyn Source],
         goal: Goal<'a>,
         progress: &'a Progress,
     ) -> Result<(Cut, Vec<Flaw>), Error> {
         if let Goal::Cut(cut) = goal {
             cut.verify(network)?;
         }
-        let this = Self { export, network, goal, progress };
+        let this = Self { export, network, sources, goal, progress };
         let strand = |(validator, _)| {
             let head = export.cut().head(validator).copied();
             Strand {
                 validator,
                 head,
+                holes: export.cut().holes_of(validator).copied().collect(),
                 flaw: None,
+                copied_bytes: 0,
+                allowed_bytes: export.least_growth_bytes,
                 sources: sources.to_vec(),
                 withheld: None,
                 losses: Vec::new(),
@@ -68,7 +99,7 @@ impl<'a> Extension<'a> {
         };
         let mut strands: Vec<_> = network.validators().map(strand).collect();
 
-        this.round(&mut strands, |strand, stragglers| this.copy_records(strand, stragglers))?;
+        this.copy_all_records(&mut strands)?;
         this.fetch_all_bodies(&mut strands)?;
 
         let mut cut = this.cut_of(&strands);
@@ -76,11 +107,30 @@ impl<'a> Extension<'a> {
         let is_lost = |it: &LossNotice| !export.bodies.read().holds(&it.lost.bundle).unwrap_or(false);
         cut.add_losses(strands.iter_mut().flat_map(|strand| strand.losses.drain(..)).filter(is_lost));
         let flaws: Vec<_> = strands.into_iter().filter_map(|strand| strand.flaw).collect();
-        let (read, needed) = (network.quorum().validators() - flaws.len(), network.quorum().size());
         match (goal, flaws.first().cloned()) {
             (Goal::Cut(_), Some(first)) => Err(first.into()),
-            (Goal::Newest, Some(first)) if read < needed => Err(Error::TooFewLogs { read, needed, first }),
             _ => Ok((cut, flaws)),
+        }
+    }
+
+    /// Of the β + 1 logs that have grown most, one is honest. So liars cannot raise what they are allowed.
+    fn copy_all_records(&self, strands: &mut [Strand<'a>]) -> Result<(), Error> {
+        self.round(strands, |strand, stragglers| self.copy_records(strand, stragglers))?;
+        loop {
+            let mut copied = Vec::from_iter(strands.iter().map(|strand| strand.copied_bytes));
+            copied.sort_unstable_by(|a, b| b.cmp(a));
+            let allowed_bytes = GROWTH_RATIO * copied[self.network.quorum().byzantine()];
+            let may_go_on = |strand: &Strand| strand.is_too_long() && strand.allowed_bytes < allowed_bytes;
+            if !strands.iter().any(may_go_on) {
+                return Ok(());
+            }
+            self.round(strands, |strand, stragglers| {
+                if !may_go_on(strand) {
+                    return Ok(());
+                }
+                strand.allowed_bytes = allowed_bytes;
+                self.copy_records(strand, stragglers)
+            })?;
         }
     }
 
@@ -88,6 +138,7 @@ impl<'a> Extension<'a> {
     /// wanted again if the goal counts it.
     fn cut_of(&self, strands: &[Strand]) -> Cut {
         let mut cut = Cut::new(self.network, strands.iter().map(|strand| strand.head).collect());
+        cut.holes = strands.iter().flat_map(|strand| strand.holes.iter().copied()).collect();
         let held = self.export.cut();
         cut.add_losses(held.losses.iter().cloned());
         if let Goal::Cut(goal) = self.goal {
@@ -118,79 +169,17 @@ impl<'a> Extension<'a> {
         strands: &mut [Strand<'a>],
         work: impl Fn(&mut Strand<'a>, &Stragglers) -> Result<(), Error> + Sync,
     ) -> Result<(), Error> {
-        let stragglers = Stragglers::new(match self.goal {
-            Goal::Cut(_) => strands.len(),
-            Goal::Newest => self.network.quorum().size(),
-        });
-        let work = |strand| work(strand, &stragglers).inspect(|()| stragglers.finish_one());
+        let stragglers = Stragglers::new(matches!(self.goal, Goal::Newest).then(|| self.network.quorum()));
+        let work = |strand: &mut Strand<'a>| {
+            let outcome = work(strand, &stragglers);
+            let is_whole = (strand.flaw.is_none() || strand.is_too_long()) && strand.withheld.is_none();
+            stragglers.finish_one(outcome.is_ok() && is_whole);
+            outcome
+        };
         std::thread::scope(|scope| {
             let threads: Vec<_> = strands.iter_mut().map(|strand| scope.spawn(|| work(strand))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("a panic stops the process"))
         })
-    }
-
-    fn copy_records(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
-        let (validator, base) = (strand.validator, strand.head);
-        if matches!(self.goal, Goal::Cut(cut) if cut.end(validator) <= after(base.as_ref())) {
-            return Ok(());
-        }
-        strand.flaw = Some(Fault::Missing.at(validator, after(base.as_ref())));
-        let (mut failed, mut pruned) = (0, None);
-        for source in strand.sources.clone() {
-            // What led somewhere other than the cut may be the wrong side of a fork.
-            if matches!(self.goal, Goal::Cut(_)) {
-                strand.head = base;
-            }
-            let mut flaw = self.copy_from(&Hurried(source, stragglers), strand)?;
-            // A stand-in may be behind, or empty. It has done its job only if the validator can take over.
-            if let (None, Some(validator), Goal::Newest) = (&flaw, pruned, self.goal) {
-                flaw = self.copy_from(&Hurried(validator, stragglers), strand)?;
-            }
-            let Some(flaw) = flaw else {
-                strand.flaw.take_if(|flaw| flaw.evidence().is_none() || matches!(self.goal, Goal::Cut(_)));
-                if strand.head.is_some() {
-                    break;
-                }
-                // A source with nothing of this log must not hide it from those that have it.
-                failed += 1;
-                continue;
-            };
-            failed += 1;
-            pruned = pruned.or((flaw.fault == Fault::Pruned).then_some(source));
-            // That the validator forked is worth more than that the next source is behind.
-            let is_fork = |flaw: &Flaw| flaw.evidence().is_some() || flaw.fault == Fault::OtherBranch;
-            if !strand.flaw.as_ref().is_some_and(is_fork) {
-                strand.flaw = Some(flaw);
-            }
-        }
-        // A source that failed here will probably time out again, so it is asked for bodies last.
-        strand.sources.rotate_left(failed);
-        Ok(())
-    }
-
-    /// Appends after the strand's head. A flaw is the source's fault, and an error is our own disk's.
-    fn copy_from(&self, source: &dyn Source, strand: &mut Strand) -> Result<Option<Flaw>, Error> {
-        let (path, held) = (self.export.logs.path(strand.validator), after(strand.head.as_ref()));
-        let (stored, found) = self.export.logs.seek(strand.validator, held).map_err(Error::file(&path))?;
-        if found < held {
-            return Err(Fault::Missing.at(strand.validator, found).into());
-        }
-        let mut out = BufWriter::new(frames::append_at(&path, stored.offset()).map_err(Error::file(&path))?);
-
-        let mut chain = Chain::new(self.network, source, strand.validator, strand.head);
-        let flaw = loop {
-            let next = match self.goal {
-                Goal::Cut(cut) => chain.take_until(cut.head(strand.validator)),
-                Goal::Newest => chain.take(),
-            };
-            let Ok(Some(record)) = next else { break next.err() };
-            frames::write(&mut out, &[&wire::encode(&*record)]).map_err(Error::file(&path))?;
-            strand.head = Some(record.seal);
-            self.progress.records_fetched.add(1);
-        };
-        let file = out.into_inner().map_err(std::io::Error::from);
-        file.and_then(|file| file.sync_all()).map_err(Error::file(&path))?;
-        Ok(flaw)
     }
 
     /// Runs the strand's errands, until they end or a source stops answering.
@@ -205,7 +194,7 @@ impl<'a> Extension<'a> {
         loop {
             let batch = missing.by_ref().take(BATCH_BODIES).collect::<Result<Vec<_>, _>>()?;
             let is_last = batch.len() < BATCH_BODIES;
-            let withheld = self.fetch_batch(&strand.sources, batch, stragglers)?;
+            let withheld = self.fetch_batch(&mut strand.sources, batch, stragglers)?;
             let is_silent = matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_), .. }));
             strand.withheld = strand.withheld.take().or(withheld);
             if is_last || is_silent {
@@ -214,17 +203,20 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// Returns what is wrong with the first body that no source could give.
+    /// Returns what is wrong with the first body that no source could give. One that is slow is asked last next time.
     fn fetch_batch(
         &self,
-        sources: &[&dyn Source],
+        sources: &mut [&dyn Source],
         mut wanted: Vec<Wanted>,
         stragglers: &Stragglers,
     ) -> Result<Option<Flaw>, Error> {
         let mut flaws = Vec::new();
-        for source in sources {
+        let mut turns = Vec::from_iter(sources.iter().map(|&source| (false, source)));
+        for (is_slow, source) in &mut turns {
             let Some(first) = wanted.first() else { break };
-            let mut bodies = match Hurried(*source, stragglers).bodies(&wanted) {
+            let (asked_at, answer) = (Instant::now(), Hurried(*source, stragglers).bodies(&wanted));
+            *is_slow = asked_at.elapsed() > GRACE;
+            let mut bodies = match answer {
                 Ok(bodies) => bodies.into_iter(),
                 Err(fault) => {
                     flaws.push(first.flaw(fault));
@@ -244,6 +236,8 @@ impl<'a> Extension<'a> {
                 }
             }
         }
+        turns.sort_by_key(|&(is_slow, _)| is_slow);
+        sources.iter_mut().zip(turns).for_each(|(place, (_, source))| *place = source);
         Ok(wanted.first().and_then(|first| flaws.into_iter().find(|flaw| flaw.sequence == first.sequence)))
     }
 
@@ -256,8 +250,7 @@ impl<'a> Extension<'a> {
     ) -> Result<Option<Flaw>, Error> {
         // The rest of a notice takes as much room as four ids.
         let weight = |notice: &LossNotice| notice.lost.ids.len() + 4;
-        let earlier = self.export.cut().losses.iter().filter(|it| it.lost.validator == strand.validator);
-        let mut payments: usize = earlier.map(weight).sum();
+        let mut payments = 0;
         for wanted in errands.still_missing(strand.validator)? {
             let wanted = wanted?;
             let sources = strand.sources.iter().filter(|_| matches!(self.goal, Goal::Newest));
@@ -279,19 +272,28 @@ impl<'a> Extension<'a> {
     fn trim(&self, strand: &mut Strand, stragglers: &Stragglers, errands: &Errands) -> Result<(), Error> {
         let Some(flaw @ Flaw { validator, sequence, .. }) = self.pass_losses(strand, stragglers, errands)?
         else {
+            strand.withheld = None;
             return Ok(());
         };
         strand.losses.retain(|notice| notice.lost.sequence < sequence);
         if strand.flaw.as_ref().is_none_or(|flaw| flaw.evidence().is_none()) {
             strand.flaw = Some(flaw);
         }
-        strand.head = self.export.cut().head(validator).copied();
-        if after(strand.head.as_ref()) < sequence {
-            let last = Sequence(sequence.0 - 1);
-            let record = (self.export.logs.records(validator, last, sequence))
-                .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)));
-            strand.head = Some(record.map_err(|fault| fault.at(validator, last))?.seal);
-        }
+        // Nothing that the export held before is taken back.
+        let held = self.export.cut().head(validator).copied();
+        let hole = strand.holes.iter().rfind(|hole| hole.sequences().end <= sequence);
+        let head = match hole {
+            _ if sequence <= after(held.as_ref()) => held,
+            Some(hole) if hole.sequences().end == sequence => hole.before,
+            _ => {
+                let (first, last) =
+                    (hole.map_or(Sequence(0), |it| it.sequences().end), Sequence(sequence.0 - 1));
+                let record = (self.export.logs.records(validator, first..sequence, last))
+                    .and_then(|mut records| records.next().unwrap_or(Err(Fault::Missing)));
+                Some(record.map_err(|fault| fault.at(validator, last))?.seal)
+            }
+        };
+        strand.go_back_to(head);
         Ok(())
     }
 }

@@ -1,10 +1,11 @@
-//! An export's records: a file of frames for each validator, and bookmarks in them.
+//! An export's records: a file of frames for each unbroken stretch of each validator's log, and bookmarks in them.
 //!
 //! Each read starts about where an earlier one ended, so a few bookmarks spare it a walk from the first record.
 //! A bookmark is only a hint: it is used if the record that it names is found there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -33,20 +34,24 @@ impl Logs {
         Self { folder: folder.to_owned(), bookmarks: Mutex::default() }
     }
 
-    pub fn path(&self, validator: ValidatorIndex) -> PathBuf {
-        self.folder.join(format!("logs/{validator}.bin"))
+    /// The file of the stretch that starts at `first`.
+    pub fn path(&self, validator: ValidatorIndex, first: Sequence) -> PathBuf {
+        match first {
+            Sequence(0) => self.folder.join(format!("logs/{validator}.bin")),
+            _ => self.folder.join(format!("logs/{validator}-from-{first}.bin")),
+        }
     }
 
-    /// What a validator's file holds from `from` up to `end`, whether or not the cut reaches that far.
+    /// What the file of one stretch holds from `from` on, whether or not the export's cut reaches that far.
     pub fn records(
         &self,
         validator: ValidatorIndex,
+        Range { start: first, end }: Range<Sequence>,
         from: Sequence,
-        end: Sequence,
     ) -> Result<Records<'_>, Fault> {
-        let path = self.path(validator);
+        let path = self.path(validator, first);
         let unreadable = move |error| Fault::Unavailable(format!("{}: {error}", path.display()));
-        let (mut frames, _) = self.seek(validator, from).map_err(&unreadable)?;
+        let (mut frames, _) = self.seek(validator, first, from).map_err(&unreadable)?;
         let read = move |_| match frames.next(usize::MAX).map_err(&unreadable)? {
             Some(frame) => wire::decode::<Record>(&frame).map_err(|_| Fault::Undecodable),
             None if frames.is_at_end() => Err(Fault::Missing),
@@ -56,10 +61,18 @@ impl Logs {
     }
 
     /// Goes to the record `to`, or as near as the file allows, and says which record is next.
-    pub fn seek(&self, validator: ValidatorIndex, to: Sequence) -> io::Result<(Frames, Sequence)> {
-        let path = self.path(validator);
-        let Some(last) = to.0.checked_sub(1) else { return Ok((Frames::open(&path)?, to)) };
-        let (Sequence(start), offset) = self.bookmark_before(validator, to).unwrap_or_default();
+    pub fn seek(
+        &self,
+        validator: ValidatorIndex,
+        first: Sequence,
+        to: Sequence,
+    ) -> io::Result<(Frames, Sequence)> {
+        let path = self.path(validator, first);
+        if to <= first {
+            return Ok((Frames::open(&path)?, to));
+        }
+        let last = to.0 - 1;
+        let (Sequence(start), offset) = self.bookmark_in(validator, first..to).unwrap_or((first, 0));
         let mut frames = Frames::open_at(&path, offset)?;
         let reached = start + frames.skip(last - start)?;
         let bookmark = (Sequence(last), frames.offset());
@@ -84,8 +97,8 @@ impl Logs {
 
     /// Saves the bookmarks, with one at each head. Failing to costs only time.
     pub fn remember(&self, cut: &Cut) {
-        for head in cut.heads.iter().flatten() {
-            let _ = self.seek(head.header.validator, head.header.sequence.next());
+        for validator in cut.heads.iter().flatten().map(|head| head.header.validator) {
+            let _ = cut.stretches(validator).last().map(|last| self.seek(validator, last.start, last.end));
         }
         self.forget_beyond(cut);
         let _ = std::fs::create_dir_all(self.folder.join("index")).and_then(|()| {
@@ -98,10 +111,15 @@ impl Logs {
         *self.bookmarks.lock() = wire::decode(&saved).unwrap_or_default();
     }
 
-    fn bookmark_before(&self, validator: ValidatorIndex, end: Sequence) -> Option<Bookmark> {
-        let (sequence, offset) =
-            *self.bookmarks.lock().get(&validator)?.iter().filter(|(sequence, _)| *sequence < end).max()?;
-        let mut frames = Frames::open_at(&self.path(validator), offset).ok()?;
+    fn bookmark_in(&self, validator: ValidatorIndex, stretch: Range<Sequence>) -> Option<Bookmark> {
+        let (sequence, offset) = *self
+            .bookmarks
+            .lock()
+            .get(&validator)?
+            .iter()
+            .filter(|(sequence, _)| stretch.contains(sequence))
+            .max()?;
+        let mut frames = Frames::open_at(&self.path(validator, stretch.start), offset).ok()?;
         is_next(&mut frames, validator, sequence).ok()?.then_some((sequence, offset))
     }
 }

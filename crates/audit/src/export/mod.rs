@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! export.json   the cut, and how much of bodies.bin belongs to it
-//! logs/7.bin    validator 7's records, from its first
+//! logs/7.bin    validator 7's records, from its first; after a hole they go on in logs/7-from-N.bin
 //! bodies.bin    every bundle that those records stamp
 //! index/        where things lie in those files, for whoever extends them. Readers never look at it
 //! ```
@@ -11,10 +11,12 @@
 //! that is interrupted leaves the old export and some tails, which are ignored and later overwritten.
 
 mod bodies;
+mod copying;
 mod errands;
 mod extension;
 mod frames;
 mod logs;
+mod pace;
 mod stragglers;
 
 use std::fs::File;
@@ -39,9 +41,13 @@ const MANIFEST: &str = "export.json";
 
 /// A folder of signed output. As a [`Source`] it is trusted no more than any other.
 pub struct Export {
-    /// A log stops at the loss notice that would take its validator's past this many payments, over all extensions. A liar can
-    /// sign any number, and each stays in every later cut.
+    /// One extension stops a log at the loss notice that would take its validator's past this many payments, since a liar
+    /// can sign any number. The next extension goes on from there.
     pub max_lost_payments: usize,
+    /// One extension stops a log once it has grown by this much and by far more than an honest one. The next goes on.
+    pub least_growth_bytes: u64,
+    /// The operator's word that records which every source lacks are gone for good, so that logs may go on after them.
+    pub skip_lost_history: bool,
     folder: PathBuf,
     manifest: Manifest,
     logs: Logs,
@@ -68,8 +74,11 @@ pub enum Goal<'a> {
 }
 
 impl Export {
-    /// Eight full bundles, which are under 1 MB of a statement.
-    pub const MAX_LOST_PAYMENTS: usize = 8192;
+    /// The most that an honest validator can lose under one seal, so that every extension gets further: 8,192 payments, in
+    /// 1,024 notices that each count for four more. They are about 1 MB of a statement.
+    pub const MAX_LOST_PAYMENTS: usize = 12_288;
+    /// Over two hours of an idle validator's heartbeats.
+    pub const LEAST_GROWTH_BYTES: u64 = 16 << 20;
 
     /// Opens an export for reading, which writes nothing in its folder.
     pub fn open(network: &Network, folder: &Path) -> Result<Self, Error> {
@@ -101,7 +110,16 @@ impl Export {
         manifest.cut.verify(network)?;
         let bodies = RwLock::new(Bodies::open(folder.join("bodies.bin"), manifest.bodies_bytes, index)?);
         let (logs, max_lost_payments) = (Logs::new(folder), Self::MAX_LOST_PAYMENTS);
-        Ok(Self { max_lost_payments, folder: folder.to_owned(), manifest, logs, bodies, lock })
+        Ok(Self {
+            max_lost_payments,
+            least_growth_bytes: Self::LEAST_GROWTH_BYTES,
+            skip_lost_history: false,
+            folder: folder.to_owned(),
+            manifest,
+            logs,
+            bodies,
+            lock,
+        })
     }
 
     /// The newest cut that it holds.
@@ -110,7 +128,8 @@ impl Export {
     }
 
     /// Adds records and their bodies, taking each log from the first of `sources` that can give it.
-    /// Returns a flaw for each log that stops short, which only [`Goal::Newest`] allows.
+    /// Returns a flaw for each log that stops short, which only [`Goal::Newest`] allows. If those are too many, it fails, but
+    /// keeps what it got, so that the next attempt has less to do.
     pub fn extend(
         &mut self,
         network: &Network,
@@ -122,6 +141,8 @@ impl Export {
             // Someone else may have extended it since it was opened, and their work must not be cut off.
             *self = Self {
                 max_lost_payments: self.max_lost_payments,
+                least_growth_bytes: self.least_growth_bytes,
+                skip_lost_history: self.skip_lost_history,
                 ..Self::open_or_create(network, &self.folder)?
             };
         }
@@ -141,13 +162,30 @@ impl Export {
         json::write(&self.folder.join(MANIFEST), &extended)?;
         self.manifest = extended;
         self.logs.remember(&self.manifest.cut);
-        Ok(flaws)
+        // A customer can make an honest log the longest, and must not stop a statement by that.
+        let unread = || flaws.iter().filter(|flaw| flaw.fault != Fault::TooLong);
+        let (read, needed) = (network.quorum().validators() - unread().count(), network.quorum().size());
+        match unread().next().cloned() {
+            Some(first) if read < needed => Err(Error::TooFewLogs { read, needed, first }),
+            _ => Ok(flaws),
+        }
     }
 }
 
 impl Source for Export {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
-        self.logs.records(validator, from, self.cut().end(validator))
+        let Some(stretch) = self.cut().stretches(validator).find(|stretch| from < stretch.end) else {
+            return Ok(Box::new(std::iter::empty()));
+        };
+        if from < stretch.start {
+            return Err(Fault::Missing);
+        }
+        let hole = (stretch.end < self.cut().end(validator)).then_some(Err(Fault::Missing));
+        Ok(Box::new(self.logs.records(validator, stretch, from)?.chain(hole)))
+    }
+
+    fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        Ok(self.cut().stretches(validator).find(|it| from < it.end).map(|stretch| stretch.start.max(from)))
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {

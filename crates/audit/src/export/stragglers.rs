@@ -1,13 +1,14 @@
 //! When to stop waiting. A liar can offer an endless log, or drip out a finite one.
 //!
-//! Once a quorum has finished, the rest get twice as long again. A log that is cut short costs nothing but
+//! Once a quorum of logs is whole, or too many have failed for that, the rest get twice as long again.
+//! A log that is cut short costs nothing but
 //! its newest votes, and the next extension carries on from where it stopped.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{Body, LossNotice, Sequence, ValidatorIndex};
+use tallyline_protocol::{Body, LossNotice, Quorum, Sequence, ValidatorIndex};
 
 use crate::error::Fault;
 use crate::source::{Records, Source, Wanted};
@@ -17,19 +18,26 @@ const LEAST_GRACE: Duration = Duration::from_secs(15);
 
 pub(super) struct Stragglers {
     started: Instant,
-    awaited: usize,
-    finished: AtomicUsize,
+    quorum: Option<Quorum>,
+    whole: AtomicUsize,
+    failed: AtomicUsize,
     deadline: OnceLock<Instant>,
 }
 
 impl Stragglers {
-    /// The deadline is set when `awaited` validators have finished.
-    pub fn new(awaited: usize) -> Self {
-        Self { started: Instant::now(), awaited, finished: AtomicUsize::new(0), deadline: OnceLock::new() }
+    /// With no quorum to make do with, every log is awaited.
+    pub fn new(quorum: Option<Quorum>) -> Self {
+        let (whole, failed, deadline) = Default::default();
+        Self { started: Instant::now(), quorum, whole, failed, deadline }
     }
 
-    pub fn finish_one(&self) {
-        if self.finished.fetch_add(1, Ordering::Relaxed) + 1 >= self.awaited {
+    pub fn finish_one(&self, is_whole: bool) {
+        let Some(quorum) = self.quorum else { return };
+        let (count, enough) = match is_whole {
+            true => (&self.whole, quorum.size()),
+            false => (&self.failed, quorum.validators() - quorum.size() + 1),
+        };
+        if count.fetch_add(1, Ordering::Relaxed) + 1 >= enough {
             self.deadline.get_or_init(|| Instant::now() + LEAST_GRACE.max(2 * self.started.elapsed()));
         }
     }
@@ -53,6 +61,10 @@ impl Source for Hurried<'_> {
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         self.1.check().and_then(|()| self.0.bodies(wanted))
+    }
+
+    fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        self.1.check().and_then(|()| self.0.first_held(validator, from))
     }
 
     fn loss(&self, wanted: &Wanted) -> Result<Option<LossNotice>, Fault> {

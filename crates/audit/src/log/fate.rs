@@ -22,8 +22,9 @@ pub(super) struct Mark {
     pub id: PaymentId,
     pub floor: Offset,
     pub voters: ValidatorSet,
-    /// Its entry but for the state, and the validators that stamped a rival further down the line.
-    pub unconfirmed: Option<(Entry, ValidatorSet)>,
+    /// Its entry but for the state, the validators that stamped a rival further down the line, and those whose vote for
+    /// it may lie in a hole.
+    pub unconfirmed: Option<(Entry, ValidatorSet, ValidatorSet)>,
 }
 
 /// What one validator stamped further up a line.
@@ -57,13 +58,14 @@ pub(super) fn sweep(
         if payer.replace(mark.payer) != Some(mark.payer) {
             ahead.fill(None);
         }
-        if let Some((entry, rivals)) = mark.unconfirmed {
+        if let Some((entry, rivals, in_doubt)) = mark.unconfirmed {
             let mut opposition = Opposition { rivals, ..Opposition::default() };
             for (validator, ahead) in (0..).map(ValidatorIndex).zip(&ahead) {
                 if let Some(obstacle) = ahead.and_then(|it| Obstacle::to(mark.range, it.nearest, it.floor)) {
                     opposition.add(obstacle, ValidatorSet::from_iter([validator]));
                 }
             }
+            opposition.floors = opposition.floors - in_doubt;
             decided(Entry { state: Fate::of(quorum, mark.voters, &opposition), ..entry })?;
         }
         for voter in mark.voters.iter() {

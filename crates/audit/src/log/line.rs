@@ -94,11 +94,15 @@ impl Sweep<'_> {
         behind: &mut Behind,
         offences: &mut Offences,
     ) -> Result<(), Error> {
-        let &Sighting { payer, range, id, floor, .. } = payment;
+        let &Sighting { payer, range, id, floor, issued_at, .. } = payment;
         let against = behind.rivalries(range, tally, offences);
-        let entry =
-            payment.entry(VoteSummary::of(self.quorum, &tally.timestamps(), &self.heads.for_payment(&id)));
-        let unconfirmed = entry.timestamp.is_none().then_some((entry, against));
+        let entry = payment.entry(VoteSummary::of(
+            self.quorum,
+            &tally.timestamps(),
+            &self.heads.for_payment(&id, issued_at),
+        ));
+        let unconfirmed =
+            entry.timestamp.is_none().then_some((entry, against, self.heads.with_holes_since(issued_at)));
         if unconfirmed.is_none() {
             self.entries.push(entry)?;
         } else {

@@ -90,12 +90,21 @@ impl Log {
         evidence.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
 
         let (past_perfect, (runs, counts)) =
-            (network.quorum().past_perfect(&heads.times), summarise(&entries)?);
+            (network.quorum().past_perfect(&heads.before_holes()), summarise(&entries)?);
         // Only an auditor who has the bank's amendment finds a forged allowance, so the digest leaves those out.
         let found_by_all = evidence.iter().filter(|it| !matches!(it, Evidence::ForgedAllowance(..)));
         let convictions: Vec<_> = found_by_all.map(|it| (it.accused(), it.kind())).collect();
         let losses: Vec<_> = cut.losses.iter().map(|notice| notice.lost.hash(network)).collect();
-        let content = (network.id(), cut.hashes(network), losses, past_perfect, runs, &gaps, convictions);
+        let content = (
+            network.id(),
+            cut.hashes(network),
+            losses,
+            cut.hole_hashes(network),
+            past_perfect,
+            runs,
+            &gaps,
+            convictions,
+        );
         Ok(Self { digest: Domain::Audit.hash(&content), entries, counts, lost, past_perfect, gaps, evidence })
     }
 
@@ -134,6 +143,7 @@ impl Log {
     }
 
     /// The time below which no payment can ever be confirmed that is neither in this log nor in its cut's loss notices.
+    /// A hole may hide any payment, so a log counts towards this only up to its first.
     pub fn past_perfect(&self) -> Timestamp {
         self.past_perfect
     }

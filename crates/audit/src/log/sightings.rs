@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Fate, Network, Offset, PaymentId, Range};
+use tallyline_protocol::{Account, Fate, Network, Offset, PaymentId, Range, Timestamp};
 
 use super::Entry;
 use super::heads::Heads;
@@ -28,6 +28,7 @@ pub(super) struct Sighting {
     pub id: PaymentId,
     pub payee: Account,
     pub floor: Offset,
+    pub issued_at: Timestamp,
     /// Where the bundle's stamps were put aside.
     pub stamped: Address,
     pub index: u16,
@@ -73,19 +74,25 @@ pub(super) fn read(
     let (sorter, shelf, quorum) = (Sorter::new(), Mutex::new(Spool::default()), network.quorum());
     let visit = |stamped: &Stamped, payments: &[Checked]| {
         let (address, once_each) = (shelf.lock().push(stamped)?, stamped.is_once_each());
+        let is_piecemeal = stamped.is_piecemeal();
         let summary = |index| {
-            let summary = VoteSummary::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
-            (once_each && summary.timestamp.is_some()).then_some(summary)
+            let summary =
+                || VoteSummary::of(quorum, &stamped.votes(quorum.validators(), index), &heads.times);
+            once_each.then(summary).filter(|summary| summary.timestamp.is_some())
         };
         let shared = stamped.is_whole().then(|| summary(0));
         let mut telling = payments.iter().filter(|it| it.valid || it.is_voted);
         telling.try_for_each(|&Checked { index, id, terms, valid, .. }| {
             let (payer, payee, range, floor) = (terms.payer, terms.payee, terms.range(), terms.floor);
-            let alone = shared.unwrap_or_else(|| summary(index)).filter(|_| !heads.has_lost_vote(&id));
+            let alone = shared
+                .unwrap_or_else(|| summary(index))
+                .filter(|_| !heads.has_lost_vote(&id, terms.issued_at));
             // Honest validators have checked the allowance of a payment that has a quorum.
             let is_forged = alone.is_none()
                 && !network.is_founder(payer.bank)
                 && terms.allowance.signature_check(network, &payer).is_ok_and(|check| !check.holds());
+            // The stamps are read again for each payment, so it gets its own if they are many.
+            let address = if is_piecemeal { shelf.lock().push(&stamped.about(index))? } else { address };
             sorter.push(Sighting {
                 valid,
                 is_forged,
@@ -94,6 +101,7 @@ pub(super) fn read(
                 id,
                 payee,
                 floor,
+                issued_at: terms.issued_at,
                 stamped: address,
                 index,
                 alone,

@@ -69,6 +69,13 @@ impl Source for Archive<'_> {
         Ok(Box::new((from.0..end.0).map(next)))
     }
 
+    fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        let end = after(self.heads()?.get(validator.as_usize()).and_then(Option::as_ref));
+        let held =
+            |sequence| self.page(validator, sequence).map(|page| page.first().map(|_| sequence)).transpose();
+        (from.0..end.0).map(Sequence).find_map(held).transpose()
+    }
+
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         let Some(first) = wanted.first() else { return Ok(Vec::new()) };
         self.heads()?;

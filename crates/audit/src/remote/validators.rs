@@ -70,6 +70,19 @@ impl Source for Validators<'_> {
         Ok(Box::new((from.0..next.0).map(receive)))
     }
 
+    fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        let (mut call, next) = self.greet(validator)?;
+        if from >= next {
+            return Ok(None);
+        }
+        call.send(&ToValidator::Follow(Start::At(from)))?;
+        match call.receive()? {
+            FromValidator::Record(_) => Ok(Some(from)),
+            FromValidator::Pruned(oldest) => Ok(Some(oldest)),
+            _ => Err(call.unexpected()),
+        }
+    }
+
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
         Ok(self.ask(wanted)?.0)
     }

@@ -51,15 +51,20 @@ pub(crate) fn read(
     to.verify(network)?;
     let validators: Vec<_> = network.validators().map(|(validator, _)| validator).collect();
     for &validator in &validators {
-        let new = to.end(validator).0.checked_sub(from.end(validator).0);
-        progress.records.add(new.ok_or(Error::CutGoesBack(validator))?);
+        let held = from.end(validator);
+        if to.end(validator) < held {
+            return Err(Error::CutGoesBack(validator));
+        }
+        progress
+            .records
+            .add(to.stretches(validator).map(|it| it.end.0.saturating_sub(it.start.max(held).0)).sum());
     }
 
     let sorter = Sorter::new();
     let read_log = |&validator| {
         let (mut previous, mut remarks) = (from.head(validator).copied(), Remarks::default());
         let mut chain = Chain::new(network, source, validator, previous);
-        while let Some(record) = chain.take_until(to.head(validator))? {
+        while let Some(record) = chain.take_under(to)? {
             remarks.note(previous.replace(record.seal), record.seal);
             casts(record.into_record())
                 .filter(|(bundle, cast)| !to.has_lost(validator, cast.sequence, *bundle))
@@ -149,6 +154,18 @@ impl Stamped {
             votes[cast.validator.as_usize()].get_or_insert(cast.timestamp);
         }
         votes
+    }
+
+    /// Whether a liar has cast its votes a few at a time, so that most stamps say nothing of any one payment.
+    pub fn is_piecemeal(&self) -> bool {
+        self.casts.len() > 2 * self.casts.chunk_by(|a, b| a.validator == b.validator).count()
+    }
+
+    /// Only each validator's first two votes for the payment at `index`.
+    pub fn about(&self, index: u16) -> Self {
+        let each = self.casts.chunk_by(|a, b| a.validator == b.validator);
+        let casts = each.flat_map(|casts| casts.iter().filter(|cast| cast.covers(index)).take(2));
+        Self { bundle: self.bundle, casts: casts.cloned().collect() }
     }
 
     pub fn is_once_each(&self) -> bool {

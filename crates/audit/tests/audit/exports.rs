@@ -2,15 +2,15 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use tallyline_audit::{Error, Export, Fault, Flaw, Goal, Log, Progress, Records, Source, Wanted};
 use tallyline_protocol::{Body, Fate, LossNotice, LostBody, Network, Record, Sequence, ValidatorIndex};
 use tempfile::tempdir;
 
-use crate::transcript::{Transcript, named};
+use crate::transcript::{Transcript, named, stamp};
 
 /// A source for which some validators are down.
 struct Without<'a>(&'a Transcript, &'a [u16]);
@@ -55,7 +55,25 @@ impl Source for Endless<'_> {
         }
         let heartbeat = |last: Option<&Record>| self.0.sample.record(self.1, last, self.0.clock, Vec::new());
         let log = std::iter::successors(Some(heartbeat(None)), move |last| Some(heartbeat(Some(last))));
-        Ok(Box::new(log.inspect(|_| std::thread::sleep(Duration::from_millis(500))).map(Ok)))
+        Ok(Box::new(
+            log.skip(from.0 as usize).inspect(|_| std::thread::sleep(Duration::from_millis(500))).map(Ok),
+        ))
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        self.0.bodies(wanted)
+    }
+}
+
+/// A source that gives each record after a second.
+struct Dripping<'a>(&'a Transcript, AtomicUsize);
+
+impl Source for Dripping<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        Ok(Box::new(self.0.records(validator, from)?.inspect(|_| {
+            self.1.fetch_add(1, Relaxed);
+            std::thread::sleep(Duration::from_secs(1));
+        })))
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
@@ -129,6 +147,39 @@ fn an_endless_log_does_not_hold_up_the_others() {
         extend(transcript.network(), folder.path(), &[&Endless(&transcript, 3)], Goal::Newest).unwrap();
     assert!(matches!(flaws[..], [Flaw { validator: ValidatorIndex(3), fault: Fault::Unavailable(_), .. }]));
     assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 4);
+}
+
+#[test]
+fn a_source_that_drips_is_left_for_the_next_with_or_without_a_cut() {
+    let transcript = &Transcript::busy(20);
+    let cut = transcript.cut();
+    std::thread::scope(|threads| {
+        for goal in [Goal::Newest, Goal::Cut(&cut)] {
+            threads.spawn(move || {
+                let (slow, folder) = (Dripping(transcript, AtomicUsize::new(0)), tempdir().unwrap());
+                assert_eq!(
+                    extend(transcript.network(), folder.path(), &[&slow, transcript], goal).unwrap(),
+                    []
+                );
+                assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+                assert!(slow.1.into_inner() <= 6 * 6);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_log_grows_in_one_extension_by_little_more_than_an_honest_one() {
+    let (mut transcript, folder) = (Transcript::busy(30), tempdir().unwrap());
+    let padding = stamp(&transcript.bundle(&[transcript.sample.payment(7, 1, 0, 1)]), [0]);
+    (0..100).for_each(|_| transcript.seal(5, vec![padding.clone(); 100]));
+    let mut export = Export::open_or_create(transcript.network(), folder.path()).unwrap();
+    export.least_growth_bytes = 1000;
+    let flaws = export.extend(transcript.network(), &[&transcript], Goal::Newest, &Progress::default());
+    assert!(matches!(flaws.unwrap()[..], [Flaw { validator: ValidatorIndex(5), fault: Fault::TooLong, .. }]));
+    let bytes = |validator| folder.path().join(format!("logs/{validator}.bin")).metadata().unwrap().len();
+    assert!(bytes(5) < 5 * bytes(0));
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap().count(Fate::Confirmed), 60);
 }
 
 #[test]

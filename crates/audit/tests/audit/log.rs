@@ -159,6 +159,18 @@ fn of_many_stamps_on_one_bundle_each_payments_first_counts_and_only_a_different_
 }
 
 #[test]
+fn votes_cast_one_stamp_at_a_time_count_and_convict_like_any_others() {
+    let mut transcript = Transcript::new(6);
+    let payments = Vec::from_iter((0..20).map(|payer| transcript.sample.payment(payer, 30, 0, 10)));
+    let bundle = transcript.submit(&payments, 0..4);
+    let only = |index| stamp(&bundle, (0..20).filter(|&other| other != index));
+    transcript.seal(5, (0..19).map(only).collect());
+    assert_eq!((transcript.audit().count(Fate::Confirmed), convictions(&transcript)), (19, vec![]));
+    transcript.seal(5, vec![only(7)]);
+    assert_eq!(convictions(&transcript), [(5, "double_vote")]);
+}
+
+#[test]
 fn no_number_of_votes_confirms_a_forgery() {
     let mut transcript = Transcript::new(6);
     let mut forged = transcript.sample.payment(0, 1, 0, 10);

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyline_audit::{Cut, Flaw, Log, json, listing};
+use tallyline_audit::{Books, Cut, Flaw, Hole, Log, json, listing};
 use tallyline_protocol::{Digest, Evidence, Fate, Order, PaymentId, Sequence, Timestamp, ValidatorIndex};
 use tallyline_service::load_network;
 
 use crate::log_source::{LogSource, LogSources, with_progress};
+use crate::statements::StatementFolder;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -27,7 +28,7 @@ pub struct Args {
     network: PathBuf,
     #[command(flatten)]
     sources: LogSources,
-    /// Audit this cut instead of the newest
+    /// Audit this cut instead of the newest. Given a folder of statements, it audits the cut of the last
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
     /// Write the cut that was audited
@@ -66,6 +67,7 @@ struct Report {
     convictions: Vec<ConvictionRow>,
     gaps: Vec<GapRow>,
     cut_short: Vec<ShortLog>,
+    holes: Vec<Hole>,
     #[serde(skip_serializing_if = "Option::is_none")]
     order: Option<Order>,
 }
@@ -92,9 +94,12 @@ struct ShortLog {
 
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
-    let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
+    let given: Option<Cut> = match args.cut.as_deref() {
+        Some(path) if path.is_dir() => Some(StatementFolder::open(path)?.cut(&Books::temporary(&network))?),
+        file => file.map(json::read).transpose()?,
+    };
     let (cut, log, flaws) = with_progress(|progress| {
-        let sources = args.sources.or(LogSource::Network);
+        let sources = args.sources.or(LogSource::Network).for_audit(&network);
         let fetched = sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress)?;
         let cut = given.unwrap_or_else(|| fetched.export.cut().clone());
         let log = Log::at(&network, &cut, &fetched.export, progress)?;
@@ -109,7 +114,7 @@ pub fn run(args: Args) -> Result<()> {
     args.evidence.map(|folder| crate::evidence::save(&network, &folder, &evidence)).transpose()?;
 
     let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
-    let report = Report::new(&log, &evidence, &flaws, order);
+    let report = Report::new(&log, cut.holes, &evidence, &flaws, order);
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -134,7 +139,13 @@ fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>)
 }
 
 impl Report {
-    fn new(log: &Log, evidence: &[&Evidence], flaws: &[Flaw], order: Option<Order>) -> Self {
+    fn new(
+        log: &Log,
+        holes: Vec<Hole>,
+        evidence: &[&Evidence],
+        flaws: &[Flaw],
+        order: Option<Order>,
+    ) -> Self {
         let conviction =
             |found: &&Evidence| ConvictionRow { validator: found.accused(), offence: found.kind() };
         let shortfall = |&Flaw { validator, sequence, ref fault }: &Flaw| ShortLog {
@@ -158,6 +169,7 @@ impl Report {
                 .map(|&(validator, gap)| GapRow { validator, from: gap.from, to: gap.to })
                 .collect(),
             cut_short: flaws.iter().map(shortfall).collect(),
+            holes,
             order,
         }
     }
@@ -178,6 +190,9 @@ impl Report {
         println!("  evidence      {evidence}");
         for ConvictionRow { validator, offence } in &self.convictions {
             println!("    validator {validator}: {offence}");
+        }
+        for hole in &self.holes {
+            println!("  hole          {hole}");
         }
         match self.order {
             Some(Order::Before) => println!("A is before B, for every honest reader."),

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt};
@@ -56,11 +56,15 @@ pub fn run(args: Args) -> Result<()> {
     let work = if args.check { check } else { add };
     let statement = with_progress(|progress| work(&args, &network, &folder, progress))?;
 
-    let Statement { number, hash, previous, payments, positions, .. } = &statement;
+    let Statement { number, hash, previous, payments, positions, cut, .. } = &statement;
+    for hole in &cut.holes {
+        eprintln!("Records are left out, and a payment in them is settled only by its receipt: {hole}");
+    }
     let file = folder.file(*number);
     if args.json {
         let summary = json!({
             "number": number, "hash": hash, "previous": previous, "payments": payments, "file": file,
+            "holes": cut.holes.len(),
         });
         println!("{}", serde_json::to_string(&Summary { summary, positions })?);
         return Ok(());
@@ -95,14 +99,20 @@ pub struct Summary<'a> {
 
 fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
-    let mut given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
+    let given: Option<Cut> = args.cut.as_deref().map(json::read).transpose()?;
     let (sources, log) = (args.sources.or(LogSource::Network), folder.log());
-    if let Some(last) = folder.last()? {
-        if !Export::open_or_create(network, &log)?.cut().reaches(&last.cut) {
-            // The statements came without their log, which must be fetched along the branches that they name.
-            sources.fetch(network, Some(&last.cut), Some(&log), progress)?;
-        }
-        given = given.map(|given| given.following(&last.cut));
+    let mut books = folder.books(network);
+    let last = folder.cut(&books)?;
+    if !Export::open_or_create(network, &log)?.cut().reaches(&last) {
+        // The statements came without their log, which must be fetched along the branches that they name.
+        sources.fetch(network, Some(&last), Some(&log), progress)?;
+    }
+    let given = given.map(|given| given.following(&last));
+    if let Some(hole) = given.iter().flat_map(|cut| &cut.holes).find(|hole| !last.spans(hole)) {
+        ensure!(
+            sources.skip_lost_history,
+            "the cut leaves out records ({hole}); if they are gone for good, add --skip-lost-history"
+        );
     }
     let export = sources.fetch(network, given.as_ref(), Some(&log), progress)?.export;
 
@@ -116,7 +126,6 @@ fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Prog
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         books.draw_up((cut, &receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
     };
-    let mut books = folder.books(network);
     let settlement = match draw_up(&mut books) {
         Err(error @ Error::Index(_)) => {
             tracing::warn!(%error, "making the index again");
@@ -138,8 +147,9 @@ fn add(args: &Args, network: &Network, folder: &StatementFolder, progress: &Prog
 fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Progress) -> Result<Statement> {
     let last = folder.last()?.ok_or(Usage(format!("{} has no statements", args.statements.display())))?;
     let sources = args.sources.or(LogSource::Folder(folder.log()));
-    let fetched = sources.fetch(network, Some(&last.cut), None, progress)?;
-    folder.catch_up(&mut Books::temporary(network), &fetched.export, progress)?;
+    let mut books = Books::temporary(network);
+    let fetched = sources.fetch(network, Some(&folder.cut(&books)?), None, progress)?;
+    folder.catch_up(&mut books, &fetched.export, progress)?;
     Ok(last)
 }
 

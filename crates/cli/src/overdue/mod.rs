@@ -1,16 +1,20 @@
 //! Asking the archives what became of payments that a statement's cut does not confirm.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use tallyline_protocol::{Network, PaymentId, ProofFile, ServiceInfo};
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_wallet::Fate;
+use tokio::time::timeout_at;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ASKED_AT_ONCE: usize = 8;
+/// Beyond one timeout, an archive may take this long for each answer on average: with so many asked at once, a round trip
+/// of 400 ms. Anyone can make payments that are stuck, so a slower one is asked nothing more until the next settlement.
+const TIME_PER_ANSWER: Duration = Duration::from_millis(50);
 const NOT_FOUND: u16 = 404;
 const MAX_NAMED: usize = 20;
 
@@ -70,8 +74,10 @@ async fn ask(
     let ask =
         |id| call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), REQUEST_TIMEOUT);
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
-    let mut outcome = Ok(());
-    while let Some((answer, &id)) = answers.next().await {
+    let (mut outcome, mut deadline) = (Ok(()), Instant::now() + REQUEST_TIMEOUT);
+    let too_slow = |_| CallError::Malformed("it answers too slowly".into());
+    while let Some((answer, &id)) = timeout_at(deadline.into(), answers.next()).await.map_err(too_slow)? {
+        deadline += TIME_PER_ANSWER;
         let proof = match answer {
             Err(CallError::Refused(problem)) if problem.status == NOT_FOUND => continue,
             // An archive that is catching up refuses to speak of a stuck payment, and still has the others' receipts.

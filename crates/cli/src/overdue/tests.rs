@@ -1,6 +1,9 @@
 //! Receipts are found whatever archives say of other payments, and a false one is never taken.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::extract::Path;
 use axum::routing::get;
@@ -26,9 +29,12 @@ async fn archive(sample: &Sample, answers: &[(PaymentId, Receipt)]) -> ServiceIn
         Some(file) => Ok(Json(Proof { proof: Base64(file.clone()) })),
         None => Err(Problem::unavailable("catching_up", "not yet")),
     };
+    serve(Router::new().route("/v1/payments/{id}/{kind}", get(answer))).await
+}
+
+async fn serve(router: Router) -> ServiceInfo {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
-    let router = Router::new().route("/v1/payments/{id}/{kind}", get(answer));
     tokio::spawn(async { axum::serve(listener, router).await });
     archive_at(http)
 }
@@ -53,4 +59,20 @@ async fn a_short_receipt_or_another_payments_is_passed_over() {
         archives.push(archive(&sample, &[(id, answer)]).await);
     }
     assert_eq!(ArchiveLookups::new(&sample.network, &archives).ask(&[id]).await, [ProofFile::Receipt(right)]);
+}
+
+#[tokio::test]
+async fn an_archive_that_dawdles_is_left_for_the_next() {
+    let (sample, asked) = (Sample::new(1, 6), Arc::new(AtomicUsize::new(0)));
+    let ((id, right), counter) = (receipt(&sample, 1, 5), asked.clone());
+    let dawdle = async move || {
+        counter.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        Problem::unavailable("catching_up", "not yet")
+    };
+    let archives =
+        [serve(Router::new().fallback(dawdle)).await, archive(&sample, &[(id, right.clone())]).await];
+    let ids = Vec::from_iter((0..40).map(|at| PaymentId([at; 32])).chain([id]));
+    assert_eq!(ArchiveLookups::new(&sample.network, &archives).ask(&ids).await, [ProofFile::Receipt(right)]);
+    assert!(asked.load(Ordering::Relaxed) <= 32);
 }

@@ -104,9 +104,7 @@ fn a_bank_that_was_told_of_a_loss_continues_the_statements_of_one_that_was_given
     adopt(&rig, "west", "east");
     assert_eq!(settle(&rig, "east", "--from validators").json()["payments"], 0);
     settle(&rig, "east", "--check").expect(0);
-    fs::write(rig.devnet.dir().join("cut.json"), read(&rig, "east/statement-000001.json")["cut"].to_string())
-        .unwrap();
-    assert_eq!(audit(&rig, "--cut cut.json --from east/log").json()["confirmed"], 1);
+    assert_eq!(audit(&rig, "--cut east --from east/log").json()["confirmed"], 1);
 }
 
 #[test]
@@ -114,9 +112,7 @@ fn the_statements_hold_just_what_the_last_cut_confirms_whoever_was_given_a_body(
     let (rig, _liar) = two_banks_that_were_told_differently();
     adopt(&rig, "east", "west");
     let settled = settle(&rig, "west", "--from validators").json()["payments"].take();
-    fs::write(rig.devnet.dir().join("cut.json"), read(&rig, "west/statement-000001.json")["cut"].to_string())
-        .unwrap();
-    assert_eq!(audit(&rig, "--cut cut.json --from west/log").json()["confirmed"], settled);
+    assert_eq!(audit(&rig, "--cut west --from west/log").json()["confirmed"], settled);
 }
 
 #[test]
@@ -140,24 +136,30 @@ fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
 }
 
 #[test]
-fn a_liars_notices_stop_growing_the_statements_and_its_log_counts_again_if_more_are_allowed() {
+fn each_statement_takes_a_bounded_number_of_new_notices_until_the_log_counts_again() {
     let mut rig = Rig::whole();
     let liar = Liar::start(&mut rig, &[], &[]);
-    let notices = |number| read(&rig, &format!("books/statement-00000{number}.json"))["cut"]["losses"].take();
-    for round in 0..3 {
+    for round in 0..6 {
         let lost = |at| (BundleRoot([5 * round + at; 32]), vec![PaymentId([at; 32]); 1000], Timestamp::ZERO);
         liar.lose(&(0..5).map(lost).collect::<Vec<_>>());
-        rig.stamp_at(0..5, rig.payment(round.into(), 1));
+    }
+    for round in 0..4 {
+        rig.stamp_at(0..5, rig.payment(round, 1));
         let settled = settle(&rig, "books", "--from validators");
-        assert_eq!(notices(round).as_array().unwrap().len(), 5);
-        assert_eq!(settled.stderr.contains("--max-lost-payments"), round > 0, "{}", settled.stderr);
+        let notices = read(&rig, &format!("books/statement-00000{round}.json"))["cut"]["losses"].take();
+        assert_eq!(notices.as_array().unwrap().len(), if round < 3 { 10 } else { 0 });
+        assert_eq!(settled.stderr.contains("--max-lost-payments"), round < 2, "{}", settled.stderr);
         assert_eq!(settled.json()["payments"], 1);
     }
-    eventually("an archive that has passed them all is not blamed", || {
-        let report = audit(&rig, "--from archive-0");
-        (report.code == Some(0) && report.json()["cut_short"][0]["validator"] == 5).then_some(())
-    });
-    settle(&rig, "books", "--from validators --max-lost-payments 16000").expect(0);
-    assert_eq!(notices(3).as_array().unwrap().len(), 15);
     settle(&rig, "books", "--check").expect(0);
+    assert_eq!(audit(&rig, "--from validators").json()["cut_short"], serde_json::json!([]));
+
+    // An archive serves four notices of a validator for one bundle, and is not blamed for lacking the fifth.
+    (0..5).for_each(|_| liar.lose(&[(BundleRoot([0xee; 32]), Vec::new(), Timestamp::ZERO)]));
+    for options in ["--max-lost-payments 8192", ""] {
+        eventually("an archive that has passed them all is not blamed", || {
+            let report = audit(&rig, &format!("--from archive-0 {options}"));
+            (report.code == Some(0) && report.json()["cut_short"][0]["validator"] == 5).then_some(())
+        });
+    }
 }

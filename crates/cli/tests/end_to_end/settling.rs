@@ -52,6 +52,16 @@ fn each_payment_is_settled_once_though_settlements_are_killed_at_any_point() {
 }
 
 #[test]
+fn settling_deletes_nothing_that_it_did_not_write() {
+    let rig = Rig::bare();
+    let notes = rig.devnet.dir().join("books/index/notes.txt");
+    std::fs::create_dir_all(notes.parent().unwrap()).unwrap();
+    std::fs::write(&notes, "mine").unwrap();
+    (0..2).for_each(|_| _ = settle(&rig, "").expect(0));
+    assert!(notes.exists());
+}
+
+#[test]
 fn an_index_that_is_behind_ahead_damaged_or_gone_changes_no_statement() {
     let rig = Rig::bare();
     let (books, mut offsets) = (rig.devnet.dir().join("books"), 0..);
@@ -65,9 +75,9 @@ fn an_index_that_is_behind_ahead_damaged_or_gone_changes_no_statement() {
     assert_eq!(settle_one_more("cp -r index old"), 1);
     assert_eq!(settle_one_more("rm -r index; mv old index"), 1);
     assert_eq!(settle_one_more("rm statement-000002.json"), 2);
-    assert_eq!(settle_one_more("find index -type f -path '*/tables/*' -exec shred -x -n1 -s64 {} +"), 1);
-    assert_eq!(settle_one_more("find index -name current -delete"), 1);
-    assert_eq!(settle_one_more("find index -name 'v[0-9]*' -exec shred -x -n1 -s16 {} +"), 1);
+    assert_eq!(settle_one_more("find index -name '*.run' -exec shred -x -n1 -s64 {} +"), 1);
+    assert_eq!(settle_one_more("find index -name '*.manifest' -delete"), 1);
+    assert_eq!(settle_one_more("find index -name '*.manifest' -exec shred -x -n1 -s16 {} +"), 1);
     assert_eq!(settle_one_more("rm -r index log"), 1);
     assert_eq!(settle(&rig, "--check").json()["number"], 6);
 }

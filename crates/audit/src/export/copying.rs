@@ -1,0 +1,159 @@
+//! Copying one validator's records into an export, from whichever sources have them and keep pace.
+
+use std::io::BufWriter;
+use std::time::Duration;
+
+use tallyline_protocol::{Sequence, wire};
+
+use super::extension::{Extension, Strand};
+use super::pace::{PACES, Paced};
+use super::stragglers::{Hurried, Stragglers};
+use super::{Goal, frames};
+use crate::chain::Chain;
+use crate::cut::Hole;
+use crate::error::{Error, Fault, Flaw};
+use crate::source::Source;
+
+/// One extension gives a log no more holes than this, since each stays in every later cut.
+const MAX_NEW_HOLES: usize = 64;
+
+impl<'a> Extension<'a> {
+    pub(super) fn copy_records(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
+        if matches!(self.goal, Goal::Cut(cut) if cut.end(strand.validator) <= strand.next()) {
+            return Ok(());
+        }
+        let most_holes = self.export.cut().holes_of(strand.validator).count() + MAX_NEW_HOLES;
+        loop {
+            for pace in PACES {
+                if !self.try_each_source(strand, stragglers, pace)? {
+                    break;
+                }
+            }
+            if strand.holes.len() >= most_holes || !self.skip_hole(strand, stragglers)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether more patience might get further.
+    fn try_each_source(
+        &self,
+        strand: &mut Strand<'a>,
+        stragglers: &Stragglers,
+        pace: Duration,
+    ) -> Result<bool, Error> {
+        let (validator, is_to_cut) = (strand.validator, matches!(self.goal, Goal::Cut(_)));
+        strand.flaw = Some(Fault::Missing.at(validator, strand.next()));
+        let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
+        let mut is_whole = false;
+        for source in self.sources {
+            // What led somewhere other than the cut may be the wrong side of a fork.
+            if is_to_cut {
+                strand.go_back_to(self.export.cut().head(validator).copied());
+            }
+            let mut copy = |source| self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None);
+            let mut flaw = copy(*source)?;
+            // A stand-in may be behind, or empty. It has done its job only if the validator can take over.
+            if let (None, Some(first), false) = (&flaw, stood_in_for, is_to_cut || is_whole) {
+                flaw = copy(first)?;
+                // A slow validator may never be caught up with, so the stand-ins' word will do, once all have been asked.
+                is_whole = flaw.as_ref().is_some_and(|flaw| flaw.fault == Fault::TooSlow);
+            }
+            let Some(flaw) = flaw else {
+                strand.flaw.take_if(|flaw| flaw.evidence().is_none() || is_to_cut);
+                if strand.head.is_some() && !is_whole {
+                    was_slow = false;
+                    break;
+                }
+                // A source with nothing of this log must not hide it from those that have it.
+                failed.push(*source);
+                continue;
+            };
+            failed.push(*source);
+            was_slow |= flaw.fault == Fault::TooSlow;
+            let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
+            stood_in_for = stood_in_for.or(has_more.then_some(*source));
+            // That the validator forked is worth more than that the next source is behind.
+            let is_fork = |flaw: &Flaw| flaw.evidence().is_some() || flaw.fault == Fault::OtherBranch;
+            if flaw.fault == Fault::TooLong {
+                (strand.flaw, was_slow) = (Some(flaw), false);
+                break;
+            } else if !strand.flaw.as_ref().is_some_and(is_fork) {
+                strand.flaw = Some(flaw);
+            }
+        }
+        if is_whole {
+            strand.flaw.take_if(|flaw| flaw.evidence().is_none() && flaw.fault != Fault::TooLong);
+        }
+        // A source that failed here will probably time out again, so it is asked for bodies last.
+        strand.sources = self.sources[failed.len()..].iter().copied().chain(failed).collect();
+        Ok(was_slow && !is_whole)
+    }
+
+    /// Goes on from the lowest record that any source offers, if the operator allows it and every source says that it
+    /// lacks the next. One that does not answer may have it, so then nothing is skipped.
+    fn skip_hole(&self, strand: &mut Strand, stragglers: &Stragglers) -> Result<bool, Error> {
+        let is_stuck = strand.flaw.as_ref().is_some_and(|flaw| flaw.evidence().is_none());
+        if !(self.export.skip_lost_history && matches!(self.goal, Goal::Newest) && is_stuck) {
+            return Ok(false);
+        }
+        let (validator, next, mut offers) = (strand.validator, strand.next(), Vec::new());
+        for &source in self.sources {
+            match Hurried(source, stragglers).first_held(validator, next) {
+                Ok(first) => offers.extend(first.map(|first| (first, source))),
+                Err(fault) => {
+                    strand.flaw = Some(fault.at(validator, next));
+                    return Ok(false);
+                }
+            }
+        }
+        if let Some((first, source)) = offers.into_iter().min_by_key(|offer| offer.0).filter(|it| it.0 > next)
+        {
+            self.copy_from(&Paced(&Hurried(source, stragglers), PACES[0]), strand, Some(first))?;
+        }
+        Ok(strand.next() > next)
+    }
+
+    /// Appends after the strand's head, or after a hole that ends at `skip_to`. A flaw is the source's fault, and an error
+    /// is our own disk's.
+    fn copy_from(
+        &self,
+        source: &dyn Source,
+        strand: &mut Strand,
+        skip_to: Option<Sequence>,
+    ) -> Result<Option<Flaw>, Error> {
+        let (logs, validator, first) = (&self.export.logs, strand.validator, strand.stretch().start);
+        let mut path = logs.path(validator, first);
+        let (stored, found) = logs.seek(validator, first, strand.next()).map_err(Error::file(&path))?;
+        if found < strand.next() {
+            return Err(Fault::Missing.at(validator, found).into());
+        }
+        let mut out = BufWriter::new(frames::append_at(&path, stored.offset()).map_err(Error::file(&path))?);
+        let close = |out: BufWriter<std::fs::File>| out.into_inner()?.sync_all();
+
+        let mut chain = Chain::new(self.network, source, validator, strand.head);
+        skip_to.into_iter().for_each(|first| chain.skip_to(first));
+        let flaw = loop {
+            let next = match self.goal {
+                Goal::Cut(cut) => chain.take_under(cut),
+                Goal::Newest if strand.copied_bytes > strand.allowed_bytes => {
+                    Err(Fault::TooLong.at(validator, strand.next()))
+                }
+                Goal::Newest => chain.take(),
+            };
+            let Ok(Some(record)) = next else { break next.err() };
+            if record.header().sequence != strand.next() {
+                close(out).map_err(Error::file(&path))?;
+                path = logs.path(validator, record.header().sequence);
+                out = BufWriter::new(frames::append_at(&path, 0).map_err(Error::file(&path))?);
+                strand.holes.push(Hole { before: strand.head, after: record.seal });
+            }
+            strand.copied_bytes +=
+                frames::write(&mut out, &[&wire::encode(&*record)]).map_err(Error::file(&path))?;
+            strand.head = Some(record.seal);
+            self.progress.records_fetched.add(1);
+        };
+        close(out).map_err(Error::file(&path))?;
+        Ok(flaw)
+    }
+}
