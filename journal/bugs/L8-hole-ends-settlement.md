@@ -12,7 +12,7 @@ up to the lowest record that any offers. Later statements keep the same holes, e
 hole, and an audit's past-perfect time counts each log only up to its first.
 
 **Tests.** `a_hole_is_skipped_only_on_the_operators_word_and_only_as_far_as_every_source_lacks`, `statements_go_on_after_holes_and_a_payment_in_one_is_settled_once_by_its_receipt`
-and `a_head_does_not_stand_in_for_a_vote_that_may_lie_in_a_hole`, which use what the fix added and so cannot be run without it. `storage/hole-ends-settlement`, which now gives the operator's word once: BUG before, ok after.
+and `a_head_does_not_stand_in_for_a_vote_that_may_lie_in_a_hole`, which fail when the skip and the lowered heads are taken out. `storage/hole-ends-settlement`, which now gives the operator's word once: BUG before, ok after.
 
 **Cost.** Cuts have a field `holes`, which changes every statement's hash and audit's digest. An export has one more file for each hole.
 
