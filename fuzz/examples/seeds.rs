@@ -86,8 +86,7 @@ fn entries() -> Vec<Entry> {
 }
 
 fn write_witness_link() {
-    let extent =
-        Extent { first: Sequence(0), needed: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
+    let extent = Extent { first: Sequence(0), next: Sequence(3), owed: Sequence(0), term: 1 };
     let hello = ToWitness::Hello { network: network().id(), next: extent.next };
     let requests =
         vec![hello, ToWitness::Resync(extent), ToWitness::Append(entries()), ToWitness::Fetch(Sequence(1))];

@@ -10,20 +10,16 @@ use tallyline_witness::{Session, Witness};
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(requests) = decode::<Vec<ToWitness>>(bytes) {
         let mut witness = Witness::new(chain(), 0);
-        // A resync leaves what lies before this for the scrubber to fetch.
-        let mut skipped_to = Sequence(0);
-        for request in requests {
-            let held = match witness.chain().history().newest() {
-                Err(error) if error.damaged().is_some_and(|sequence| sequence < skipped_to) => None,
-                newest => newest.unwrap().map(|head| head.header),
-            };
+        // Entries that a resync has passed over are looked at one by one, so that must not be billions.
+        let is_huge = |it: &ToWitness| matches!(it, ToWitness::Resync(source) if source.next.0 > 1 << 16);
+        for request in requests.into_iter().filter(|request| !is_huge(request)) {
+            let held = witness.chain().history().newest().unwrap().map(|head| head.header);
             let reply = witness.handle(Session(0), request.clone(), Timestamp::ZERO).unwrap();
             // A request that is refused excuses nothing.
             let held = match (request, reply) {
                 (ToWitness::Discard { .. }, FromWitness::Saved { .. }) => None,
                 (ToWitness::Resync(source), FromWitness::Saved { .. }) => {
-                    skipped_to = skipped_to.max(source.needed);
-                    held.filter(|held| held.sequence >= source.needed)
+                    held.filter(|held| held.sequence >= source.first)
                 }
                 _ => held,
             };

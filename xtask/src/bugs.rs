@@ -43,7 +43,7 @@ fn hunt(copy: &Path, file: &Path, right: &str, wrong: &str) -> Result<Option<Str
     built?;
 
     let seed_of = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
-    for scenarios in [None, Some("--holes"), Some("--amendments")] {
+    for scenarios in [None, Some("--disks"), Some("--holes"), Some("--amendments")] {
         let mut seeds = std::process::Command::new(copy.join("target/sim/examples/seeds"));
         let output =
             seeds.args(["--max-failures", "1", "--count", &SEEDS.to_string()]).args(scenarios).output()?;

@@ -38,7 +38,7 @@ impl Chain {
         let history = History { reader: log.reader(), patches, network, validator };
         let mut chain = Self { log, scrubber: Arc::new(Scrubber::new(history.clone())), history, tip: None };
         match chain.find_tip() {
-            // A resync was cut short before its first entry.
+            // A resync was cut short just after it had passed over damage.
             Err(error) if error.damaged().is_some() && chain.log.next() < chain.log.owed() => {
                 chain.reset(chain.history.first())?;
             }
@@ -58,16 +58,20 @@ impl Chain {
 
     /// What the copy holds, synced or not.
     pub fn extent(&self) -> Extent {
-        let (first, next) = (Sequence(self.log.first()), Sequence(self.log.next()));
-        // A later comparison may drop a tail, and must find an entry before it.
-        let compared = Sequence(next.0.saturating_sub(MAX_UNSIGNED + 1));
         Extent {
-            first,
-            needed: self.tip.map_or(first, |tip| tip.replay_from.min(compared).max(first)),
-            next,
+            first: Sequence(self.log.first()),
+            next: Sequence(self.log.next()),
             owed: Sequence(self.log.owed()),
             term: self.log.term(),
         }
+    }
+
+    /// The oldest entry that is needed to rebuild the ranges, and to compare the copies.
+    pub fn needed(&self) -> Sequence {
+        let Extent { first, next, .. } = self.extent();
+        // A later comparison may drop a tail, and must find an entry before it.
+        let compared = Sequence(next.0.saturating_sub(MAX_UNSIGNED + 1));
+        self.tip.map_or(first, |tip| tip.replay_from.min(compared).max(first))
     }
 
     /// A handle for reading.
@@ -122,6 +126,17 @@ impl Chain {
         Ok(())
     }
 
+    /// [`Self::append`], for an entry from the other copy. A resync passes over what that copy cannot read, since the rest
+    /// is still worth having. Those entries read as damaged here too.
+    pub fn append_copy(&mut self, entry: &Entry) -> Result<(), Error> {
+        let (Extent { next, owed, .. }, sequence) = (self.extent(), entry.sequence());
+        if next < sequence && sequence < owed && entry.head.header.validator == self.history.validator {
+            self.log.skip_to(sequence.0)?;
+            self.tip = None;
+        }
+        self.append(entry)
+    }
+
     /// Makes every appended entry durable.
     pub fn sync(&mut self) -> Result<(), Error> {
         Ok(self.log.sync()?)
@@ -144,14 +159,13 @@ impl Chain {
         Ok(self.log.enter_term(term)?)
     }
 
-    /// Gets ready to be resynced from the longer copy `source`. A copy that ends before all that is needed starts
-    /// afresh there. The entries before that read as damaged until the scrubber has fetched them.
+    /// Gets ready to be resynced from the longer copy `source`. A copy that ends before all that the source
+    /// retains starts afresh there.
     pub fn prepare_resync(&mut self, source: Extent) -> Result<(), Error> {
         // Noted first: a crash part-way must not leave a prefix that passes for the whole log.
         self.log.owe(source.next.0)?;
-        if self.extent().reach() <= source.needed {
+        if self.extent().reach() <= source.first {
             self.reset(source.first)?;
-            self.log.skip_to(source.needed.0)?;
         }
         Ok(())
     }

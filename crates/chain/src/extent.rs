@@ -8,8 +8,6 @@ use tallyline_protocol::Sequence;
 pub struct Extent {
     /// The oldest.
     pub first: Sequence,
-    /// The oldest that the other copy must have before anything more is signed. The rest can follow later.
-    pub needed: Sequence,
     /// The one after the newest.
     pub next: Sequence,
     /// The log is known to have reached this once. A copy that ends sooner is only partly resynced.

@@ -99,22 +99,28 @@ impl History {
         }
     }
 
-    /// A few megabytes of consecutive entries from the start of `wanted`. It fails only if the first is damaged.
+    /// A few megabytes of consecutive entries from the first of `wanted` that reads back. It fails if that is pruned.
     pub fn run(&self, wanted: Range<Sequence>) -> Result<Vec<Entry>, Error> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for sequence in (wanted.start.0..wanted.end.min(self.next()).0).take(RUN_ENTRIES) {
+        for sequence in wanted.start.0..wanted.end.min(self.next()).0 {
             let entry = match self.copy(Sequence(sequence)) {
-                Err(error) if error.damaged().is_some() && !entries.is_empty() => break,
+                Err(error) if error.damaged().is_some() && entries.is_empty() => continue,
+                Err(error) if error.damaged().is_some() => break,
                 entry => entry?,
             };
             bytes += entry.payload.len() + STAMP_BYTES * entry.head.stamps.len();
             bytes += entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
             entries.push(entry);
-            if bytes >= RUN_BYTES {
+            if bytes >= RUN_BYTES || entries.len() == RUN_ENTRIES {
                 break;
             }
         }
         Ok(entries)
+    }
+
+    /// What this copy can give the other of the entries that are `damaged` there.
+    pub fn copies(&self, damaged: Range<Sequence>) -> Vec<Entry> {
+        self.run(damaged.start.max(self.first())..damaged.end).unwrap_or_default()
     }
 
     /// The last entry below `end` that was made before `time`, or the oldest retained if there is none. Damage

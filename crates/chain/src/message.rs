@@ -73,7 +73,7 @@ pub enum FromWitness {
         /// The version of its program.
         version: String,
     },
-    /// Some consecutive entries.
+    /// Some consecutive entries, from the first that the witness can read of those asked for.
     Entries(Vec<Entry>),
     /// The request is carried out, and every entry of it is on disk.
     Saved {
@@ -88,10 +88,8 @@ pub enum FromWitness {
     OutOfStep,
     /// The witness serves another network.
     WrongNetwork,
-    /// The first of the entries asked for, as far as the witness can read them.
-    Copy(Vec<Entry>),
-    /// These entries are damaged on the witness's disk, or it has not had them since it was resynced.
+    /// The entries asked for, and a run of them from the first that the witness can read.
+    Copy(Range<Sequence>, Vec<Entry>),
+    /// These entries are damaged on the witness's disk.
     Damaged(Range<Sequence>),
-    /// The witness cannot read this entry, which a resync needs.
-    Unreadable(Sequence),
 }

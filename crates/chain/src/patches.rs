@@ -1,4 +1,4 @@
-//! Entries taken from the other copy, in place of ones that are damaged or that a resync left for later.
+//! Entries taken from the other copy, in place of ones that are damaged.
 //!
 //! They go to a second log in the same folder, in any order. Nothing is ever written over, so repairing cannot make a copy
 //! worse, and it does not matter whether the damage was to an entry's contents, its header or its whole file.

@@ -1,5 +1,6 @@
 //! Rereads a copy all the time, so that damage is repaired while the other copy is still there.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ struct State {
     noted: Option<Sequence>,
     followed_note: bool,
     damaged: Option<Range<Sequence>>,
+    /// The start and the end of each stretch that the other copy could not repair.
+    lost: BTreeMap<Sequence, Sequence>,
 }
 
 impl Scrubber {
@@ -47,7 +50,12 @@ impl Scrubber {
                 while end.0 - sequence.0 < RUN_ENTRIES as u64 && self.history.is_damaged(end)? {
                     end = end.next();
                 }
-                self.state.lock().damaged = Some(sequence..end);
+                let mut state = self.state.lock();
+                // The pass goes on after the stretch, whether or not that can be repaired.
+                if (sequence.0..end.0).contains(&state.unread.start) {
+                    state.unread.start = end.0;
+                }
+                state.damaged = Some(sequence..end);
                 return Ok(());
             }
         }
@@ -67,13 +75,29 @@ impl Scrubber {
     /// Durably takes those of the other copy's entries that are damaged here, and counts them.
     pub fn repair(&self, copies: &[Entry]) -> Result<usize, Error> {
         let repaired = self.history.patch(copies)?;
-        if let [first, .., last] = copies
-            && let mut state = self.state.lock()
-            && state.unread.start == first.sequence().next().0
-        {
-            state.unread.start = last.sequence().next().0;
+        if let Some(last) = copies.last().filter(|_| repaired > 0) {
+            // A long stretch takes many runs.
+            self.state.lock().noted = Some(last.sequence().next());
         }
         Ok(repaired)
+    }
+
+    /// Notes which entries the other copy lacks too, if it gave `copies` for those `asked` for. Says whether there are any.
+    pub fn note_lost(&self, asked: Range<Sequence>, copies: &[Entry]) -> bool {
+        let (end, first) = (copies.first().map_or(asked.end, Entry::sequence), self.history.first());
+        let lost = &mut self.state.lock().lost;
+        lost.retain(|_, end| first < *end);
+        let is_any = asked.start.max(first) < end;
+        if is_any {
+            lost.insert(asked.start, end);
+        }
+        is_any
+    }
+
+    /// If a read has failed for an entry that neither copy has, where the log goes on after it.
+    pub fn lost_until(&self, error: &Error) -> Option<Sequence> {
+        let sequence = error.damaged()?;
+        self.state.lock().lost.range(..=sequence).map(|(_, &end)| end).max().filter(|&end| sequence < end)
     }
 
     fn take_noted(&self) -> Option<Sequence> {

@@ -32,13 +32,16 @@ struct Arguments {
     /// Let one reader jump over what validators have pruned.
     #[arg(long)]
     holes: bool,
+    /// Keep the archive away, while validators and witnesses lose their disks in turn.
+    #[arg(long)]
+    disks: bool,
     /// Print every fault, message and report.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, count, validators, threads, max_failures, amendments, holes, trace } =
+    let Arguments { first, count, validators, threads, max_failures, amendments, holes, disks, trace } =
         Arguments::parse();
     let (next, passed, failed) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
@@ -46,7 +49,8 @@ fn main() -> ExitCode {
         || (failed.load(Ordering::Relaxed) < max_failures).then(|| next.fetch_add(1, Ordering::Relaxed));
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
-            let scenario = Scenario::new(seed, validators);
+            let scenario =
+                if disks { Scenario::losing_disks_in_turn } else { Scenario::new }(seed, validators);
             let scenario = if holes { scenario.with_holes() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {

@@ -66,10 +66,28 @@ pub(crate) struct Setting {
 impl Scenario {
     /// The scenario of `seed`, which also picks the number of validators unless that is given.
     pub fn new(seed: u64, validators: Option<u16>) -> Self {
+        Self::adjusted(seed, validators, |_, _| {})
+    }
+
+    /// Like [`Self::new`], but longer. The archive is away for many checkpoint cycles, and meanwhile some validators lose their
+    /// disks and their witnesses' in turn. So whatever a resync leaves out is gone for good.
+    pub fn losing_disks_in_turn(seed: u64, validators: Option<u16>) -> Self {
+        let mut scenario = Self::adjusted(seed, validators, |dice, setting| {
+            setting.heals_at += ms(2000);
+            setting.only_victims = None;
+            setting.pace.checkpoint_cycle_bytes = dice.pick(&[1, 16 << 10]);
+            setting.retention = dice.percent(50).then(|| dice.duration(ms(3000)));
+        });
+        scenario.faults.extend(fault::disks_in_turn(&mut scenario.dice, &scenario.setting));
+        scenario
+    }
+
+    fn adjusted(seed: u64, validators: Option<u16>, adjust: impl FnOnce(&mut Dice, &mut Setting)) -> Self {
         let mut dice = Dice::new(seed);
         let usual = dice.pick(&[1, 4, 6, 6, 6, 6, 6, 6, 7, 9, 11]);
         let sample = Sample::new(seed, validators.unwrap_or(usual).into()).with_archives(1);
-        let setting = Setting::new(&mut dice, &sample.network, seed % 16 == 15);
+        let mut setting = Setting::new(&mut dice, &sample.network, seed % 16 == 15);
+        adjust(&mut dice, &mut setting);
         Self {
             payments: traffic::plan(&mut dice, &sample, &setting),
             faults: fault::plan(&mut dice, &setting),

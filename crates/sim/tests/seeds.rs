@@ -53,6 +53,16 @@ fn promises_hold_while_banks_join_and_are_suspended() {
     assert!(met.contains("drafts that found no quorum"));
 }
 
+#[test]
+fn nothing_is_lost_with_both_disks_in_turn_while_the_archive_is_away() {
+    let disks_lost = |seed| {
+        let run = run(Scenario::losing_disks_in_turn(seed, None), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, losing disks, breaks {violation}"));
+        run.counts.get("disks lost").copied().unwrap_or(0)
+    };
+    assert!((0..40).map(disks_lost).sum::<u64>() > 100);
+}
+
 /// Few seeds make a hole that matters. The last three did when they were chosen.
 #[test]
 fn a_reader_that_jumps_over_holes_says_nothing_false() {

@@ -67,9 +67,11 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
         monitor: monitor.clone(),
     };
     let http = http::Server::bind(config.http).await?;
-    monitor
-        .set_not_ready(format!("validator {index} has never connected; is `validator` in the config right?"));
-    server.report_readiness();
+    // Only the holder of the validator's link key can start a term, so that shows whose witness this is.
+    monitor.set_not_ready(match server.witness.chain().extent().term {
+        0 => format!("validator {index} has never connected; is `validator` in the config right?"),
+        _ => format!("waiting for validator {index}, to compare logs"),
+    });
     tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is listening");
     tokio::select! {
         failure = server.serve() => failure,
@@ -128,6 +130,7 @@ impl Server {
             // This blocks on the disk. The witness has nothing else to do meanwhile, and a hand-over to another
             // thread would only add to every payment's latency.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
+            self.report_readiness();
             tokio::select! {
                 successor = self.acceptor.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },
@@ -135,18 +138,16 @@ impl Server {
             self.next_sequence.set(self.witness.chain().extent().next.0 as i64);
             if let FromWitness::Damaged(entries) = reply {
                 tracing::warn!(?entries, "entries are damaged or missing; asking the validator for its copy");
-            } else if let FromWitness::Unreadable(sequence) = reply {
-                tracing::error!(%sequence, "an entry that the validator needs is damaged");
             }
-            self.report_readiness();
             self.prune()?;
         }
     }
 
-    /// Only the holder of the validator's link key can start a term, so that shows whose witness this is.
     fn report_readiness(&self) {
-        if self.witness.chain().extent().term > 0 {
+        if self.witness.is_in_step() {
             self.monitor.set_ready();
+        } else {
+            self.monitor.set_not_ready("comparing logs with the validator, and copying what either lacks");
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Witness {
     /// Only the newest session is served. A killed validator's last entry may still be in a socket's buffer,
     /// and must not slip in after its successor has compared logs.
     session: Option<Session>,
+    /// Whether the newest session has found the two copies equal.
+    is_in_step: bool,
     prune_before: Option<Sequence>,
     reserve_bytes: u64,
     short_of_room: bool,
@@ -29,12 +31,25 @@ pub struct Witness {
 impl Witness {
     /// A witness that asks its validator to stop stamping when less than `reserve_bytes` are free.
     pub fn new(chain: Chain, reserve_bytes: u64) -> Self {
-        Self { chain, session: None, prune_before: None, reserve_bytes, short_of_room: false }
+        Self {
+            chain,
+            session: None,
+            is_in_step: false,
+            prune_before: None,
+            reserve_bytes,
+            short_of_room: false,
+        }
     }
 
     /// The copy of the log.
     pub fn chain(&self) -> &Chain {
         &self.chain
+    }
+
+    /// Whether this copy has been found equal to the validator's since it was opened, and no comparison is under way. Until
+    /// then either may be old or partly resynced, which an old disk cannot tell by itself.
+    pub fn is_in_step(&self) -> bool {
+        self.is_in_step
     }
 
     /// Carries out a request, syncing the disk if it wrote. An error means that the disk has failed.
@@ -49,18 +64,18 @@ impl Witness {
             _ if self.session != Some(session) => Ok(FromWitness::OutOfStep),
             ToWitness::Fetch(from) => match self.chain.history().run(from..Sequence(u64::MAX)) {
                 Err(error) if error.is_pruned() => Ok(FromWitness::OutOfStep),
-                Err(error) => error.damaged().map(FromWitness::Unreadable).ok_or(error),
-                Ok(entries) => Ok(FromWitness::Entries(entries)),
+                entries => entries.map(FromWitness::Entries),
             },
             ToWitness::Resync(source) => self.resync(source, now),
             ToWitness::Append(entries) => self.append(&entries, now),
             ToWitness::Prune(before) => self.allow_pruning(before, now),
             ToWitness::Agree(term) => {
                 self.chain.enter_term(term)?;
+                self.is_in_step = true;
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
             ToWitness::Copy(wanted) => {
-                Ok(FromWitness::Copy(self.chain.history().run(wanted).unwrap_or_default()))
+                Ok(FromWitness::Copy(wanted.clone(), self.chain.history().copies(wanted)))
             }
             ToWitness::Repair(copies) => match self.chain.scrubber().repair(&copies) {
                 Err(Error::Unlinked(sequence)) => Ok(FromWitness::Rejected(sequence)),
@@ -86,7 +101,7 @@ impl Witness {
         if network != self.chain.history().network().id() {
             return Ok(FromWitness::WrongNetwork);
         }
-        self.session = Some(session);
+        (self.session, self.is_in_step) = (Some(session), false);
         self.measure_room()?;
         let extent = self.chain.extent();
         let end = extent.next.min(next).0;
@@ -98,7 +113,7 @@ impl Witness {
     }
 
     fn resync(&mut self, source: Extent, now: Timestamp) -> Result<FromWitness, Error> {
-        if source.reach() <= self.chain.extent().reach().max(source.needed) {
+        if source.reach() <= self.chain.extent().reach().max(source.first) {
             return Ok(FromWitness::OutOfStep);
         }
         self.chain.prepare_resync(source)?;
@@ -121,7 +136,7 @@ impl Witness {
             status: self.status(now),
         };
         for entry in entries {
-            match self.chain.append(entry) {
+            match self.chain.append_copy(entry) {
                 Ok(()) => {}
                 Err(Error::Unlinked(sequence) | Error::Foreign(sequence)) => {
                     let beyond = sequence > self.chain.extent().next;
@@ -138,7 +153,7 @@ impl Witness {
 
     fn allow_pruning(&mut self, before: Sequence, now: Timestamp) -> Result<FromWitness, Error> {
         // Whatever it is told, the witness keeps enough to rebuild the validator's ranges.
-        self.prune_before = Some(self.chain.extent().needed.min(before));
+        self.prune_before = Some(self.chain.needed().min(before));
         self.measure_room()?;
         let saved = FromWitness::Saved { through: None, status: self.status(now) };
         Ok(self.chain.scrubber().poll_damaged().map_or(saved, FromWitness::Damaged))

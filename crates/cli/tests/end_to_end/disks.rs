@@ -228,6 +228,25 @@ fn a_body_that_is_damaged_on_both_disks_is_declared_lost_and_comes_from_the_othe
     rig.assert_audit(5);
 }
 
+#[test]
+fn a_reader_is_sent_past_an_entry_that_is_damaged_on_both_disks() {
+    let tuning = [(Validator, toml::toml! { tuning = { checkpoint_cycle_kib = 4 } })].into();
+    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let answer = rig.offer(0, &[rig.payment(0, 10)]).unwrap();
+    let sequence = answer.vote.unwrap().sequence;
+    (10..20).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
+    rig.kill(Validator, 0..1);
+    [Validator, Witness].into_iter().for_each(|role| rot(&rig, role.node(0), &answer.bundle.0));
+    rig.restart(Validator, 0..1);
+    rig.wait_ready();
+
+    let follow = |from| ask(&rig, &ToValidator::Follow(wire::Start::At(from)));
+    assert!(matches!(follow(Sequence(sequence.0 - 1)), Some(FromValidator::Record(_))));
+    let said = eventually("it has asked its witness", || follow(sequence));
+    assert!(matches!(said, FromValidator::Pruned(next) if next == sequence.next()), "{said:?}");
+    assert_eq!(rig.offer(0, &[rig.payment(0, 1)]).unwrap().vote, None);
+}
+
 /// The oldest seal that validator 0 retains, and the one after its newest.
 fn extent(rig: &Rig) -> (Sequence, Sequence) {
     let metrics = tallyline_devnet::Probe::new();

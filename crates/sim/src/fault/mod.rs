@@ -5,7 +5,7 @@ mod plan;
 
 use std::time::Duration;
 
-pub(crate) use plan::plan;
+pub(crate) use plan::{disks_in_turn, plan};
 use tallyline_protocol::ValidatorIndex;
 
 use crate::host::Address;

@@ -75,6 +75,24 @@ pub(crate) fn plan(dice: &mut Dice, setting: &Setting) -> Vec<(Duration, Fault)>
     planner.faults
 }
 
+/// The archive is away until the network heals, while some validators and their witnesses lose their disks alternately.
+pub(crate) fn disks_in_turn(dice: &mut Dice, setting: &Setting) -> Vec<(Duration, Fault)> {
+    let leaves_at = WARM_UP + dice.up_to(ms(1500));
+    let mut faults = vec![(leaves_at, Fault::Kill(Address::ARCHIVE, setting.heals_at - leaves_at))];
+    for index in setting.indexes().filter(|&index| setting.is_honest(index)) {
+        let copies = dice.shuffled([Address::Validator(index), Address::Witness(index)]);
+        let mut at = leaves_at;
+        for target in copies.into_iter().cycle().take(dice.pick(&[0, 2, 8])) {
+            let lasts = dice.duration(ms(200));
+            at += ms(200) + dice.up_to(ms(1200));
+            if at + lasts < setting.heals_at {
+                faults.push((at, Fault::EmptyDisk(target, lasts)));
+            }
+        }
+    }
+    faults
+}
+
 impl Planner<'_> {
     /// A trouble that does not apply to its target becomes a pause.
     fn add(&mut self, trouble: Trouble, target: Address) {

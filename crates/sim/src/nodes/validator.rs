@@ -148,12 +148,9 @@ impl Validator {
                 FromWitness::Saved { through: Some(next), status } => {
                     self.witnessed(context, next, status)?
                 }
-                FromWitness::Copy(copies) => {
-                    self.chain.scrubber().repair(&copies)?;
-                    context.judge().count("entries fetched after a resync");
-                }
+                FromWitness::Copy(_, copies) => drop(self.chain.scrubber().repair(&copies)?),
                 FromWitness::Damaged(entries) => {
-                    let copies = self.chain.history().run(entries).unwrap_or_default();
+                    let copies = self.chain.history().copies(entries);
                     self.witness.send(context, 0, &ToWitness::Repair(copies));
                 }
                 FromWitness::Rejected(_) => return Err(Exit::Fenced),

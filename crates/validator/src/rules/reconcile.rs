@@ -4,11 +4,14 @@
 //! them all, so the longer fills the shorter. Where the two differ, the witness never acknowledged the local
 //! entry, so it was never signed and can be dropped.
 //!
-//! That last step fails if the witness was restored from a backup which ends in an entry that was lost before
+//! It fills it with all that it retains, and not only what a replay needs. A vote, or a node that calls itself ready, tells the
+//! operator that the other disk may now be lost.
+//!
+//! Dropping a local entry is wrong if the witness was restored from a backup which ends in an entry that was lost before
 //! it could be signed. So each comparison ends with both copies entering a new term, the witness first. A witness
 //! in an earlier term than the validator has gone back, and it is the witness's tail that is dropped.
 
-use tallyline_chain::{Chain, EntryHash, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
+use tallyline_chain::{Chain, Entry, EntryHash, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
 use tallyline_protocol::Sequence;
 
 /// When the comparison takes place.
@@ -52,7 +55,9 @@ pub enum ReconcileError {
     Diverged,
     #[error("the witness serves another network")]
     WrongNetwork,
-    #[error("entry {0} is damaged at the witness, and this validator needs it to rebuild its ranges")]
+    #[error(
+        "entry {0} is damaged in the only copy that has it, and this validator needs it to rebuild its ranges"
+    )]
     Unreadable(Sequence),
     #[error(transparent)]
     Log(#[from] tallyline_chain::Error),
@@ -74,6 +79,8 @@ pub struct Reconciler {
     /// The term after both copies' own.
     term: u64,
     asked: Option<Asked>,
+    /// Whether one copy is being resynced, and so passes over what the other cannot read.
+    is_resync: bool,
 }
 
 /// The requests whose acknowledgement needs more than copying on.
@@ -87,7 +94,7 @@ impl Reconciler {
     /// Starts a comparison, and gives the first request.
     pub fn start(phase: Phase, chain: &Chain) -> (Self, ToWitness) {
         let hello = ToWitness::Hello { network: chain.history().network().id(), next: chain.extent().next };
-        (Self { phase, witness: None, term: 0, asked: None }, hello)
+        (Self { phase, witness: None, term: 0, asked: None, is_resync: false }, hello)
     }
 
     /// Takes the reply to the last request.
@@ -114,17 +121,15 @@ impl Reconciler {
                 chain.enter_term(self.term)?;
                 return Ok(Step::Done(next, status));
             }
-            (FromWitness::Entries(entries), Some(_))
-                if !entries.is_empty() && self.phase == Phase::Starting =>
-            {
-                entries.iter().try_for_each(|entry| chain.append(entry))?;
+            (FromWitness::Entries(entries), Some(_)) if self.phase == Phase::Starting => {
+                self.check_run(chain.extent().next, &entries)?;
+                entries.iter().try_for_each(|entry| chain.append_copy(entry))?;
                 chain.sync()?;
             }
             (FromWitness::Saved { through, status }, Some((next, _))) if next <= chain.extent().next => {
                 self.witness = Some((through.unwrap_or(next), status));
             }
             (FromWitness::Rejected(sequence), _) => return Err(ReconcileError::Fenced(sequence)),
-            (FromWitness::Unreadable(sequence), _) => return Err(ReconcileError::Unreadable(sequence)),
             (FromWitness::WrongNetwork, _) => return Err(ReconcileError::WrongNetwork),
             _ => return Err(ReconcileError::OutOfStep),
         }
@@ -149,15 +154,16 @@ impl Reconciler {
         check_complete(local, witness)?;
         self.witness = Some((witness.next, status));
         self.term = local.term.max(witness.term).saturating_add(1);
+        self.is_resync = needs_resync(local, witness) || needs_resync(witness, local);
         if witness.reach() > local.reach() {
             if self.phase == Phase::Running {
                 return Err(ReconcileError::Fenced(local.next));
             }
-            if needs_resync(local, witness) {
+            if self.is_resync {
                 chain.prepare_resync(witness)?;
             }
-        } else if needs_resync(witness, local) {
-            self.witness = Some((witness.reach().max(local.needed), status));
+        } else if self.is_resync {
+            self.witness = Some((witness.reach().max(local.first), status));
             return Ok(Step::Send(ToWitness::Resync(local)));
         }
         self.copy(chain)
@@ -174,9 +180,18 @@ impl Reconciler {
             }
             std::cmp::Ordering::Less => match chain.history().run(theirs..ours) {
                 Err(error) if error.is_pruned() => return Err(ReconcileError::OutOfStep),
-                entries => Step::Send(ToWitness::Append(entries?)),
+                Err(error) => return Err(error.into()),
+                Ok(entries) => {
+                    self.check_run(theirs, &entries)?;
+                    Step::Send(ToWitness::Append(entries))
+                }
             },
         })
+    }
+
+    fn check_run(&self, from: Sequence, entries: &[Entry]) -> Result<(), ReconcileError> {
+        let goes_on = entries.first().is_some_and(|first| first.sequence() == from || self.is_resync);
+        if goes_on { Ok(()) } else { Err(ReconcileError::Unreadable(from)) }
     }
 }
 
@@ -216,5 +231,5 @@ fn discard(local: Extent, witness: Extent, differs_at: Option<Sequence>) -> Opti
 /// Whether `shorter` lacks more than the last few entries, which a crash alone would explain.
 fn needs_resync(shorter: Extent, longer: Extent) -> bool {
     shorter.reach() < longer.reach()
-        && (shorter.reach() <= longer.needed || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
+        && (shorter.reach() <= longer.first || longer.next.0 - shorter.reach().0 > MAX_UNSIGNED)
 }

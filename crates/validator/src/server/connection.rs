@@ -211,10 +211,10 @@ impl Connection {
         let mut next = feed.find(start, self.kind()).await?;
         loop {
             let frames = match feed.records(next, self.kind()).await {
-                Err(error) if error.is_pruned() => {
-                    return self.send(&FromValidator::Pruned(feed.first())).await;
+                Ok(frames) => frames,
+                Err(error) => {
+                    return self.send(&FromValidator::Pruned(feed.gone_until(&error).ok_or(error)?)).await;
                 }
-                frames => frames?,
             };
             for frame in frames {
                 self.outbox.push(frame).await?;

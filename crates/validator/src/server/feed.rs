@@ -77,10 +77,6 @@ impl Bodies {
     }
 }
 
-fn unless_pruned<T>(read: Result<Option<T>>) -> Result<Option<T>> {
-    read.or_else(|error| if error.is_pruned() { Ok(None) } else { Err(error) })
-}
-
 fn frame(record: Record) -> Bytes {
     wire::encode(&FromValidator::Record(Box::new(record)))
 }
@@ -148,7 +144,9 @@ impl Feed {
             let sign = |sequence| {
                 Ok(frame(history.head(Sequence(sequence))?.sign(&identity.network, &identity.key)))
             };
-            (from.0..released.0.min(from.0 + RUN)).map(sign).collect()
+            // A later record that cannot be read is the first of the next call.
+            let mut run = (from.0..released.0.min(from.0 + RUN)).map(sign);
+            run.next().into_iter().chain(run.take_while(Result::is_ok)).collect()
         })
         .await
     }
@@ -164,7 +162,7 @@ impl Feed {
         let read = move |history: &History| {
             Ok(Some(Bodies::new(&history.head(sequence)?, history.bodies(sequence)?)))
         };
-        unless_pruned(self.read(kind, read).await)
+        self.unless_gone(self.read(kind, read).await)
     }
 
     /// What a released entry says of a bundle whose body is not with it.
@@ -175,7 +173,19 @@ impl Feed {
         kind: ClientKind,
     ) -> Result<Option<LossNotice>> {
         let identity = self.identity.clone();
-        unless_pruned(self.read(kind, move |history| loss_notice(&identity, history, sequence, root)).await)
+        self.unless_gone(
+            self.read(kind, move |history| loss_notice(&identity, history, sequence, root)).await,
+        )
+    }
+
+    /// If a read has failed for an entry that is pruned, or damaged in both copies, where the log goes on. Either way only
+    /// an archive can have it, and a client is told the same.
+    pub(super) fn gone_until(&self, error: &tallyline_chain::Error) -> Option<Sequence> {
+        if error.is_pruned() { Some(self.first()) } else { self.scrubber.lost_until(error) }
+    }
+
+    fn unless_gone<T>(&self, read: Result<Option<T>>) -> Result<Option<T>> {
+        read.or_else(|error| self.gone_until(&error).map(|_| None).ok_or(error))
     }
 
     async fn read<T: Send + 'static>(

@@ -267,13 +267,13 @@ impl Node {
                     self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.uptime());
                 }
             }
-            Ok(FromWitness::Copy(copies)) => {
+            Ok(FromWitness::Copy(asked, copies)) => {
                 let scrubber = self.parts.feed.scrubber.clone();
-                self.work.spawn_blocking(move || Finished::Repaired(repair(&scrubber, &copies)));
+                self.work.spawn_blocking(move || Finished::Repaired(repair(&scrubber, asked, &copies)));
             }
             Ok(FromWitness::Damaged(entries)) => {
                 let history = self.parts.feed.history.clone();
-                self.work.spawn_blocking(move || Finished::Copied(history.run(entries).unwrap_or_default()));
+                self.work.spawn_blocking(move || Finished::Copied(history.copies(entries)));
             }
             Ok(FromWitness::Rejected(sequence)) => return Err(ReconcileError::Fenced(sequence).into()),
             lost => {

@@ -6,7 +6,7 @@ use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
 use tallyline_store::{FaultyDisk, Options};
-use tallyline_validator::rules::{Release, loss_notice};
+use tallyline_validator::rules::{Phase, Release, loss_notice};
 
 use crate::rig::{Running, Site, open};
 
@@ -44,12 +44,13 @@ fn scrub(site: &mut Site, running: &Running) {
         scrubber.step().unwrap();
         site.witness.chain().scrubber().step().unwrap();
         if let Some(entries) = scrubber.poll_damaged()
-            && let FromWitness::Copy(copies) = site.tell_witness(running, ToWitness::Copy(entries))
+            && let FromWitness::Copy(asked, copies) = site.tell_witness(running, ToWitness::Copy(entries))
         {
+            scrubber.note_lost(asked, &copies);
             scrubber.repair(&copies).unwrap();
         }
         if let FromWitness::Damaged(entries) = site.tell_witness(running, ToWitness::Prune(Sequence(0))) {
-            site.tell_witness(running, ToWitness::Repair(history.run(entries).unwrap_or_default()));
+            site.tell_witness(running, ToWitness::Repair(history.copies(entries)));
         }
     }
 }
@@ -76,18 +77,40 @@ fn damage_to_either_copy_is_found_and_repaired_before_anybody_needs_it() {
 }
 
 #[test]
-fn an_empty_disk_votes_from_the_checkpoint_and_gets_the_older_entries_afterwards() {
-    let (mut site, records) = unpruned_site();
-    site.disk = FaultyDisk::new();
-    let mut running = site.start().unwrap();
-    assert!(site.stamps(&mut running, 3, 10, 1));
-    assert!(damaged(&running.chain).len() > 20, "it copied the whole log first");
-    let (history, newest) = (running.chain.history().clone(), records.last().unwrap().seal.header);
-    assert_eq!(history.last_before(newest.timestamp, history.next()).unwrap().next(), newest.sequence);
-    scrub(&mut site, &running);
-    for record in records {
-        assert_eq!(history.head(record.seal.header.sequence).unwrap().header, record.seal.header);
+fn an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed() {
+    for is_old in [false, true] {
+        let (mut site, records) = unpruned_site();
+        let replacement = || if is_old { Site::new().disk } else { FaultyDisk::new() };
+        site.disk = replacement();
+        let mut running = site.start().unwrap();
+        site.restart_witness_on(replacement());
+        site.reconnect(&mut running).unwrap();
+        for history in [running.chain.history(), site.witness.chain().history()] {
+            for Record { seal, stamps } in &records {
+                assert_eq!(history.head(seal.header.sequence).unwrap().header, seal.header);
+                assert_eq!(history.bodies(seal.header.sequence).unwrap().len(), stamps.len());
+            }
+        }
     }
+}
+
+#[test]
+fn a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_resync() {
+    let (mut site, _) = unpruned_site();
+    let mut running = site.start().unwrap();
+    site.restart_witness_on(FaultyDisk::new());
+    assert!(site.reconcile(Phase::Running, &mut running.chain, 2).unwrap().is_none());
+    assert!(!site.witness.is_in_step());
+    running.chain.pruner().prune(15).unwrap();
+    site.reconnect(&mut running).unwrap();
+
+    let (ours, theirs) = (running.chain.extent(), site.witness.chain().extent());
+    assert!(Sequence(5) < ours.first && ours.first < running.chain.needed());
+    assert_eq!((theirs.first, theirs.next), (ours.first, ours.next));
+    assert_eq!(damaged(site.witness.chain()), [0; 0]);
+    assert!(site.witness.is_in_step());
+    site.restart_witness_on(site.witness_disk.clone());
+    assert!(!site.witness.is_in_step(), "it cannot know whether its disk is an old one");
 }
 
 #[test]
@@ -129,6 +152,12 @@ fn damage_before_the_checkpoint_does_not_block_a_resync_of_either_copy() {
         }
         let mut running = site.start().unwrap();
         assert!(!site.stamps(&mut running, 3, 9, 2), "a double spend was stamped");
+        assert_eq!([damaged(&running.chain), damaged(site.witness.chain())], [[3], [3]]);
+
+        let error = running.chain.history().entry(Sequence(3)).unwrap_err();
+        assert_eq!(running.chain.scrubber().lost_until(&error), None, "it has not asked its witness");
+        scrub(&mut site, &running);
+        assert_eq!(running.chain.scrubber().lost_until(&error), Some(Sequence(4)));
     }
 }
 
