@@ -26,6 +26,11 @@ groups:
         expr: tallyline_validator_clock_alarm == 1
         labels: { severity: page }
         annotations: { summary: "The clock of {{ $labels.instance }} has leapt, and its witness disagrees" }
+      - alert: ArchivesHoldUpPruning
+        expr: tallyline_validator_unarchived_seals > 3000
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Too few archives keep up with {{ $labels.instance }}, whose disk will fill until they do" }
       - alert: DiskFilling
         expr: predict_linear(tallyline_validator_disk_free_bytes[15m], 3600) < 1e9
         for: 5m

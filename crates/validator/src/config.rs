@@ -24,11 +24,11 @@ pub struct Config {
     pub data: PathBuf,
     /// Where clients connect.
     pub listen: SocketAddr,
-    /// The log is kept at least this long.
+    /// The log is kept at least this long, unless a disk is nearly full and the archives hold it.
     #[serde(default = "default_retention_s")]
     pub retention_s: u64,
-    /// The link keys of archives that must all hold an entry before it is pruned. Without this key, they are all
-    /// the archives of the network file. With an empty list, history is gone for good once it is past the retention time.
+    /// The link keys of archives, a majority of which must hold an entry before it is pruned: both of two, or two of three.
+    /// Without this key, they are all the archives of the network file. With an empty list, history is gone for good once it is past the retention time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<Vec<String>>")]
     pub prune_after_archives: Option<Vec<PublicKey>>,
@@ -67,7 +67,7 @@ pub struct Tuning {
     pub most_holes: usize,
     /// The payments a second that all clients without a listed link key may submit together.
     pub stranger_payments_per_s: u32,
-    /// With less room than this on the disk, the validator stops stamping.
+    /// With less room than this on the disk, the validator signs nothing new, and goes on serving and pruning.
     pub reserve_mib: u64,
     /// The size of the log's files, which are pruned whole.
     pub segment_kib: u64,

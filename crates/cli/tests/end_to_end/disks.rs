@@ -281,3 +281,48 @@ fn pruning_waits_for_archives_and_a_pruned_witness_restores_the_ranges() {
     rig.stamp_at(0..6, rig.payment(10, 10));
     rig.assert_audit(2);
 }
+
+#[test]
+fn one_of_three_archives_does_not_hold_up_pruning_and_is_filled_by_the_others() {
+    let validator = toml::toml! { retention_s = 0  tuning = { segment_kib = 4, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator)].into();
+    let mut rig = Rig::start(&Plan { archives: 3, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    rig.kill(Archive, 2..3);
+    let payment = rig.payment(0, 10);
+    let stamped = rig.offer(0, &[payment]).unwrap().vote.unwrap().sequence;
+    rig.stamp_at(1..6, payment);
+    eventually("the log is pruned", || (extent(&rig).0 > stamped).then_some(()));
+
+    rig.restart(Archive, 2..3);
+    eventually("the third archive has the payment", || {
+        let audit = rig.run("audit --network network.toml --json --from archive-2");
+        (audit.code == Some(0) && audit.json()["confirmed"] == 1).then_some(())
+    });
+}
+
+#[test]
+fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_its_log() {
+    let validator =
+        toml::toml! { retention_s = 3600  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator)].into();
+    let mut rig = Rig::start(&Plan { banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    rig.kill(Archive, 1..2);
+    let stamped = rig.offer(0, &[rig.payment(0, 1)]).unwrap().vote.unwrap().sequence;
+    (1..30).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
+
+    rig.kill(Validator, 0..1);
+    let data = rig.node(Validator.node(0)).data.clone();
+    let end = || (newest_segment(&data), fs::metadata(newest_segment(&data)).unwrap().len());
+    let full_at = end();
+    reconfigure(&mut rig, Validator.node(0), |config| {
+        config["tuning"].as_table_mut().unwrap().insert("reserve_mib".into(), 1_000_000_000_000i64.into());
+    });
+    eventually("the validator says that a disk is full", || {
+        rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
+    });
+    assert_eq!(extent(&rig).0, Sequence(0));
+    rig.restart(Archive, 1..2);
+    eventually("the log is pruned", || (extent(&rig).0 > stamped).then_some(()));
+    // A write that the kill tore is dropped at the start.
+    assert!(end() <= full_at, "it wrote on");
+}

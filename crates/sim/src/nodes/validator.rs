@@ -10,8 +10,8 @@ use tallyline_protocol::{
     Body, BundleError, BundleRoot, KnownValid, SealOrVote, Sequence, ValidBundle, ValidatorIndex,
 };
 use tallyline_validator::rules::{
-    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Sender, Stamper, Step, Submission,
-    check_batch, check_shown, prunable,
+    Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper, Step,
+    Submission, check_batch, check_shown,
 };
 
 use super::dialer::{Dialer, News};
@@ -39,6 +39,7 @@ pub(super) struct Validator {
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
     archived: Sequence,
+    retention: Option<Retention>,
     keeps_house_at: Duration,
 }
 
@@ -115,6 +116,7 @@ impl Validator {
             clients: BTreeMap::new(),
             sync_ends: None,
             archived: Sequence(if context.is_under_load() { u64::MAX } else { 0 }),
+            retention: context.scenario.setting.retention.map(Retention::new),
             keeps_house_at: context.now,
         })
     }
@@ -407,10 +409,15 @@ impl Validator {
     }
 
     fn prune(&mut self, context: &mut Context) -> Result<(), Exit> {
-        let mut before = Sequence(0);
-        if let Some(retention) = context.scenario.setting.retention {
-            let released = self.servable();
-            before = prunable(self.chain.history(), released, retention, Some(self.archived))?;
+        let (mut before, released) = (Sequence(0), self.servable());
+        if let Some(retention) = &mut self.retention {
+            before = retention.prunable(
+                self.chain.history(),
+                released,
+                uptime(context),
+                Some(self.archived),
+                false,
+            )?;
         }
         self.chain.pruner().prune(before.0)?;
         let first = self.chain.history().first();

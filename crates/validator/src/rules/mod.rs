@@ -31,7 +31,7 @@ pub use intake::{Intake, Quotas, Sender, Submission, check_batch};
 pub use memory::Memory;
 pub use ranges::MOST_HOLES;
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
-pub use retention::prunable;
+pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown};
 pub use stamper::{Release, Stamper};

@@ -1,20 +1,69 @@
 //! How much of the log may be dropped.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tallyline_chain::{Error, History};
 use tallyline_protocol::Sequence;
 
-/// The entries before the result are behind the checkpoint, past the `retention` time, and below `archived`,
-/// which is the least that any archive waited for has said it holds.
-pub fn prunable(
-    history: &History,
-    released: Sequence,
-    retention: Duration,
-    archived: Option<Sequence>,
-) -> Result<Sequence, Error> {
-    // An unsigned entry may yet be dropped, so only a released one's checkpoint can be relied on.
-    let newest = history.head(Sequence(released.0 - 1))?;
-    let expired = history.last_before(newest.header.timestamp - retention, released)?;
-    Ok(newest.replay_from.min(expired).min(archived.unwrap_or(released)))
+/// The log's length is noted at most this often in one retention time.
+const NOTES: u32 = 1024;
+
+/// How far a majority of the archives say that they hold the log, given what each has `said`. There may be none.
+///
+/// Of two that means both, since one alone may be lying. Of three or more, one that is down or lies neither holds up pruning
+/// nor brings it about.
+pub fn archived(said: impl IntoIterator<Item = Sequence>) -> Option<Sequence> {
+    let mut said: Vec<_> = said.into_iter().collect();
+    said.sort_unstable();
+    said.get(said.len().checked_sub(1)? / 2).copied()
+}
+
+/// Decides which entries are old enough to drop.
+///
+/// Seals' timestamps tell that across restarts. But they stand still after a clock's leap is corrected, so the uptime counts too.
+pub struct Retention {
+    time: Duration,
+    /// How long the log was at each of these uptimes.
+    lengths: VecDeque<(Duration, Sequence)>,
+    /// The entries before this were released a whole retention time ago, by the uptime.
+    aged: Sequence,
+}
+
+impl Retention {
+    /// Keeps entries for at least `time`, while there is room.
+    pub fn new(time: Duration) -> Self {
+        Self { time, lengths: VecDeque::new(), aged: Sequence(0) }
+    }
+
+    /// The entries before the result are behind the checkpoint, below [`archived`], and past the retention time. When a disk is
+    /// `short_of_room`, what the archives hold goes whatever its age, since keeping it would stop the validator.
+    pub fn prunable(
+        &mut self,
+        history: &History,
+        released: Sequence,
+        uptime: Duration,
+        archived: Option<Sequence>,
+        short_of_room: bool,
+    ) -> Result<Sequence, Error> {
+        self.age(released, uptime);
+        // An unsigned entry may yet be dropped, so only a released one's checkpoint can be relied on.
+        let newest = history.head(Sequence(released.0 - 1))?;
+        let expired = match archived {
+            Some(_) if short_of_room => released,
+            _ => history.last_before(newest.header.timestamp - self.time, released)?.max(self.aged),
+        };
+        Ok(newest.replay_from.min(expired).min(archived.unwrap_or(released)))
+    }
+
+    fn age(&mut self, released: Sequence, uptime: Duration) {
+        if self.lengths.back().is_none_or(|&(at, _)| uptime.saturating_sub(at) >= self.time / NOTES) {
+            self.lengths.push_back((uptime, released));
+        }
+        while let Some((_, length)) =
+            self.lengths.pop_front_if(|(at, _)| uptime.saturating_sub(*at) > self.time)
+        {
+            self.aged = length;
+        }
+    }
 }

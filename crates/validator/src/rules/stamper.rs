@@ -56,6 +56,7 @@ pub struct Stamper {
     /// The sequence number after the newest entry that was sent to the witness.
     sent: Sequence,
     witness_in_step: bool,
+    has_room: bool,
     last_entry_at: Option<Duration>,
     /// Seals are limited to one for each interval on average, and two in a row. So a batch that is checked sooner than
     /// the one before it does not wait.
@@ -87,6 +88,7 @@ impl Stamper {
             witnessed: next,
             sent: next,
             witness_in_step: true,
+            has_room: true,
             last_entry_at: None,
             may_seal_at: Duration::ZERO,
             receiving: false,
@@ -105,6 +107,12 @@ impl Stamper {
     pub fn handle_receiving(&mut self, receiving: bool) {
         self.receiving = receiving;
         self.was_away |= !receiving;
+    }
+
+    /// Says whether both disks have their reserve. Without it no entry is made, not even a heartbeat: a validator that filled
+    /// its disk could not start, and so could never serve the archives that pruning waits for.
+    pub fn handle_room(&mut self, has_room: bool) {
+        self.has_room = has_room;
     }
 
     /// The local disk has synced every entry below `next`.
@@ -132,8 +140,9 @@ impl Stamper {
     /// The uptime at which [`Self::poll_entry`] will next have an entry, if no other input comes first.
     pub fn deadline(&self) -> Option<Duration> {
         let heartbeat = self.last_entry_at.map_or(Duration::ZERO, |last| last + self.pace.heartbeat);
-        let has_room = self.witness_in_step && self.unsigned.len() < self.pace.seals_in_flight;
-        has_room.then_some(if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
+        let may_seal =
+            self.witness_in_step && self.has_room && self.unsigned.len() < self.pace.seals_in_flight;
+        may_seal.then_some(if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
     }
 
     /// The next entry, if one is due. The caller writes it to the disk.
@@ -240,8 +249,10 @@ impl Stamper {
         let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
         self.was_away |=
             silence.max(timestamp.since(from)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
+        // A leap that is ignored may be real, and an absence may last until the later of the two clocks' times.
+        self.was_away |= self.timekeeper.alarm();
         let gap = (self.was_away && from < timestamp).then_some(Gap { from, to: timestamp })?;
-        self.was_away = !self.receiving;
+        self.was_away = !self.receiving || !self.timekeeper.is_confirmed();
         Some(gap)
     }
 }

@@ -29,6 +29,7 @@ pub(super) struct Timekeeper {
     believed: Anchor,
     witness: Anchor,
     alarm: bool,
+    is_confirmed: bool,
 }
 
 impl Anchor {
@@ -43,6 +44,7 @@ impl Timekeeper {
             believed: Anchor { time: last_sealed, uptime },
             witness: Anchor { time: witness, uptime },
             alarm: false,
+            is_confirmed: false,
         }
     }
 
@@ -58,7 +60,8 @@ impl Timekeeper {
         // In doubt, it is at least as late as both clocks say.
         let time = if self.alarm { expected.max(now.wall.min(witness)) } else { now.wall };
         let drift = now.uptime.saturating_sub(self.believed.uptime) / DRIFT;
-        let is_unconfirmed = !self.alarm && !agrees(witness);
+        self.is_confirmed = agrees(witness);
+        let is_unconfirmed = !self.alarm && !self.is_confirmed;
         let believed = if is_unconfirmed { time.clamp(expected - drift, expected + drift) } else { time };
         self.believed = Anchor { time: believed, uptime: now.uptime };
         time
@@ -66,5 +69,10 @@ impl Timekeeper {
 
     pub(super) fn alarm(&self) -> bool {
         self.alarm
+    }
+
+    /// Whether the two clocks agreed at the last reading.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 }

@@ -16,6 +16,7 @@ pub(super) struct Metrics {
     pub(super) waiting_payments: Gauge,
     pub(super) next_sequence: Gauge,
     pub(super) first_sequence: Gauge,
+    pub(super) unarchived_seals: Gauge,
     pub(super) accounts: Gauge,
     pub(super) busy_holes: Gauge,
     pub(super) clients: Gauge,
@@ -41,6 +42,10 @@ impl Metrics {
                 .gauge("validator_waiting_payments", "Payments whose signatures are waiting to be checked"),
             next_sequence: monitor.gauge("validator_next_sequence", "The sequence number of the next seal"),
             first_sequence: monitor.gauge("validator_first_sequence", "The oldest seal retained"),
+            unarchived_seals: monitor.gauge(
+                "validator_unarchived_seals",
+                "Seals that cannot be pruned until more archives hold them",
+            ),
             accounts: monitor.gauge("validator_accounts", "Accounts with a stamped range"),
             busy_holes: monitor
                 .gauge("validator_busy_holes", "Holes of the accounts that have more than 32 ranges"),

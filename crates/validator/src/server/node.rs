@@ -90,6 +90,7 @@ impl Node {
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
         // A forgotten seal shown during start-up must stop the validator before it signs anything.
         self.take_events()?;
+        self.short_of_room = self.parts.pruning.is_short_of_room()?;
         self.parts.acceptor.welcome();
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -120,6 +121,7 @@ impl Node {
             self.release(release);
         }
         let now = self.parts.clocks.now();
+        self.parts.stamper.handle_room(self.has_room());
         if let Some(entry) = self.parts.stamper.poll_entry(now) {
             self.made_at.push_back((entry.sequence(), Instant::now()));
             self.parts.writer.append(entry);
@@ -214,13 +216,15 @@ impl Node {
                 let link = *link?;
                 tracing::info!(next = link.next.0, "the witness is in step again");
                 self.parts.stamper.handle_witnessed(link.next, link.status, self.parts.clocks.uptime());
+                self.witness_short_of_room = link.status.short_of_room;
                 self.witness = Some(link);
                 self.report_readiness();
             }
             Finished::Pruned(pruned) => {
-                let Pruned { before, free_bytes, short_of_room } = pruned?;
+                let Pruned { before, unarchived, free_bytes, short_of_room } = pruned?;
                 (self.is_pruning, self.short_of_room) = (false, short_of_room);
                 self.parts.stamper.handle_pruned(self.parts.feed.first());
+                self.parts.metrics.unarchived_seals.set(unarchived as i64);
                 self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
                 if let Some(witness) = &self.witness {
                     witness.send(&ToWitness::Prune(before));
@@ -311,7 +315,8 @@ impl Node {
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
         if !std::mem::replace(&mut self.is_pruning, true) {
             let (pruning, released) = (pruning.clone(), stamper.released());
-            self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released)));
+            let (uptime, short_of_room) = (self.parts.clocks.uptime(), !self.has_room());
+            self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released, uptime, short_of_room)));
         }
     }
 
@@ -322,7 +327,10 @@ impl Node {
         match &self.witness {
             None => {}
             _ if !self.has_room() => {
-                monitor.set_not_ready("the disk, or the witness's, is nearly full; not stamping")
+                monitor.set_not_ready("the disk, or the witness's, is nearly full; not signing until there is room, or until a majority of the archives hold enough of the log to prune it")
+            }
+            _ if self.parts.stamper.clock_alarm() => {
+                monitor.set_not_ready("the clock has leapt and the witness's has not; correct whichever is wrong")
             }
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
             _ => monitor.set_ready(),

@@ -1,4 +1,4 @@
-//! Drops the part of the log that is past its retention time, behind the checkpoint, and in every archive.
+//! Drops the part of the log that is past its retention time, behind the checkpoint, and in a majority of the archives.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,14 +11,14 @@ use tallyline_store::Disk;
 
 use super::Error;
 use crate::config::Config;
-use crate::rules::prunable;
+use crate::rules::{Retention, archived};
 
 pub(super) struct Pruning {
     history: History,
     scrubber: Arc<Scrubber>,
     pruner: Pruner,
     disk: Arc<dyn Disk>,
-    retention: Duration,
+    retention: Mutex<Retention>,
     reserve_bytes: u64,
     /// How far each archive has said it holds. They say it again after a restart, so it need not be saved.
     archived: Mutex<BTreeMap<PublicKey, Sequence>>,
@@ -28,6 +28,8 @@ pub(super) struct Pruning {
 pub(super) struct Pruned {
     /// Entries before this are no longer needed, by the witness either.
     pub(super) before: Sequence,
+    /// How many released entries too few archives hold.
+    pub(super) unarchived: u64,
     pub(super) free_bytes: u64,
     pub(super) short_of_room: bool,
 }
@@ -39,7 +41,7 @@ impl Pruning {
             scrubber: chain.scrubber().clone(),
             pruner: chain.pruner(),
             disk,
-            retention: Duration::from_secs(config.retention_s),
+            retention: Mutex::new(Retention::new(Duration::from_secs(config.retention_s))),
             reserve_bytes: config.tuning.reserve_mib << 20,
             archived: Mutex::new(archives.iter().map(|&key| (key, Sequence(0))).collect()),
         }
@@ -52,16 +54,27 @@ impl Pruning {
         }
     }
 
+    pub(super) fn is_short_of_room(&self) -> std::io::Result<bool> {
+        Ok(self.disk.free_bytes()? < self.reserve_bytes)
+    }
+
     /// Prunes, looks for damage, and measures the room left. It blocks on the disk.
-    pub(super) fn run(&self, released: Sequence) -> Result<Pruned, Error> {
-        let archived = self.archived.lock().values().min().copied();
-        let before = match prunable(&self.history, released, self.retention, archived) {
-            Err(error) if self.scrubber.note(&error) => Sequence(0),
-            before => before?,
-        };
+    pub(super) fn run(
+        &self,
+        released: Sequence,
+        uptime: Duration,
+        short_of_room: bool,
+    ) -> Result<Pruned, Error> {
+        let archived = archived(self.archived.lock().values().copied());
+        let before =
+            match self.retention.lock().prunable(&self.history, released, uptime, archived, short_of_room) {
+                Err(error) if self.scrubber.note(&error) => Sequence(0),
+                before => before?,
+            };
         self.pruner.prune(before.0)?;
         self.scrubber.step()?;
         let free_bytes = self.disk.free_bytes()?;
-        Ok(Pruned { before, free_bytes, short_of_room: free_bytes < self.reserve_bytes })
+        let unarchived = archived.map_or(0, |archived| released.0.saturating_sub(archived.0));
+        Ok(Pruned { before, unarchived, free_bytes, short_of_room: free_bytes < self.reserve_bytes })
     }
 }

@@ -84,3 +84,29 @@ fn a_restart_a_pause_and_a_time_without_clients_are_each_declared() {
         assert_eq!(after.gap, Some(Gap { from: before.timestamp, to: after.timestamp }), "after the {cause}");
     }
 }
+
+#[test]
+fn an_outage_is_declared_whichever_clock_is_behind() {
+    for is_witness_behind in [true, false] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let mut declared_to = site.heartbeat(&mut running).seal.header.timestamp;
+        let outage = Duration::from_secs(35);
+        site.wait(outage);
+        let back = site.now.wall;
+        let slow = if is_witness_behind { &mut site.witness_clock } else { &mut site.now.wall };
+        *slow = *slow - outage;
+
+        running = site.start().unwrap();
+        for _ in 0..20 {
+            let header = site.heartbeat(&mut running).seal.header;
+            assert!(header.timestamp < back);
+            assert_eq!(header.gap, Some(Gap { from: declared_to, to: header.timestamp }));
+            declared_to = header.timestamp;
+        }
+        let right = site.now.wall.max(site.witness_clock);
+        (site.now.wall, site.witness_clock) = (right, right);
+        (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
+        assert_eq!(site.heartbeat(&mut running).seal.header.gap, None);
+    }
+}

@@ -4,6 +4,7 @@ mod clocks;
 mod damage;
 mod holes;
 mod intake;
+mod pruning;
 mod restarts;
 mod rig;
 mod stamping;

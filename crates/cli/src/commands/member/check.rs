@@ -101,6 +101,10 @@ impl FileCheck<'_> {
         }
         if awaited.is_empty() {
             self.warnings.push("it waits for no archive before pruning, so history may be lost".into());
+        } else if awaited.len() < 3 {
+            self.warnings.push(
+                "it waits for fewer than three archives, so one that is down or lies fills its disk and stops it; list three".into(),
+            );
         }
         self.compare_ports(config.listen, &listed.address);
 

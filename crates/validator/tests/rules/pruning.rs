@@ -1,0 +1,62 @@
+//! What may be dropped, and disks that are nearly full.
+
+use std::time::Duration;
+
+use tallyline_protocol::Sequence;
+use tallyline_validator::rules::{Retention, archived};
+
+use crate::rig::{Running, Site};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn checkpoint(running: &Running) -> Sequence {
+    running.chain.history().newest().unwrap().unwrap().replay_from
+}
+
+#[test]
+fn one_archive_neither_brings_pruning_about_nor_holds_it_up_among_three() {
+    let of = |said: &[u64]| archived(said.iter().copied().map(Sequence)).map(|it| it.0);
+    assert_eq!([of(&[]), of(&[7])], [None, Some(7)]);
+    assert_eq!(of(&[u64::MAX, 0]), Some(0));
+    assert_eq!([of(&[9, 0, 7]), of(&[0, u64::MAX, 0])], [Some(7), Some(0)]);
+    assert_eq!([of(&[9, 0, 8, 7]), of(&[9, 0, 8, 0])], [Some(7), Some(0)]);
+}
+
+#[test]
+fn without_room_nothing_is_written_and_only_what_archives_hold_goes_early() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    (0..40).for_each(|_| drop(site.heartbeat(&mut running)));
+    running.stamper.handle_room(false);
+    site.wait(Duration::from_secs(1));
+    assert_eq!(running.stamper.poll_entry(site.now), None);
+
+    let (history, released) = (running.chain.history(), running.stamper.released());
+    let prunable = |archived, short_of_room| {
+        Retention::new(DAY).prunable(history, released, site.now.uptime, archived, short_of_room).unwrap()
+    };
+    assert_eq!([prunable(Some(released), false), prunable(None, true)], [Sequence(0); 2]);
+    assert_eq!(prunable(Some(Sequence(5)), true), Sequence(5));
+    assert_eq!(prunable(Some(released), true), checkpoint(&running));
+
+    running.stamper.handle_room(true);
+    assert!(site.heartbeat(&mut running).seal.header.gap.is_some());
+}
+
+#[test]
+fn the_log_ages_while_timestamps_stand_still_after_a_corrected_leap() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    (site.now.wall, site.witness_clock) = (site.now.wall + DAY, site.witness_clock + DAY);
+    (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
+    (site.now.wall, site.witness_clock) = (site.now.wall - DAY, site.witness_clock - DAY);
+
+    // Twenty heartbeats.
+    let (mut retention, mut before) = (Retention::new(Duration::from_secs(2)), Sequence(0));
+    for _ in 0..60 {
+        site.heartbeat(&mut running);
+        let (history, released) = (running.chain.history(), running.stamper.released());
+        before = retention.prunable(history, released, site.now.uptime, Some(released), false).unwrap();
+    }
+    assert_eq!(running.stamper.released().0 - before.0, 21);
+}
