@@ -5,6 +5,7 @@
 //! A crash never damages bytes that were not being written.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 /// One folder of files.
@@ -21,6 +22,10 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// How much more could be written.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// A number that no stranger can guess, for a new log's checksums.
+    fn salt(&self) -> NonZeroU32 {
+        rand::random()
+    }
 }
 
 /// An open file, which many threads may use at once.

@@ -253,6 +253,11 @@ impl Contents {
 }
 
 impl Disk for FaultyDisk {
+    /// Always the same, so that a run can be repeated.
+    fn salt(&self) -> std::num::NonZeroU32 {
+        std::num::NonZeroU32::MAX
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.folder.lock().names.keys().cloned().collect())
     }

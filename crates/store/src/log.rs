@@ -47,13 +47,13 @@ impl Log {
     /// Opens the log in a folder, drops a torn tail and makes the rest durable. An empty folder gives an
     /// empty log that starts at 0. Files that are not the log's are left alone.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::recovered(recover(&*disk, Segment::open)?, disk, options)
+        Self::recovered(recover(&*disk, Segment::open, 0)?, disk, options)
     }
 
-    /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header in the last file then costs
+    /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header then costs
     /// only its own record, and not those after it, unless it was among the last to be synced.
     pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::recovered(recover(&*disk, Segment::open_past_damage)?, disk, options)
+        Self::recovered(recover(&*disk, Segment::open_past_damage, disk.salt().get())?, disk, options)
     }
 
     fn recovered(recovered: Recovered, disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
@@ -129,11 +129,11 @@ impl Log {
                 log.roll(log.next())?;
                 header.link = log.link;
             }
-            let epoch = log.last.id.epoch;
-            header.encode(epoch, &mut log.buffer);
+            let id = log.last.id;
+            header.encode(id, &mut log.buffer);
             log.buffer.extend_from_slice(head);
             payload.iter().chain(attachment).for_each(|piece| log.buffer.extend_from_slice(piece));
-            log.link = header.checksum(epoch);
+            log.link = header.checksum(id);
             log.last.push(header.record_bytes());
             if log.buffer.len() > MAX_BUFFERED_BYTES {
                 log.write_buffer()?;
@@ -188,7 +188,7 @@ impl Log {
             let closed = log.shared.catalog.lock().closed.clone();
             let old = log.last.id;
             // This is the moment of the reset. After a crash, recovery removes what is left of the old epoch.
-            let fresh = Segment::create(&*log.shared.disk, SegmentId { epoch: old.epoch + 1, first })?;
+            let fresh = Segment::create(&*log.shared.disk, SegmentId { epoch: old.epoch + 1, first, ..old })?;
             log.adopt(Catalog::new(VecDeque::new(), Arc::new(fresh)))?;
             for id in closed.iter().map(|closed| closed.id).chain([old]) {
                 log.shared.disk.remove(&id.name())?;

@@ -10,15 +10,20 @@ pub(crate) struct SegmentId {
     pub epoch: u64,
     /// The number of the segment's first record.
     pub first: u64,
+    /// A secret in each header's checksum, or 0 for none. With one, nobody who supplies a record's contents can spell a header.
+    pub salt: u32,
 }
 
 impl SegmentId {
     pub fn name(self) -> String {
-        format!("{:06}-{:020}.log", self.epoch, self.first)
+        let salt = if self.salt == 0 { String::new() } else { format!("-{:08x}", self.salt) };
+        format!("{:06}-{:020}{salt}.log", self.epoch, self.first)
     }
 
     pub fn parse(name: &str) -> Option<Self> {
-        let (epoch, first) = name.strip_suffix(".log")?.split_once('-')?;
-        Some(Self { epoch: epoch.parse().ok()?, first: first.parse().ok()? }).filter(|id| id.name() == name)
+        let mut parts = name.strip_suffix(".log")?.split('-');
+        let (epoch, first) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let salt = parts.next().map_or(Ok(0), |salt| u32::from_str_radix(salt, 16)).ok()?;
+        Some(Self { epoch, first, salt }).filter(|id| id.name() == name)
     }
 }

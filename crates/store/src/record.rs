@@ -1,10 +1,11 @@
 //! A record's bytes: a header, the head, the payload, the attachment.
 //!
-//! The header's checksum covers the log's epoch, the record's number and the previous header's checksum.
+//! The header's checksum covers the log's epoch and salt, the record's number and the previous header's checksum.
 //! So bytes left over from another epoch, another position or a dropped tail do not pass for a record.
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::name::SegmentId;
 use crate::{Error, Result};
 
 /// The largest head.
@@ -90,13 +91,17 @@ impl Header {
         fields
     }
 
-    pub fn checksum(&self, epoch: u64) -> u32 {
-        Part::of(&[b"tallyline log 1", &epoch.to_le_bytes(), &self.fields()]).checksum
+    pub fn checksum(&self, id: SegmentId) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(id.salt);
+        for piece in [&b"tallyline log 1"[..], &id.epoch.to_le_bytes(), &self.fields()] {
+            hasher.update(piece);
+        }
+        hasher.finalize()
     }
 
-    pub fn encode(&self, epoch: u64, out: &mut Vec<u8>) {
+    pub fn encode(&self, id: SegmentId, out: &mut Vec<u8>) {
         out.put_slice(&self.fields());
-        out.put_u32_le(self.checksum(epoch));
+        out.put_u32_le(self.checksum(id));
     }
 
     /// The record that these bytes would be the header of.
@@ -105,7 +110,7 @@ impl Header {
     }
 
     /// The header of record `number`, if that is what these bytes are.
-    pub fn decode(bytes: &[u8; HEADER_BYTES], epoch: u64, number: u64) -> Option<Self> {
+    pub fn decode(bytes: &[u8; HEADER_BYTES], id: SegmentId, number: u64) -> Option<Self> {
         let mut bytes = &bytes[..];
         let header = Self {
             number: bytes.get_u64_le(),
@@ -115,7 +120,7 @@ impl Header {
             payload: Part { len: bytes.get_u32_le() as usize, checksum: bytes.get_u32_le() },
             attachment: Part { len: bytes.get_u32_le() as usize, checksum: bytes.get_u32_le() },
         };
-        let intact = bytes.get_u32_le() == header.checksum(epoch);
+        let intact = bytes.get_u32_le() == header.checksum(id);
         (intact && header.number == number && header.synced <= number && header.is_within_limits())
             .then_some(header)
     }

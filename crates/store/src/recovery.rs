@@ -23,10 +23,11 @@ pub(crate) struct Recovered {
     pub term: Watermark,
 }
 
-/// Everything that this returns is durable.
+/// Everything that this returns is durable. A new log gets `salt`.
 pub(crate) fn recover(
     disk: &dyn Disk,
     open: fn(&dyn Disk, SegmentId) -> Result<Segment>,
+    salt: u32,
 ) -> Result<Recovered> {
     // After `kill -9` the folder may show names that a power loss would still take back.
     disk.sync()?;
@@ -35,7 +36,7 @@ pub(crate) fn recover(
     ids.sort_unstable();
     let last = match ids.pop() {
         Some(id) => open(disk, id)?,
-        None => Segment::create(disk, SegmentId::default())?,
+        None => Segment::create(disk, SegmentId { salt, ..SegmentId::default() })?,
     };
     drop_torn_tail(&last)?;
 

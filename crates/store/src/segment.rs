@@ -40,9 +40,13 @@ impl Segment {
     }
 
     /// Like [`Self::open`], but a damaged header costs only its own record, which is indexed and does not read back.
+    ///
+    /// That takes a search through records' contents, which strangers may have chosen. So only a salted file is searched.
     pub fn open_past_damage(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
         let segment = Self::open(disk, id)?;
-        while let Some((offset, header)) = segment.find_later_header()? {
+        while id.salt != 0
+            && let Some((offset, header)) = segment.find_later_header()?
+        {
             segment.edges.write().resize((header.number - id.first) as usize + 1, offset);
             segment.index_from(header.link)?;
         }
@@ -52,12 +56,12 @@ impl Segment {
     fn index_from(&self, mut link: u32) -> Result<()> {
         let len = self.file.len()?;
         for number in self.next()..self.id.first.saturating_add(MAX_RECORDS) {
-            let header = read_header(&*self.file, self.end(), self.id.epoch, number)?;
+            let header = read_header(&*self.file, self.end(), self.id, number)?;
             let Some(header) = header.filter(|h| h.link == link && self.end() + h.record_bytes() <= len)
             else {
                 break;
             };
-            link = header.checksum(self.id.epoch);
+            link = header.checksum(self.id);
             self.push(header.record_bytes());
         }
         Ok(())
@@ -66,7 +70,7 @@ impl Segment {
     /// If the index ends at a header that is damaged, searches the rest of the file for that of a later record.
     fn find_later_header(&self) -> Result<Option<(u64, Header)>> {
         let (start, len, next) = (self.end(), self.file.len()?, self.next());
-        if read_header(&*self.file, start, self.id.epoch, next)?.is_some() {
+        if read_header(&*self.file, start, self.id, next)?.is_some() {
             return Ok(None);
         }
         for from in (start..len).step_by(SEARCH_BYTES) {
@@ -77,7 +81,7 @@ impl Segment {
                 let skipped = number.checked_sub(next)?;
                 let fits = (1..=(offset - start) / HEADER_BYTES as u64).contains(&skipped)
                     && number - self.id.first < MAX_RECORDS;
-                let header = fits.then(|| Header::decode(bytes, self.id.epoch, number))??;
+                let header = fits.then(|| Header::decode(bytes, self.id, number))??;
                 (offset + header.record_bytes() <= len).then_some((offset, header))
             });
             if found.is_some() {
@@ -117,7 +121,7 @@ impl Segment {
 
     pub fn link_before(&self, next: u64) -> Result<u32> {
         let Some(number) = (self.id.first..next).next_back() else { return Ok(0) };
-        Ok(self.header(number)?.checksum(self.id.epoch))
+        Ok(self.header(number)?.checksum(self.id))
     }
 
     pub fn last_header(&self) -> Result<Option<Header>> {
@@ -174,7 +178,7 @@ impl Segment {
     }
 
     fn header(&self, number: u64) -> Result<Header> {
-        read_header(&*self.file, self.extent(number)?.start, self.id.epoch, number)?
+        read_header(&*self.file, self.extent(number)?.start, self.id, number)?
             .ok_or(Error::Corrupt { number })
     }
 
@@ -193,10 +197,10 @@ impl Segment {
     }
 }
 
-fn read_header(file: &dyn File, offset: u64, epoch: u64, number: u64) -> Result<Option<Header>> {
+fn read_header(file: &dyn File, offset: u64, id: SegmentId, number: u64) -> Result<Option<Header>> {
     let mut bytes = [0; HEADER_BYTES];
     let present = read_if_present(file, offset, &mut bytes)?;
-    Ok(Header::decode(&bytes, epoch, number).filter(|_| present))
+    Ok(Header::decode(&bytes, id, number).filter(|_| present))
 }
 
 fn read_if_present(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {

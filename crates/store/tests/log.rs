@@ -115,3 +115,39 @@ fn a_folder_that_cannot_be_used_is_named() {
     let error = RealDisk::open(file.path()).unwrap_err();
     assert!(error.to_string().contains(file.path().to_str().unwrap()), "{error}");
 }
+
+#[test]
+fn records_spelled_out_inside_a_damaged_one_are_not_taken_for_the_log_s_own() {
+    for open in [Log::open, Log::open_past_damage] {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, theirs] = folders.each_ref().map(|folder| folder.path());
+        let open_in =
+            |folder| open(Arc::new(RealDisk::open(folder).unwrap()), Options { segment_bytes: 1000 });
+        let first_file = |folder| {
+            let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+            files.filter(|path| path.extension().is_some_and(|it| it == "log")).min().unwrap()
+        };
+        // A stranger runs the same program, and so has records with every checksum that needs no secret.
+        let mut forged = open_in(theirs).unwrap();
+        for _ in 0..4 {
+            forged.append(b"forged", &[]).unwrap();
+        }
+        forged.sync().unwrap();
+
+        let mut log = open_in(ours).unwrap();
+        log.append(b"a payment", &[&std::fs::read(first_file(theirs)).unwrap()]).unwrap();
+        fill(&mut log, 12);
+        drop(log);
+        let mut bytes = std::fs::read(first_file(ours)).unwrap();
+        bytes[9] ^= 1;
+        std::fs::write(first_file(ours), bytes).unwrap();
+
+        let reader = open_in(ours).unwrap().reader();
+        for number in 1..13u64 {
+            match reader.head(number) {
+                Ok(head) => assert_eq!(head, number.to_le_bytes()[..]),
+                Err(error) => assert!(matches!(error, Error::Corrupt { .. }), "{error}"),
+            }
+        }
+    }
+}

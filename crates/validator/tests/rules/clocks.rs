@@ -98,6 +98,7 @@ fn an_outage_is_declared_whichever_clock_is_behind() {
         *slow = *slow - outage;
 
         running = site.start().unwrap();
+        site.wait(Duration::from_millis(1));
         for _ in 0..20 {
             let header = site.heartbeat(&mut running).seal.header;
             assert!(header.timestamp < back);
