@@ -1,0 +1,22 @@
+# L2. A resynced validator or witness was ready before it had its log
+
+Status: fixed
+
+**How it showed.** With the archives down, a validator's disk was replaced, and once it was ready its witness's. Signed seals were then on neither disk.
+The archives stuck at that point of the log, and a payment with a receipt was never credited.
+
+**Cause.** A resync copied only what followed the checkpoint, and left the rest to the scrubber. Nothing waited for that. A witness also called itself ready
+as soon as its disk had ever met its validator, which an old disk has.
+
+**Fix.** A resync copies all that the other copy retains, before anything is signed. There is no later part. Copying only what the archives lack would be quicker, but it would
+rest on their word, and on a mark that both copies must keep. A witness is ready only once its validator has found the two logs equal.
+An entry that is damaged in the only copy is passed over, so that it does not block the rest. A reader that asks for an entry which both copies lack is told `Pruned`,
+and goes to the archives. It used to be hung up on for ever.
+
+**Tests.** `an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed`, `damage_before_the_checkpoint_does_not_block_a_resync_of_either_copy` and
+`a_reader_is_sent_past_an_entry_that_is_damaged_on_both_disks`. The simulator has a new kind of scenario, `--disks`, in which the archive is away for many checkpoint cycles while both disks are lost
+in turn. With whole witnesses and the old resync, 28 of its first 100 seeds failed. The test `nothing_is_lost_with_both_disks_in_turn_while_the_archive_is_away` runs 40.
+The scripts are `validator/ready-before-whole` and `promises/ready-before-refilled`.
+
+**Cost.** After a lost disk the validator is out for as long as the copy takes. At the peak, with the default retention, that is 130 GB, or about a quarter of an hour at 150 MB/s
+(by arithmetic). It counts among the n − α meanwhile. An ordinary restart takes no longer than before. The witness's link changes format.

@@ -1,0 +1,14 @@
+# L3. A wiped witness never got older entries once its validator pruned
+
+Status: fixed
+
+**How it showed.** A witness on an empty disk asked twice a second for entries that its validator had just pruned, and got none of the rest. When the validator's disk was replaced 20 s later, signed seals were lost.
+
+**Cause.** Older entries were left to the scrubber, which moved on by one entry for each refusal, more slowly than pruning did.
+
+**Fix.** The resync itself [copies everything](L2-ready-before-whole.md), while the log stands still. If pruning overtakes it, it starts again from the new beginning.
+For real damage, a copy gives whatever it can read of a stretch, and the scrubber's pass goes on after the stretch.
+
+**Tests.** `a_witness_gets_all_that_is_retained_though_the_validator_prunes_during_its_resync`, and the simulator's `--disks` scenarios, half of which prune. The script is `validator/resync-never-finishes`.
+
+**Cost.** That of L2.
