@@ -76,7 +76,7 @@ impl Scenario {
             setting.heals_at += ms(2000);
             setting.only_victims = None;
             setting.pace.checkpoint_cycle_bytes = dice.pick(&[1, 16 << 10]);
-            setting.retention = dice.percent(50).then(|| dice.duration(ms(3000)));
+            setting.retention = dice.percent(50).then(|| dice.duration(ms(3000))).or(setting.retention);
         });
         scenario.faults.extend(fault::disks_in_turn(&mut scenario.dice, &scenario.setting));
         scenario

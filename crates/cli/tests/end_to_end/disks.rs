@@ -314,9 +314,11 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
     let data = rig.node(Validator.node(0)).data.clone();
     let end = || (newest_segment(&data), fs::metadata(newest_segment(&data)).unwrap().len());
     let full_at = end();
-    reconfigure(&mut rig, Validator.node(0), |config| {
-        config["tuning"].as_table_mut().unwrap().insert("reserve_mib".into(), 1_000_000_000_000i64.into());
-    });
+    let path = &rig.node(Validator.node(0)).config;
+    let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    config["tuning"].as_table_mut().unwrap().insert("reserve_mib".into(), 1_000_000_000_000i64.into());
+    fs::write(path, config.to_string()).unwrap();
+    rig.restart(Validator, 0..1);
     eventually("the validator says that a disk is full", || {
         rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
     });

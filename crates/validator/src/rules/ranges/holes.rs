@@ -1,7 +1,7 @@
 //! How many holes an account may have.
 //!
 //! A hole takes memory, and only its payer can close it. Refusing a new one is always safe, but costs an honest payer
-//! time if a quorum needs this validator. The limit is each account's own, so nobody can use up another's.
+//! time if a quorum needs this validator. The limit is each account's own, and falls only in a shard that is crowded with holes.
 
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Offset, Range};
@@ -11,6 +11,16 @@ use super::pages::Pages;
 /// A floor lags by an hour, so this is for 145 new holes a second. It is no higher because all of an account's ranges
 /// must fit in one entry of the log.
 pub const MOST_HOLES: usize = 1 << 19;
+
+/// A whole shard must fit in one entry too, at up to 18 bytes a hole. Once its accounts have this many holes between them, each may
+/// have only [`CROWDED_HOLES`]. Nobody can aim an account at a shard, so that takes hundreds of accounts that are at their limit.
+const CROWDED_SHARD: usize = 2 * MOST_HOLES;
+const CROWDED_HOLES: usize = 1024;
+
+/// How many holes an account may have in a shard that has `in_shard`, where it could otherwise have `most`.
+pub(super) fn allowed(most: usize, in_shard: usize) -> usize {
+    if in_shard < CROWDED_SHARD { most } else { most.min(CROWDED_HOLES) }
+}
 
 /// A refusal names this many holes. They are the highest, since a busy wallet no longer has the lowest at hand.
 const NAMED_HOLES: usize = 16;

@@ -7,7 +7,7 @@ use tallyline_protocol::{Offset, Range, RangeSet};
 
 use super::AccountKey;
 use super::buckets::Buckets;
-use super::holes::check_room;
+use super::holes::{allowed, check_room};
 use super::packing::{MAX_PACKED, count_packed, pack, unpack};
 use super::pages::Pages;
 
@@ -106,7 +106,7 @@ impl Shard {
     ) -> Result<(), Refusal> {
         match self.many.get(&key) {
             Some(pages) if pages.overlaps(&range) => Err(Refusal::Overlaps),
-            Some(pages) => check_room(pages, most_holes, floor, range),
+            Some(pages) => check_room(pages, allowed(most_holes, self.busy_holes), floor, range),
             None if self.few_ranges(key).any(|held| held.overlaps(&range)) => Err(Refusal::Overlaps),
             None => Ok(()),
         }

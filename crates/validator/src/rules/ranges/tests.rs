@@ -178,3 +178,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness() {
+    let (mut ranges, template) = (Ranges::new(0, MOST_HOLES), Sample::new(1, 1).terms(0, 1, 0, 1));
+    let mut holes_made = |account, tries: usize| {
+        let terms = |number| Terms { offset: Offset(number << 43), amount: Amount(1 << 42), ..template };
+        (1..=tries as u64).take_while(|&number| ranges.claim(key(account), &terms(number)).is_ok()).count()
+    };
+    for account in 0..8 {
+        holes_made(account, MOST_HOLES);
+    }
+    assert_eq!(holes_made(8, 1000), 1000, "an ordinary payer in that shard was refused");
+    assert!(save(&ranges).len() < tallyline_chain::MAX_FRAME_BYTES / 2);
+}
