@@ -24,6 +24,10 @@ pub const MAX_BODY_BYTES: usize = 2 + MAX_BUNDLE_PAYMENTS * MAX_PAYMENT_BYTES;
 /// Every bundle costs every reader a stamp, so it counts as at least this many payments.
 pub const LEAST_COST: usize = 16;
 
+/// The bytes a second that every reader and archive fetches for one log, of *lone* bundles: those that no more than β
+/// validators have stamped. Liars can invent any number of those.
+pub const LONE_BYTES_PER_S: u64 = 256 << 10;
+
 /// A bundle's payments, encoded and not yet looked at. Cloning it is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]

@@ -57,7 +57,8 @@ pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, Val
 pub use batch::{BatchEntry, BatchPlace, Certificate, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{
-    Body, Bundle, BundleError, LEAST_COST, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place, ValidBundle,
+    Body, Bundle, BundleError, LEAST_COST, LONE_BYTES_PER_S, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place,
+    ValidBundle,
 };
 pub use currency::Currency;
 pub use death::{Death, DeathProof};

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tallyline_protocol::{MAX_ISSUED_AHEAD, Seal, SecretKey, Timestamp};
+use tallyline_protocol::{LONE_BYTES_PER_S, MAX_ISSUED_AHEAD, Seal, SecretKey, Timestamp};
 
 /// Where in the logs a reader starts. What validators have pruned comes from an archive, and until then that log waits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,8 +41,7 @@ pub struct Options {
     /// Whether to jump over a part of a log that is pruned or whose bodies cannot be had, and lose its votes. This is for
     /// the operator of an archive whose history is gone everywhere. A [`crate::View`] makes no more use of such a log's head.
     pub skip_holes: bool,
-    /// The bytes a second fetched from each validator for bundles that no more than β validators stamped.
-    /// Those that a quorum cannot do without share 32 times as much.
+    /// See [`LONE_BYTES_PER_S`].
     #[doc(hidden)]
     pub lone_bytes_per_s: u64,
     /// How long a confirmed or dead payment's votes are remembered, memory permitting.
@@ -66,7 +65,7 @@ impl Default for Options {
             begin: Begin::Oldest,
             identity: None,
             skip_holes: false,
-            lone_bytes_per_s: 256 << 10,
+            lone_bytes_per_s: LONE_BYTES_PER_S,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
             memory_bytes: 1200 << 20,

@@ -1,5 +1,7 @@
 //! A token bucket that may be overdrawn, for costs that are known only afterwards.
 
+use std::time::Duration;
+
 use tallyline_protocol::Timestamp;
 
 const MICROS_PER_S: i128 = 1_000_000;
@@ -22,8 +24,7 @@ impl TokenBucket {
     }
 
     pub(crate) fn advance(&mut self, now: Timestamp) {
-        let elapsed_us = i128::from(now.0.saturating_sub(self.updated_at.0));
-        self.balance = self.full.min(self.balance + elapsed_us * self.per_s);
+        self.earn(now.since(self.updated_at));
         self.updated_at = now;
     }
 
@@ -33,6 +34,16 @@ impl TokenBucket {
 
     pub(crate) fn refund(&mut self, cost: usize) {
         self.balance = self.full.min(self.balance + cost as i128 * MICROS_PER_S);
+    }
+
+    /// Adds what it would have earned in this much more time.
+    pub(crate) fn earn(&mut self, time: Duration) {
+        self.balance = self.full.min(self.balance + time.as_micros() as i128 * self.per_s);
+    }
+
+    /// What it would take to fill it.
+    pub(crate) fn shortfall(&self) -> usize {
+        ((self.full - self.balance) / MICROS_PER_S) as usize
     }
 
     pub(crate) fn is_spent(&self) -> bool {

@@ -65,7 +65,8 @@ pub struct Tuning {
     pub recent_payments: usize,
     /// How many holes one account may have, from 32 up to the default.
     pub most_holes: usize,
-    /// The payments a second that all clients without a listed link key may submit together.
+    /// The payments a second that all clients without a listed link key may submit together. Whatever this says, they add at
+    /// most 224 KiB a second to the log, which is about 900 payments.
     pub stranger_payments_per_s: u32,
     /// With less room than this on the disk, the validator signs nothing new, and goes on serving and pruning.
     pub reserve_mib: u64,

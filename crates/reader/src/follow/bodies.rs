@@ -195,8 +195,13 @@ impl Bodies {
         Some(bundle)
     }
 
-    pub(super) fn handle_timeout(&mut self, catching_up: bool, needs_debtors: bool, now: Timestamp) {
-        self.sources.handle_timeout(catching_up, needs_debtors, now);
+    pub(super) fn handle_timeout(
+        &mut self,
+        backlog_at: Option<Timestamp>,
+        needed_debtors: usize,
+        now: Timestamp,
+    ) {
+        self.sources.handle_timeout(backlog_at, needed_debtors, now);
         while let Some(root) = self.wanted.poll(now) {
             let wanted = &self.wanted.bodies[&root];
             if let Some(late) = wanted.asked {

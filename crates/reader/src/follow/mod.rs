@@ -207,7 +207,7 @@ impl Follower {
         self.pace.update(&self.chains, now);
         for chain in &mut self.chains {
             if let Some(sequence) =
-                chain.skip_target(now).filter(|_| self.skip_holes && !self.pace.catching_up)
+                chain.skip_target(now).filter(|_| self.skip_holes && self.pace.backlog_at.is_none())
             {
                 chain.jump_to(sequence);
                 self.bodies.withdraw(chain.validator);
@@ -227,8 +227,8 @@ impl Follower {
             let again = chain.handle_timeout(now);
             self.transmits.extend(again.map(|start| (chain.validator, ToValidator::Follow(start))));
         }
-        let needs_debtors = self.pace.needs_debtors(&self.chains, &self.bodies, now);
-        self.bodies.handle_timeout(self.pace.catching_up, needs_debtors, now);
+        let needed_debtors = self.pace.needed_debtors(&self.chains, &self.bodies, now);
+        self.bodies.handle_timeout(self.pace.backlog_at, needed_debtors, now);
         for (peer, requests) in self.bodies.sources.take_requests() {
             match peer {
                 Peer::Validator(validator) => {
@@ -296,7 +296,7 @@ impl Follower {
 
     /// Whether logs that a quorum needs still have a backlog.
     pub fn is_catching_up(&self) -> bool {
-        self.pace.catching_up
+        self.pace.backlog_at.is_some()
     }
 
     fn handle_body(&mut self, peer: Peer, root: BundleRoot, body: Option<Body>, now: Timestamp) {

@@ -25,14 +25,15 @@ pub(super) struct Pace {
     quorum: Quorum,
     /// See [`crate::Follower::set_waits_for_quorum`].
     pub(super) waits_for_quorum: bool,
-    pub(super) catching_up: bool,
+    /// How far the logs that a quorum needs have been read, if they have a backlog.
+    pub(super) backlog_at: Option<Timestamp>,
     /// No record made later than this is looked at for now.
     pub(super) until: Timestamp,
 }
 
 impl Pace {
     pub(super) fn new(quorum: Quorum) -> Self {
-        Self { quorum, waits_for_quorum: false, catching_up: true, until: Timestamp::ZERO }
+        Self { quorum, waits_for_quorum: false, backlog_at: Some(Timestamp::ZERO), until: Timestamp::ZERO }
     }
 
     /// Finds the point that a quorum of logs has reached, or all that are moving if they are fewer.
@@ -44,7 +45,7 @@ impl Pace {
             || slowest(positions().map(|(chain, position)| position.unwrap_or(chain.reached())).collect());
         // Logs are read a little beyond it, so that the next bodies are on their way.
         self.until = if self.waits_for_quorum { all() } else { moving } + 2 * MAX_ROUND_TRIP;
-        self.catching_up = moving < Timestamp(u64::MAX);
+        self.backlog_at = (moving < Timestamp(u64::MAX)).then_some(moving);
     }
 
     /// Gives every log its credit for the next turn. If a quorum needs logs that have a backlog, that grows with each turn.
@@ -64,12 +65,12 @@ impl Pace {
         SAVED_TURNS * self.extra()
     }
 
-    /// Whether the logs that are moving make a quorum only with those that have overspent on lone bundles.
-    pub(super) fn needs_debtors(&self, chains: &[Chain], bodies: &Bodies, now: Timestamp) -> bool {
+    /// How many of the logs that have overspent on lone bundles would make a quorum with those that are moving, if any would.
+    pub(super) fn needed_debtors(&self, chains: &[Chain], bodies: &Bodies, now: Timestamp) -> usize {
         let in_debt = |chain: &&Chain| bodies.sources.is_in_debt(chain.validator);
         let moves = |chain: &&Chain| !in_debt(chain) && chain.position(self.until, now).is_some();
         let (moving, debtors) = (chains.iter().filter(moves).count(), chains.iter().filter(in_debt).count());
-        (moving + 1..=moving + debtors).contains(&self.quorum.size())
+        self.quorum.size().checked_sub(moving).filter(|&needed| needed <= debtors).unwrap_or(0)
     }
 
     fn extra(&self) -> isize {

@@ -8,8 +8,9 @@
 //!
 //! A bundle is *lone* while no more than β validators have shown a stamp for it. Liars can invent any number
 //! of those, so they are paid for from a budget for each validator. A validator that overspends holds up only
-//! its own log. Honest ones overspend too, when payments that the others had already are sent to them again. So
-//! while a quorum cannot do without the logs that are in debt, those share a reserve.
+//! its own log. An honest one keeps strangers within that budget, but cannot tell to whom else a gateway sends a bundle. So
+//! the budgets never hold up more than β logs, or one that a quorum needs: every log in debt is then forgiven as much as one
+//! that must be honest or is needed. Liars get no more than that, and cannot bring it about.
 
 use std::time::Duration;
 
@@ -22,8 +23,6 @@ use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP, TICK};
 
 /// After so many tries the archives join in.
 const STAMPER_TRIES: u32 = 3;
-/// The reserve is this many validators' budgets: by default, twice the most that one wallet sends to fill holes.
-const RESERVE: f64 = 32.0;
 
 /// The longest wait between two tries, and the time that everyone is given while the reader catches up.
 pub(super) const SLOW_ANSWER: Duration = MAX_ROUND_TRIP.saturating_mul(2);
@@ -33,8 +32,8 @@ pub(super) struct Sources {
     byzantine: usize,
     validators: Vec<Source>,
     archives: Vec<Source>,
-    /// What the reserve gives at each upkeep.
-    reserve_bytes: usize,
+    /// How far the logs that a quorum needs had been read, when they last had a backlog.
+    backlog_at: Timestamp,
     /// A time for an answer that β + 1 validators match, so that liars cannot shorten it on their own. They can
     /// lengthen it only to what the honest ones take.
     near: Duration,
@@ -56,7 +55,7 @@ impl Sources {
             byzantine: quorum.byzantine(),
             validators: validators.map(|at| Source::new(Peer::Validator(at), lone_bytes_per_s)).collect(),
             archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
-            reserve_bytes: (RESERVE * lone_bytes_per_s as f64 * HEARTBEAT.as_secs_f64()) as usize,
+            backlog_at: Timestamp::ZERO,
             near: Duration::ZERO,
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
@@ -91,20 +90,40 @@ impl Sources {
         stampers.find(|stamper| !self.validators[stamper.as_usize()].lone_budget.is_spent())
     }
 
-    pub(super) fn handle_timeout(&mut self, catching_up: bool, needs_debtors: bool, now: Timestamp) {
-        self.catching_up = catching_up;
+    /// `backlog_at` is how far the logs that a quorum needs have been read, if they have a backlog. Their lone bundles then come
+    /// faster than they were made, so the budgets grow with the logs' time too.
+    pub(super) fn handle_timeout(
+        &mut self,
+        backlog_at: Option<Timestamp>,
+        needed_debtors: usize,
+        now: Timestamp,
+    ) {
+        self.catching_up = backlog_at.is_some();
         if now < self.upkeep_at {
             return;
         }
         self.upkeep_at = now + HEARTBEAT;
-        self.validators.iter_mut().chain(&mut self.archives).for_each(|source| source.handle_timeout(now));
-        let debtors: Vec<_> =
-            self.validators.iter_mut().filter(|it| needs_debtors && it.is_in_debt()).collect();
-        let share = self.reserve_bytes / debtors.len().max(1);
-        debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(share));
+        let reached = backlog_at.unwrap_or_default().min(now).max(self.backlog_at);
+        let read = reached.since(std::mem::replace(&mut self.backlog_at, reached));
+        for source in self.validators.iter_mut().chain(&mut self.archives) {
+            source.handle_timeout(now);
+            source.lone_budget.earn(read);
+        }
+        self.forgive(needed_debtors);
         let mut trips: Vec<_> = self.validators.iter().filter_map(Source::smoothed_latency).collect();
         trips.sort_unstable();
         self.near = trips.get(self.byzantine).or(trips.last()).copied().unwrap_or_default();
+    }
+
+    /// Fills the budgets of the `needed` logs that owe least, and of all but the β that owe most. The rest get as much.
+    fn forgive(&mut self, needed: usize) {
+        let mut debtors: Vec<_> = self.validators.iter_mut().filter(|it| it.is_in_debt()).collect();
+        debtors.sort_by_key(|debtor| debtor.lone_budget.shortfall());
+        let filled = needed.max(debtors.len().saturating_sub(self.byzantine));
+        if let Some(last) = debtors.iter().take(filled).next_back() {
+            let bytes = last.lone_budget.shortfall();
+            debtors.into_iter().for_each(|debtor| debtor.lone_budget.refund(bytes));
+        }
     }
 
     /// Who is quick enough to be asked at once, now that a body has one more stamper.

@@ -163,9 +163,26 @@ fn a_log_that_a_quorum_needs_is_not_held_up_by_its_budget() {
 }
 
 #[test]
-fn logs_in_debt_share_one_reserve_however_many_they_are() {
-    let (own, reserve) = (30, 32 * 45_000 * 10 / 40_000);
-    assert!((9 * own..9 * own + reserve).contains(&lone_bundles_fetched(9, 0)));
+fn no_budget_holds_up_more_logs_than_there_can_be_liars() {
+    assert!(lone_bundles_fetched(2, 0) < 2 * 30, "both may be liars");
+    for debtors in [3, 9, 11] {
+        assert!(lone_bundles_fetched(debtors, 0) >= 95 * usize::from(debtors), "{debtors} logs");
+    }
+}
+
+/// One validator has used most of its budget for 100 s, and the reader comes afterwards.
+#[test]
+fn a_backlog_of_lone_bundles_is_read_as_fast_as_the_other_logs() {
+    let mut rig = Rig::new(&Options { lone_bytes_per_s: 2500, ..Options::default() });
+    for tenth in 0..1000 {
+        let (stamps, time) = ([rig.stamp(tenth)], at(0) + ms(100 * tenth));
+        rig.seal([0], time, &stamps);
+        rig.seal(1..VALIDATORS, time, &[]);
+    }
+    rig.now = at(100);
+    rig.connect();
+    rig.run(ms(15_000));
+    assert_eq!(rig.taken(0).len(), 1000);
 }
 
 #[test]

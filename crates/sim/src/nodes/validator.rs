@@ -297,6 +297,7 @@ impl Validator {
                 release.answers.iter().for_each(|(_, answer)| judge.answered(answer));
             }
             for (client, answer) in release.answers {
+                self.intake.handle_answer(client, answer.bundle, answer.vote.is_some());
                 context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
             }
             let sequence = release.entry.sequence();
@@ -375,6 +376,7 @@ impl Validator {
                 Ok(bundle) => self.stamper().handle_bundle(sent.client, bundle),
                 Err(error) => {
                     self.intake.handle_bad_bundle(sent.sender, &batch, uptime(context));
+                    self.intake.handle_answer(sent.client, sent.root, false);
                     let refusal = FromValidator::Rejected(sent.root, error);
                     context.send(LinkId(sent.client.0), &refusal);
                 }

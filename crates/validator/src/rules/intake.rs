@@ -7,13 +7,20 @@
 //!
 //! Senders get equal shares. Strangers can open any number of connections, so they share one budget and are never
 //! batched with listed senders, whose batches a forgery would spoil.
+//!
+//! A stranger can give each validator bundles of its own, and readers fetch only [`LONE_BYTES_PER_S`] of those for each log.
+//! So strangers have a second budget, a little below that, for the bytes that they add to the log. A bundle is charged before
+//! it is checked, and refunded if it gets no stamp.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Body, Bundle, BundleError, BundleRoot, KnownValid, Network, ValidBundle};
+use tallyline_protocol::{
+    Body, Bundle, BundleError, BundleRoot, KnownValid, LONE_BYTES_PER_S, MAX_PAYMENT_BYTES, Network,
+    ValidBundle,
+};
 
 use super::fair_queue::FairQueue;
 use super::{Client, Pace};
@@ -36,6 +43,12 @@ const EXPRESS_BATCH: usize = 128;
 
 /// How much of their budget strangers may save up: enough for a wallet that fills its holes with a few full bundles.
 const BURST: Duration = Duration::from_millis(250);
+
+/// The bytes a second that strangers may add to the log. The rest of the readers' budget lets one that is behind catch up.
+const LOG_BYTES_PER_S: u32 = (LONE_BYTES_PER_S / 8 * 7) as u32;
+
+/// How much of that they may save up. With the batch that overdraws it, that is less than readers save up.
+const LOG_BURST: Duration = Duration::from_secs(4);
 
 /// Who is answerable for a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +109,10 @@ pub struct Intake {
     /// The uptime up to which the strangers' budget is spent, and the part of it that express batches may use.
     spent_until: Duration,
     express_spent_until: Duration,
+    /// The uptime up to which their share of the log is spent.
+    logged_until: Duration,
+    /// The sizes of their bundles that have been charged for that, and not yet answered, in ascending order.
+    unanswered: BTreeMap<(Client, BundleRoot), Vec<usize>>,
     last_batch_at: Option<Duration>,
     strangers_next: bool,
 }
@@ -115,6 +132,11 @@ pub fn check_batch(
         .collect()
 }
 
+/// How long the strangers' share of the log takes to pay for this many bytes.
+fn log_time(bytes: usize) -> Duration {
+    Duration::from_secs(bytes as u64) / LOG_BYTES_PER_S
+}
+
 impl Intake {
     /// An empty intake.
     pub fn new(quotas: Quotas) -> Self {
@@ -126,6 +148,8 @@ impl Intake {
             forgers: BTreeMap::new(),
             spent_until: Duration::ZERO,
             express_spent_until: Duration::ZERO,
+            logged_until: Duration::ZERO,
+            unanswered: BTreeMap::new(),
             last_batch_at: None,
             strangers_next: false,
         }
@@ -172,6 +196,20 @@ impl Intake {
         }
     }
 
+    /// A bundle has been answered or rejected, and its body is in the log only if it `is_stamped`.
+    pub fn handle_answer(&mut self, client: Client, root: BundleRoot, is_stamped: bool) {
+        let Some(sizes) = self.unanswered.get_mut(&(client, root)) else { return };
+        // A client can send several bodies under one root, and must gain nothing by it.
+        if is_stamped {
+            sizes.pop();
+        } else {
+            self.logged_until = self.logged_until.saturating_sub(log_time(sizes.remove(0)));
+        }
+        if sizes.is_empty() {
+            self.unanswered.remove(&(client, root));
+        }
+    }
+
     /// The uptime at which to call [`Self::poll_batch`] next.
     pub fn deadline(&self) -> Option<Duration> {
         let resumptions = self.suspended.values().map(|&(until, _)| until);
@@ -190,6 +228,7 @@ impl Intake {
             self.strangers_next = false;
             let batch = self.take_from_strangers(uptime);
             self.charge_strangers(batch.iter().map(|sent| sent.body.cost()).sum(), uptime);
+            batch.iter().for_each(|sent| self.charge_log(sent, uptime));
             return Some(batch);
         }
         listed.then(|| {
@@ -209,22 +248,42 @@ impl Intake {
     }
 
     fn strangers_due(&self) -> Option<Duration> {
-        let in_turn = (self.strangers.cost() > 0).then(|| self.spent_until.saturating_sub(BURST));
+        let in_turn = (self.strangers.cost() > 0).then(|| self.checks_due().max(self.log_due()));
         in_turn.into_iter().chain(self.express_due()).min()
     }
 
-    /// Forgers run the strangers' budget into debt. So while there are any, small bundles also have an express batch that
-    /// does not wait for it. That is charged to the same budget, and takes half of it at most, even if it is all forged.
-    fn express_due(&self) -> Option<Duration> {
-        (!self.forgers.is_empty() && self.next_for_express(EXPRESS_BATCH).is_some())
-            .then_some(self.express_spent_until)
+    fn checks_due(&self) -> Duration {
+        self.spent_until.saturating_sub(BURST)
     }
 
-    /// Of the strangers whose next bundle fits in `room`, the first in turn, with forgers' addresses last.
+    fn log_due(&self) -> Duration {
+        self.logged_until.saturating_sub(LOG_BURST)
+    }
+
+    /// Whether it is their share of the log that strangers wait for.
+    fn is_log_short(&self) -> bool {
+        self.log_due() > self.spent_until
+    }
+
+    /// Forgers run the strangers' budget into debt, and one full bundle takes a second of their share of the log. So in either
+    /// case small bundles also have an express batch that does not wait. That is charged to the same budgets, and takes half
+    /// of them at most, even if it is all forged.
+    fn express_due(&self) -> Option<Duration> {
+        let is_needed = !self.forgers.is_empty() || self.is_log_short();
+        (is_needed && self.next_for_express(EXPRESS_BATCH).is_some()).then_some(self.express_spent_until)
+    }
+
+    /// Of the strangers whose next bundle fits in `room`, the first in turn of the smallest, with forgers' addresses last.
     fn next_for_express(&self, room: usize) -> Option<Sender> {
         let fitting = self.strangers.fronts().filter(|(.., sent)| sent.body.cost() <= room);
-        let ranks =
-            fitting.map(|(turn, sender, sent)| (self.forgers.contains_key(&sent.address), turn, sender));
+        let ranks = fitting.map(|(turn, sender, sent)| {
+            (
+                self.forgers.contains_key(&sent.address),
+                sent.body.0.len().div_ceil(MAX_PAYMENT_BYTES + 1),
+                turn,
+                sender,
+            )
+        });
         ranks.min().map(|(.., sender)| sender)
     }
 
@@ -239,8 +298,17 @@ impl Intake {
         while let Some(sender) = self.next_for_express(EXPRESS_BATCH - cost) {
             batch.extend(self.strangers.pop(sender).inspect(|sent| cost += sent.body.cost()));
         }
-        self.express_spent_until = uptime + 2 * self.strangers_time((1 + FORGERY_COST) * cost);
+        let bytes = if self.is_log_short() { batch.iter().map(|sent| sent.body.0.len()).sum() } else { 0 };
+        self.express_spent_until =
+            uptime + 2 * self.strangers_time((1 + FORGERY_COST) * cost).max(log_time(bytes));
         batch
+    }
+
+    fn charge_log(&mut self, sent: &Submission, uptime: Duration) {
+        let (bytes, sizes) =
+            (sent.body.0.len(), self.unanswered.entry((sent.client, sent.root)).or_default());
+        sizes.insert(sizes.partition_point(|&size| size < bytes), bytes);
+        self.logged_until = self.logged_until.max(uptime) + log_time(bytes);
     }
 
     fn charge_strangers(&mut self, payments: usize, uptime: Duration) {

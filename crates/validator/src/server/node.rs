@@ -171,6 +171,7 @@ impl Node {
         self.parts.feed.publish(entry, record);
         for (client, answer) in answers {
             metrics.refusals.inc_by(answer.refusals.len() as u64);
+            self.parts.intake.handle_answer(client, answer.bundle, answer.vote.is_some());
             self.send(client, FromValidator::Answer(Box::new(answer)));
         }
     }
@@ -251,6 +252,7 @@ impl Node {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();
                     self.parts.intake.handle_bad_bundle(sent.sender, batch, self.parts.clocks.uptime());
+                    self.parts.intake.handle_answer(sent.client, sent.root, false);
                     self.send(sent.client, FromValidator::Rejected(sent.root, error));
                 }
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, BundleError, Invalid, KnownValid};
+use tallyline_protocol::{Bundle, BundleError, Invalid, KnownValid, LONE_BYTES_PER_S};
 use tallyline_validator::rules::{Client, Intake, Pace, Quotas, Sender, Submission, check_batch};
 
 const MS: Duration = Duration::from_millis(1);
@@ -114,6 +114,7 @@ fn beside_forgers(size: usize, wallets_address: [u8; 4]) -> (u128, usize) {
                 forgeries += size;
                 intake.handle_bad_bundle(sent.sender, &batch, now);
             }
+            intake.handle_answer(sent.client, sent.root, sent.sender == wallet);
         }
         longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);
     }
@@ -127,6 +128,49 @@ fn an_honest_stranger_gets_past_forgers_who_get_no_more_than_the_budget() {
         assert!(longest_ms < 100, "{longest_ms} ms beside bundles of {size}");
         assert!(forgeries < 23_000, "{forgeries} forgeries in bundles of {size}");
     }
+}
+
+/// So many links each keep a bundle of a size waiting for a minute, and a wallet sends a payment every 100 ms. Returns the
+/// wallet's longest wait in milliseconds, the bytes taken, and the most by which those were ever ahead of the readers' rate.
+fn beside_a_flood(links: u64, size: usize, is_stamped: bool) -> (u128, u64, u64) {
+    let mut intake = Intake::new(Quotas::default());
+    let (flood, single) = (of_size(Sender::Listed(0), size), of_size(Sender::Listed(0), 1));
+    let from = |link, sent: &Submission| Submission {
+        client: Client(link),
+        sender: Sender::Stranger(Client(link)),
+        ..sent.clone()
+    };
+    (0..links).for_each(|link| intake.handle_submission(from(link, &flood)));
+    let (mut sent_at, mut longest, mut bytes, mut ahead) = (None, 0, 0, 0);
+    for now in (0..12_000).map(|tick| MS * 5 * tick) {
+        if now.subsec_millis() % 100 == 50 && sent_at.is_none() {
+            sent_at = Some(now);
+            intake.handle_submission(from(links, &single));
+        }
+        for sent in intake.poll_batch(now).unwrap_or_default() {
+            bytes += sent.body.0.len() as u64;
+            intake.handle_answer(sent.client, sent.root, is_stamped);
+            if sent.client.0 == links { sent_at = None } else { intake.handle_submission(sent) }
+        }
+        longest = sent_at.map_or(0, |at| (now - at).as_millis()).max(longest);
+        ahead = bytes.saturating_sub(LONE_BYTES_PER_S * now.as_millis() as u64 / 1000).max(ahead);
+    }
+    (longest, bytes, ahead)
+}
+
+#[test]
+fn strangers_add_no_more_to_the_log_than_readers_fetch_and_a_single_payment_gets_past_them() {
+    for (links, size) in [(1, 1024), (255, 1024), (255, 128), (255, 16), (255, 1)] {
+        let (longest_ms, bytes, ahead) = beside_a_flood(links, size, true);
+        assert!(longest_ms < 500, "{longest_ms} ms beside {links} links with bundles of {size}");
+        assert!((45..60).contains(&(bytes / LONE_BYTES_PER_S)), "{bytes} bytes in bundles of {size}");
+        assert!(ahead < 8 * LONE_BYTES_PER_S, "{ahead} bytes ahead in bundles of {size}");
+    }
+}
+
+#[test]
+fn bundles_that_get_no_stamp_take_nothing_of_the_strangers_share_of_the_log() {
+    assert!(beside_a_flood(1, 1024, false).1 > 10 * 60 * LONE_BYTES_PER_S);
 }
 
 #[test]
