@@ -33,6 +33,11 @@ impl Exclusions {
         self.0.is_empty()
     }
 
+    /// The length of the bitmap.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
     /// Whether the payment at `index` is left out.
     #[inline]
     pub fn contains(&self, index: usize) -> bool {

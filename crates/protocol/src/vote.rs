@@ -118,14 +118,23 @@ impl Record {
     /// The stamp at `index` as a vote that stands alone. There must be such a stamp, among at most
     /// [`MAX_SEAL_STAMPS`](crate::MAX_SEAL_STAMPS), as in any record that has been verified.
     pub fn vote(&self, index: usize) -> Vote {
-        let Seal { header, signature } = self.seal;
-        let path = Tree::new(self.stamps.iter().map(Stamp::leaf)).path(index);
-        Vote {
+        self.votes()(index)
+    }
+
+    /// [`Self::vote`] for many of the stamps, which are hashed only once.
+    pub fn votes(&self) -> impl Fn(usize) -> Vote {
+        let (Seal { header, signature }, tree) = (self.seal, Tree::new(self.stamps.iter().map(Stamp::leaf)));
+        move |index| Vote {
             validator: header.validator,
             sequence: header.sequence,
             timestamp: header.timestamp,
             exclusions: self.stamps[index].exclusions.clone(),
-            proof: VoteProof::Sealed { previous: header.previous, gap: header.gap, path, signature },
+            proof: VoteProof::Sealed {
+                previous: header.previous,
+                gap: header.gap,
+                path: tree.path(index),
+                signature,
+            },
         }
     }
 }

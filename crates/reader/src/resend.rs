@@ -11,6 +11,7 @@
 //! look overdue at once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,12 +26,12 @@ const MAX_BACKOFF: u32 = 8;
 const BUNDLE_PAYMENTS: usize = 256;
 /// A minute's worth. A payment that finds no room is offered again when it is next due.
 const MAX_QUEUED: usize = 1 << 16;
+/// The same for the doubtful payments that one validator vouches for.
+const MAX_DOUBTFUL: usize = 4096;
 /// For each bundle. After an outage nearly all of the queue has been decided meanwhile.
 const MAX_LOOKUPS: usize = MAX_QUEUED / 8;
 /// An answer is understood if it is to one of so many latest bundles.
 const MAX_SENT: usize = 32;
-/// As many as an honest validator names.
-const MAX_HOLES: usize = 16;
 
 /// When a pending payment is due to be sent again: after a second, and then at twice its age, up to every eight seconds.
 #[derive(Clone, Copy, Debug)]
@@ -62,12 +63,15 @@ pub trait PaymentStore {
 /// A bundle, and the validators that are to get it.
 pub type Resend = (Arc<Bundle>, ValidatorSet);
 
-/// The payments that are due to be sent again, first come first served.
+/// The payments that are due to be sent again. The doubtful come last, and their voters take turns.
 #[derive(Debug)]
 pub struct Resender<K> {
     queue: VecDeque<K>,
-    /// The validators that each payment in the queue is for.
-    recipients: BTreeMap<K, ValidatorSet>,
+    /// No queue is empty. A payment that has since gone to `queue` may still be here.
+    doubtful: BTreeMap<ValidatorIndex, VecDeque<K>>,
+    served_last: Option<ValidatorIndex>,
+    /// The validators that each queued payment is for, and whether it is in `queue`.
+    recipients: BTreeMap<K, (ValidatorSet, bool)>,
     send_at: Timestamp,
     sent: VecDeque<Arc<Bundle>>,
     /// For each validator that refused a payment for them, an account and its holes.
@@ -102,15 +106,30 @@ impl Backoff {
 impl<K> Default for Resender<K> {
     fn default() -> Self {
         let (queue, recipients, send_at, sent, holes, filled_last, fills, ready) = Default::default();
-        Self { queue, recipients, send_at, sent, holes, filled_last, fills, ready }
+        let (doubtful, served_last) = Default::default();
+        Self { queue, doubtful, served_last, recipients, send_at, sent, holes, filled_last, fills, ready }
     }
 }
 
 impl<K: Copy + Ord> Resender<K> {
     /// Queues a payment that is due, if there is room. One that is in the queue already keeps its place.
     pub fn add(&mut self, key: K, to: ValidatorSet) {
-        if !to.is_empty() && self.queue.len() < MAX_QUEUED && self.recipients.insert(key, to).is_none() {
+        if !to.is_empty()
+            && self.queue.len() < MAX_QUEUED
+            && !matches!(self.recipients.insert(key, (to, true)), Some((_, true)))
+        {
             self.queue.push_back(key);
+        }
+    }
+
+    /// [`Self::add`] for a payment whose `voters` may all be liars, who can make any number of those. It takes the turn of
+    /// the one that has fewest waiting.
+    pub fn add_doubtful(&mut self, key: K, to: ValidatorSet, voters: ValidatorSet) {
+        let waiting = |voter: &ValidatorIndex| self.doubtful.get(voter).map_or(0, VecDeque::len);
+        let voter = voters.iter().min_by_key(waiting).filter(|voter| waiting(voter) < MAX_DOUBTFUL);
+        if let Some(voter) = voter.filter(|_| !to.is_empty() && !self.recipients.contains_key(&key)) {
+            self.recipients.insert(key, (to, false));
+            self.doubtful.entry(voter).or_default().push_back(key);
         }
     }
 
@@ -125,7 +144,7 @@ impl<K: Copy + Ord> Resender<K> {
         let refused: Vec<_> = refused.collect();
         if let Some(turn) = self.fills.checked_rem(refused.len()) {
             let (payer, holes) = refused[turn];
-            self.holes.insert(validator, (payer, holes.iter().take(MAX_HOLES).copied().collect()));
+            self.holes.insert(validator, (payer, holes.clone()));
         }
     }
 
@@ -136,7 +155,8 @@ impl<K: Copy + Ord> Resender<K> {
         store: &mut S,
         now: Timestamp,
     ) -> Result<(), S::Error> {
-        if now < self.send_at || (self.queue.is_empty() && self.holes.is_empty()) {
+        if now < self.send_at || (self.queue.is_empty() && self.doubtful.is_empty() && self.holes.is_empty())
+        {
             return Ok(());
         }
         self.send_at = now + MAX_ROUND_TRIP;
@@ -144,8 +164,8 @@ impl<K: Copy + Ord> Resender<K> {
         // In one order, so that readers that agree send the same bundle, and a payer's payments open few holes.
         let (mut payments, mut to) = (BTreeMap::new(), ValidatorSet::default());
         for _ in 0..MAX_LOOKUPS {
-            let Some(key) = self.queue.pop_front_if(|_| payments.len() < BUNDLE_PAYMENTS) else { break };
-            let recipients = self.recipients.remove(&key).expect("it was queued");
+            let Some(key) = (payments.len() < BUNDLE_PAYMENTS).then(|| self.pop()).flatten() else { break };
+            let Some((recipients, _)) = self.recipients.remove(&key) else { continue };
             if let Some(payment) = store.pending(key)? {
                 payments.insert((payment.terms.offset, payment.id(network)), payment);
                 to |= recipients;
@@ -163,6 +183,18 @@ impl<K: Copy + Ord> Resender<K> {
     /// The next bundle to submit.
     pub fn poll(&mut self) -> Option<Resend> {
         self.ready.pop_front()
+    }
+
+    fn pop(&mut self) -> Option<K> {
+        self.queue.pop_front().or_else(|| {
+            let after = self.served_last.map_or(Bound::Unbounded, Bound::Excluded);
+            let (&voter, _) = self.doubtful.range((after, Bound::Unbounded)).chain(&self.doubtful).next()?;
+            let mut queue = self.doubtful.remove(&voter)?;
+            let key = queue.pop_front();
+            self.doubtful.extend((!queue.is_empty()).then_some((voter, queue)));
+            self.served_last = Some(voter);
+            key
+        })
     }
 
     /// Filling holes is the payer's job, but one whose receipt rests on hidden votes has no reason to do it. Any liar can
@@ -227,6 +259,21 @@ mod tests {
     #[test]
     fn payments_that_were_decided_in_the_queue_hold_up_the_rest_for_two_seconds_at_most() {
         assert_eq!(sent(65_500), Vec::from_iter(65_500..65_536));
+    }
+
+    #[test]
+    fn a_liars_payments_hold_up_neither_a_well_voted_one_nor_another_validators() {
+        let (sample, mut resender) = (Sample::new(1, 6), Resender::default());
+        let (all, only) = (ValidatorSet::all(sample.network.quorum()), |voter| {
+            [ValidatorIndex(voter)].into_iter().collect()
+        });
+        (2..100_000).for_each(|offset| resender.add_doubtful(offset, all, only(0)));
+        resender.add_doubtful(0, all, only(0) | only(1));
+        resender.add(4000, all);
+        let Ok(()) = resender.handle_timeout(&sample.network, &mut Line(&sample, 0), Sample::EPOCH);
+        let offsets: Vec<_> =
+            resender.poll().unwrap().0.payments().iter().map(|it| it.terms.offset.0).collect();
+        assert!(offsets.contains(&0) && offsets.contains(&4000));
     }
 
     #[test]

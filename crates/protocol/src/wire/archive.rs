@@ -3,14 +3,19 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Body;
+use crate::encoding::at_most;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
+use crate::network::MAX_VALIDATORS;
 use crate::receipt::Receipt;
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
 
 /// The most payments that one [`ToArchive::Receipts`] may name.
 pub const MAX_RECEIPT_REQUESTS: usize = 1024;
+
+/// No frame holds more bundles, even of one payment each.
+const MAX_BODIES: usize = 8192;
 
 /// From a starting validator, a reader, an auditor or another archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,14 +40,14 @@ pub enum FromArchive {
     /// The answer to [`ToArchive::NewestSeal`].
     NewestSeal(Option<Box<Seal>>),
     /// One entry for each validator. The archive holds the records up to each, with their bodies.
-    Heads(Vec<Option<Seal>>),
+    Heads(#[serde(deserialize_with = "at_most::<MAX_VALIDATORS, _, _>")] Vec<Option<Seal>>),
     /// Consecutive records from the one asked for. Empty if the archive does not hold that one.
     Records(Vec<Record>),
     /// A bundle's body, if the archive holds it.
     Body(BundleRoot, Option<Body>),
     /// Receipts for some of the payments asked for, and for at least one if any is confirmed; and the bundles that their
     /// votes are on, as far as they fit. A payment in one of those bundles gets no receipt of its own.
-    Receipts(Vec<Receipt>, Vec<Body>),
+    Receipts(Vec<Receipt>, #[serde(deserialize_with = "at_most::<MAX_BODIES, _, _>")] Vec<Body>),
     /// A notice about a bundle that was asked for and that the archive lacks. Any others, and an empty [`Self::Body`], follow.
     Lost(Box<LossNotice>),
 }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::{BankRefusal, SignedAmendment};
+use crate::bundle::MAX_BUNDLE_PAYMENTS;
 use crate::bundle::{Body, BundleError};
+use crate::encoding::at_most;
 use crate::hash::{BundleRoot, NetworkId};
 use crate::lost::LossNotice;
 use crate::range::Range;
@@ -118,8 +120,12 @@ pub struct Answer {
     /// bundle. [`ToValidator::GetBodies`] tells what is in the others.
     pub earlier: Vec<(BundleRoot, Vote)>,
     /// The payments that have neither a new vote nor a recent one, by position.
+    #[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")]
     pub refusals: Vec<(u16, Refusal)>,
 }
+
+/// The most holes that a [`Refusal`] may name.
+pub const MAX_NAMED_HOLES: usize = 16;
 
 /// Why a validator leaves out a valid payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -130,7 +136,7 @@ pub enum Refusal {
     #[error("it is dated more than 30 s ahead; retry later")]
     Early,
     #[error("the account has too many holes; re-send the payments in them, then retry")]
-    TooManyHoles(Vec<Range>),
+    TooManyHoles(#[serde(deserialize_with = "at_most::<MAX_NAMED_HOLES, _, _>")] Vec<Range>),
     #[error("{0}")]
     Bank(BankRefusal),
 }

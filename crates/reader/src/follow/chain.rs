@@ -17,9 +17,12 @@ use super::bodies::Bodies;
 use super::checks::{Origin, Ticket};
 use super::followed::Progress;
 use crate::timing::{REQUEST_TIMEOUT, SKIP_TIMEOUT};
+use crate::token_bucket::TokenBucket;
 
 /// The most that waits for bodies, in the units of [`weight`]: about five seconds of a log at peak.
 const MAX_WEIGHT: usize = 1536;
+/// How much faster than the logs that a quorum needs any log is read. An honest one grows by a third of that at the peak.
+const EXTRA_BYTES_PER_S: u64 = 256 << 10;
 /// A queue this heavy means that the reader has fallen behind the validator.
 const BACKLOG_WEIGHT: usize = 192;
 /// How many stamps ahead of its head a validator can make the reader look for bodies.
@@ -62,6 +65,9 @@ pub(super) struct Chain {
     /// The weight that it may be sent in this turn, and has been. See [`super::pace`].
     pub(super) credit: isize,
     pub(super) spent: isize,
+    /// The same in bytes, which are also given by the second.
+    pub(super) byte_budget: TokenBucket,
+    pub(super) spent_bytes: usize,
     heard_at: Timestamp,
     moved_at: Timestamp,
     /// A bad signature spoils a whole batch of checks, so its sender is ignored for a while.
@@ -75,9 +81,13 @@ pub(super) enum Link {
     Up,
 }
 
-/// Hashing 32 stamps costs about as much as checking one signature.
+/// Hashing a kilobyte of stamps costs about as much as checking one signature.
 fn weight(record: &Record) -> usize {
-    1 + record.stamps.len() / 32
+    1 + stamp_bytes(record) / 1024
+}
+
+fn stamp_bytes(record: &Record) -> usize {
+    record.stamps.iter().map(|stamp| size_of::<BundleRoot>() + stamp.exclusions.bytes()).sum()
 }
 
 impl Chain {
@@ -109,6 +119,8 @@ impl Chain {
             denied_at: None,
             credit,
             spent: 0,
+            byte_budget: TokenBucket::new(EXTRA_BYTES_PER_S, 8 * EXTRA_BYTES_PER_S),
+            spent_bytes: 0,
             heard_at: now,
             moved_at: now,
             held_down_until: Timestamp::ZERO,
@@ -174,7 +186,7 @@ impl Chain {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.weight < MAX_WEIGHT && self.spent < self.credit
+        self.weight < MAX_WEIGHT && self.spent < self.credit && !self.byte_budget.is_spent()
     }
 
     /// If `record` is the next one, and so worth checking, returns what it must show when it has been checked.
@@ -189,6 +201,9 @@ impl Chain {
         self.to_receive = header.sequence.next();
         self.weight += weight(record);
         self.spent += weight(record) as isize;
+        let bytes = size_of::<Seal>() + stamp_bytes(record);
+        self.byte_budget.spend(bytes);
+        self.spent_bytes += bytes;
         Some(Ticket { validator: self.validator, stream: self.stream, origin })
     }
 

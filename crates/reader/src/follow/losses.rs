@@ -1,20 +1,36 @@
 //! Validators' notices that they have lost a body, held until their records are taken.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tallyline_protocol::{BundleRoot, LossNotice, LostBody, Sequence, Timestamp, ValidatorIndex};
 
 use crate::timing::REQUEST_TIMEOUT;
 
+/// The most ids in one validator's notices. An honest record has fewer payments, and later ones' are asked for again.
+const MAX_IDS: usize = 1 << 15;
+
+type Key = (ValidatorIndex, Sequence, BundleRoot);
+
 /// Each notice is for a body that is wanted, so there are no more than a log's lookahead allows.
 #[derive(Debug, Default)]
-pub(super) struct Losses(BTreeMap<(ValidatorIndex, Sequence, BundleRoot), (Arc<LossNotice>, Timestamp)>);
+pub(super) struct Losses(BTreeMap<Key, (Arc<LossNotice>, Timestamp)>);
+
+fn up_to(validator: ValidatorIndex, last: Sequence) -> RangeInclusive<Key> {
+    (validator, Sequence(0), BundleRoot([0; 32]))..=(validator, last, BundleRoot([u8::MAX; 32]))
+}
 
 impl Losses {
     pub(super) fn insert(&mut self, notice: LossNotice, now: Timestamp) {
         let LostBody { validator, sequence, bundle, .. } = notice.lost;
         self.0.insert((validator, sequence, bundle), (Arc::new(notice), now));
+        let mut ids = 0;
+        let is_too_many = |_: &Key, (notice, _): &mut (Arc<LossNotice>, Timestamp)| {
+            ids += notice.lost.ids.len();
+            ids > MAX_IDS
+        };
+        self.0.extract_if(up_to(validator, Sequence(u64::MAX)), is_too_many).for_each(drop);
     }
 
     pub(super) fn contains(
@@ -40,8 +56,6 @@ impl Losses {
 
     /// Removes a validator's notices about the seals up to and including `last`.
     pub(super) fn remove(&mut self, validator: ValidatorIndex, last: Sequence) -> Vec<Arc<LossNotice>> {
-        let seals =
-            (validator, Sequence(0), BundleRoot([0; 32]))..=(validator, last, BundleRoot([u8::MAX; 32]));
-        self.0.extract_if(seals, |_, _| true).map(|(_, (notice, _))| notice).collect()
+        self.0.extract_if(up_to(validator, last), |_, _| true).map(|(_, (notice, _))| notice).collect()
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! A log that a quorum can do without may have a backlog too, or be a flood. In each turn it gets what the needed logs
 //! took, and a little more. That little is counted by the turn and not by the second. A reader with time to spare takes
-//! hundreds of turns a second and soon reads the backlog; a busy one takes few, and leaves it for later.
+//! hundreds of turns a second and soon reads the backlog; a busy one takes few, and leaves it for later. Archives keep
+//! all that they read, so in bytes that little is bounded by the second too.
 
 use std::cmp::Reverse;
 
@@ -52,11 +53,19 @@ impl Pace {
     pub(super) fn end_turn(&self, chains: &mut [Chain], now: Timestamp) {
         let moving =
             chains.iter().filter(|chain| chain.spent > 0 || chain.position(self.until, now).is_some());
-        let needed =
-            self.worst_needed(moving.map(|chain| Reverse(chain.spent)).collect()).unwrap_or_default().0;
+        let most = |spent: fn(&Chain) -> usize| {
+            self.worst_needed(moving.clone().map(|chain| Reverse(spent(chain))).collect())
+                .unwrap_or_default()
+                .0
+        };
+        let (needed, needed_bytes) =
+            (most(|chain| chain.spent as usize) as isize, most(|chain| chain.spent_bytes));
         for chain in chains {
             let balance = chain.credit - chain.spent + needed + self.extra();
             (chain.credit, chain.spent) = (balance.min(needed + self.most_saved()), 0);
+            chain.byte_budget.advance(now);
+            chain.byte_budget.refund(needed_bytes);
+            chain.spent_bytes = 0;
         }
     }
 

@@ -1,25 +1,29 @@
 //! One link to each archive. They are read, and their bodies hashed, on a thread of their own.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tallyline_link::{Error, Outbox, connect, outbox};
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES};
 use tallyline_protocol::{Bundle, Network, SecretKey, Timestamp};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::dialer::{Arrivals, OUTBOX_BYTES, redial, spawn};
+use super::inbox::{self, Inbox, inbox};
 use crate::follow::{Follower, Peer};
 use crate::timing::IDLE_TIMEOUT;
 
 /// From each archive. A turn takes as many.
 const QUEUED_ANSWERS: usize = 256;
+/// The most that those may come to, in frames of the largest size.
+const ANSWER_FRAMES: usize = 16;
 
 /// Links that reconnect by themselves until this is dropped.
 #[derive(Debug)]
 pub(super) struct ArchiveLinks {
-    archives: Vec<(mpsc::Receiver<News>, Option<Outbox>)>,
+    archives: Vec<(Inbox<News>, Option<Outbox>)>,
     _dialing: oneshot::Sender<()>,
 }
 
@@ -35,7 +39,7 @@ struct Dialer {
     network: Arc<Network>,
     archive: usize,
     identity: Option<SecretKey>,
-    news: mpsc::Sender<News>,
+    news: inbox::Sender<News>,
     arrivals: Arc<Arrivals>,
 }
 
@@ -48,7 +52,7 @@ impl ArchiveLinks {
     ) -> Self {
         let (mut archives, mut dialers) = (Vec::new(), Vec::new());
         for (archive, info) in network.file().archives.iter().enumerate() {
-            let (news, inbox) = mpsc::channel(QUEUED_ANSWERS);
+            let (news, inbox) = inbox(QUEUED_ANSWERS, ANSWER_FRAMES);
             archives.push((inbox, None));
             if Some(info.link_key) != identity.map(SecretKey::public) {
                 let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
@@ -60,7 +64,7 @@ impl ArchiveLinks {
 
     pub(super) fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
         for (archive, (inbox, outbox)) in self.archives.iter_mut().enumerate() {
-            for news in std::iter::from_fn(|| inbox.try_recv().ok()).take(QUEUED_ANSWERS) {
+            for news in std::iter::from_fn(|| inbox.poll()).take(QUEUED_ANSWERS) {
                 match news {
                     News::Link(link) => {
                         follower.set_archive_link(archive, link.is_some());
@@ -85,7 +89,7 @@ impl Dialer {
     async fn run(self) {
         let session = || async {
             let ended = self.session().await;
-            _ = self.news.send(News::Link(None)).await;
+            self.tell_link(None).await;
             ended
         };
         redial(Peer::Archive(self.archive), session).await;
@@ -95,13 +99,14 @@ impl Dialer {
         let info = &self.network.file().archives[self.archive];
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
         let ((mut answers, questions), (outbox, drain)) = (link.split(), outbox(OUTBOX_BYTES));
-        _ = self.news.send(News::Link(Some(outbox))).await;
+        self.tell_link(Some(outbox)).await;
         let receive = async {
             loop {
                 let frame = timeout(IDLE_TIMEOUT, answers.frame()).await.map_err(|_| Error::TimedOut)??;
                 self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
-                let answer = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
-                _ = self.news.send(self.unpack(answer)).await;
+                let decoded =
+                    self.news.send(frame.len(), || wire::decode(&frame).map(|answer| self.unpack(answer)));
+                decoded.await.map_err(|error| Error::Malformed(error.to_string()))?;
                 self.arrivals.signal.notify_one();
             }
         };
@@ -109,6 +114,10 @@ impl Dialer {
             ended = receive => ended,
             ended = drain.run(questions) => ended,
         }
+    }
+
+    async fn tell_link(&self, outbox: Option<Outbox>) {
+        let Ok(_) = self.news.send(0, || Ok::<_, Infallible>(News::Link(outbox))).await;
     }
 
     fn unpack(&self, answer: FromArchive) -> News {

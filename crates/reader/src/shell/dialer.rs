@@ -17,12 +17,16 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::inbox::{self, Inbox, inbox};
 use crate::follow::Peer;
 use crate::timing::{BATCH_INTERVAL, IDLE_TIMEOUT};
 
 pub(super) const QUEUED_RECORDS: usize = 64;
 /// All the bodies that a validator may owe, so that none is asked for again while it waits in a socket.
 pub(super) const QUEUED_REPLIES: usize = 64;
+/// The most that those may come to, in frames of the largest size. The log's queue stands still while a body is withheld.
+const RECORD_FRAMES: usize = 1;
+const REPLY_FRAMES: usize = 4;
 pub(super) const OUTBOX_BYTES: usize = 1 << 20;
 
 /// What the threads that read share with the one that decides.
@@ -43,7 +47,7 @@ pub(super) struct Session {
 #[derive(Debug)]
 pub(super) struct Lane<T> {
     pub(super) outbox: Outbox,
-    pub(super) inbox: mpsc::Receiver<T>,
+    pub(super) inbox: Inbox<T>,
 }
 
 #[derive(Debug)]
@@ -119,7 +123,7 @@ impl Dialer {
 
         let ((log_outbox, log_drain), (outbox, drain)) = (outbox(OUTBOX_BYTES), outbox(OUTBOX_BYTES));
         let ((records, log_inbox), (replies, inbox)) =
-            (mpsc::channel(QUEUED_RECORDS), mpsc::channel(QUEUED_REPLIES));
+            (inbox(QUEUED_RECORDS, RECORD_FRAMES), inbox(QUEUED_REPLIES, REPLY_FRAMES));
         let (log, owed) = (Lane { outbox: log_outbox, inbox: log_inbox }, Arc::<AtomicUsize>::default());
         _ = self.opened.send(Session { log, requests: Lane { outbox, inbox }, owed: owed.clone() }).await;
         self.arrivals.signal.notify_one();
@@ -138,15 +142,16 @@ impl Dialer {
     async fn receive<T>(
         &self,
         mut link: Receiver,
-        inbox: mpsc::Sender<T>,
+        inbox: inbox::Sender<T>,
         idle_timeout: Duration,
-        prepare: impl Fn(FromValidator) -> T,
+        prepare: impl Fn(FromValidator) -> T + Sync,
     ) -> tallyline_link::Result<()> {
         loop {
             let frame = timeout(idle_timeout, link.frame()).await.map_err(|_| Error::TimedOut)??;
             self.arrivals.bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
-            let message = wire::decode(&frame).map_err(|error| Error::Malformed(error.to_string()))?;
-            if inbox.send(prepare(message)).await.is_err() {
+            let decode =
+                || wire::decode(&frame).map(&prepare).map_err(|error| Error::Malformed(error.to_string()));
+            if !inbox.send(frame.len(), decode).await? {
                 return Ok(());
             }
             self.arrivals.signal.notify_one();

@@ -106,7 +106,7 @@ impl Peer {
         }
         let Some(Session { log, requests, .. }) = &mut self.session else { return };
         let closed = log.inbox.is_closed();
-        for reply in std::iter::from_fn(|| requests.inbox.try_recv().ok()).take(QUEUED_REPLIES) {
+        for reply in std::iter::from_fn(|| requests.inbox.poll()).take(QUEUED_REPLIES) {
             match reply {
                 Reply::Bundle(bundle) => {
                     follower.handle_bundle(follow::Peer::Validator(validator), bundle, now)
@@ -119,7 +119,7 @@ impl Peer {
         }
         for _ in 0..QUEUED_RECORDS {
             let ready = follower.wants_records(validator) || !follower.progress(validator).connected;
-            let Some(message) = ready.then(|| log.inbox.try_recv().ok()).flatten() else { break };
+            let Some(message) = ready.then(|| log.inbox.poll()).flatten() else { break };
             follower.handle_message(validator, message, now);
         }
         if closed {

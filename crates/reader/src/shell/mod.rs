@@ -3,6 +3,7 @@
 mod archive_links;
 mod checking;
 mod dialer;
+mod inbox;
 mod links;
 mod reader;
 

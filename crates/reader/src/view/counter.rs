@@ -9,7 +9,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tallyline_protocol::{Bundle, Evidence, Fate, Network, PaymentId, Place, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Bundle, Evidence, Fate, Network, PaymentId, Place, Timestamp, ValidatorIndex, ValidatorSet,
+};
 
 use super::coverage::Coverage;
 use super::disputes::Dispute;
@@ -42,9 +44,8 @@ pub(super) struct Counter {
 impl Counter {
     pub(super) fn new(network: Arc<Network>, past: Past) -> Self {
         let (store, coverage) = (Store::new(network.quorum(), past), Coverage::new(network.quorum()));
-        let (report, (arrived, counted, changed, unchecked)) =
-            (Report::new(network.clone()), Default::default());
-        Self { store, coverage, report, arrived, counted, network, changed, unchecked }
+        let (report, (arrived, counted, changed)) = (Report::new(network.clone()), Default::default());
+        Self { store, coverage, report, arrived, counted, network, changed, unchecked: Unchecked::new() }
     }
 
     /// See [`Store::insert`].
@@ -66,16 +67,20 @@ impl Counter {
             self.changed.push(bundle);
         }
         let more_later_votes = remembered.tally.later_votes() - later_votes;
+        let is_kept = more_later_votes > 0 || remembered.tally.stampers() > stampers;
         match &remembered.invalid {
-            None if remembered.tally.stampers() > byzantine => remembered.invalid = Some(Vec::new()),
-            None if stampers == 0 => self.unchecked.push(bundle, self.coverage.heads.reachable(), now),
+            None if remembered.tally.stampers() > byzantine => {
+                remembered.invalid = Some(Vec::new());
+                self.unchecked.remove(bundle);
+            }
+            None => self.unchecked.handle_stamp(bundle, stampers == 0, self.coverage.heads.reachable(), now),
             Some(invalid) if !invalid.is_empty() => {
                 accuse::if_invalid(&self.store, &mut self.report, bundle, cast)
             }
             _ => {}
         }
-        if more_later_votes > 0 {
-            self.store.charge(bundle, more_later_votes * 2 * size_of::<Cast>());
+        if is_kept {
+            self.store.charge(bundle, cast.logged_bytes() + more_later_votes * 2 * size_of::<Cast>());
         }
         if let Some((position, first)) = second_vote
             && !self.report.convicted("double_vote").contains(validator)
@@ -93,13 +98,14 @@ impl Counter {
         self.report.raise_horizon(horizon);
         let mut checked = 0;
         while checked < CHECKS_PER_TURN
-            && let Some(bundle) = self.unchecked.poll(&self.store, backlog, now)
+            && let Some(bundle) = self.unchecked.poll(&self.store, self.forgers(), backlog, now)
         {
             checked += self.check(bundle);
         }
         self.count();
-        self.report
-            .raise_past_perfect(self.coverage.heads.reachable().min(self.unchecked.limit(&self.store)));
+        self.report.raise_past_perfect(
+            self.coverage.heads.reachable().min(self.unchecked.limit(&self.store, self.forgers())),
+        );
     }
 
     pub(super) fn horizon(&self) -> Option<Timestamp> {
@@ -141,7 +147,9 @@ impl Counter {
         }
         let places = self.store.open(bundle).flat_map(|key| self.store.places(key).map(|copy| copy.bundle));
         for place in places.chain([bundle]).collect::<BTreeSet<_>>() {
-            if self.store[place].invalid.is_none() && self.store[place].tally.stampers() > 0 {
+            if self.store[place].invalid.is_none()
+                && validity::is_vouched_for(&self.store[place], self.forgers())
+            {
                 self.check(place);
             }
         }
@@ -171,6 +179,7 @@ impl Counter {
         let others: Vec<_> = copies.filter(|&other| other != bundle).collect();
         listings.iter().for_each(|(id, listed_at)| self.store.past.add_listed(id, *listed_at));
         self.store.remove(bundle, far_ahead);
+        self.unchecked.remove(bundle);
         others.into_iter().for_each(|other| self.mark_changed(other));
         self.count();
     }
@@ -183,9 +192,14 @@ impl Counter {
         let casts: Vec<_> =
             invalid.iter().flat_map(|&position| tally.casts(position.into())).cloned().collect();
         self.store[bundle].invalid = Some(invalid);
+        self.unchecked.remove(bundle);
         casts.iter().for_each(|cast| accuse::if_invalid(&self.store, &mut self.report, bundle, cast));
         self.mark_changed(bundle);
         checked
+    }
+
+    fn forgers(&self) -> ValidatorSet {
+        self.report.convicted("invalid_vote")
     }
 
     fn mark_changed(&mut self, bundle: BundleKey) {

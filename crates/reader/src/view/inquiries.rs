@@ -2,47 +2,79 @@
 //!
 //! Logs cannot show a vote that a liar gave only to the payer, or on the other side of a fork. And a reader that had to
 //! forget an undecided payment has lost its votes. Only the id is kept here, so this outlasts the reader's memory.
+//!
+//! Cheats can make payments that stay undecided for ever. No question is dropped for that: those that find no room wait their
+//! turn in the [`Past`].
 
 use std::collections::VecDeque;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
 use tallyline_protocol::{Body, Bundle, Network, PaymentId, Receipt, Timestamp};
 
+use super::past::Past;
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
 
 /// The wait before a question doubles with each answer that brings nothing, up to about a minute.
 const LEVELS: usize = 7;
-/// About 100 MB. Cheats can make payments that stay undecided for ever, so beyond this the reader stops asking for those
-/// that archives have denied for longest. It never drops one that they have not denied at every level.
-const MAX_IDS: usize = 1 << 20;
+/// From this level on, a payment that is denied makes room for one that waits in the [`Past`].
+const YIELDING_LEVEL: usize = 3;
+/// A payment takes about 100 bytes, so those of each priority get a twentieth of the reader's memory.
+const MEMORY_PER_ID: usize = 2048;
+
+/// Which payments are asked about first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// More than β validators have voted for it.
+    Vouched,
+    /// Liars alone can make any number of these.
+    Doubtful,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Inquiries {
     archives: usize,
-    open: HashSet<PaymentId>,
-    /// By how often they were denied, soonest first. These may still list payments that have been decided.
-    levels: [VecDeque<(Timestamp, PaymentId)>; LEVELS],
+    /// For each priority.
+    most_ids: usize,
+    open: HashMap<PaymentId, Priority>,
+    /// By priority, then by how often they were denied, soonest first. These may still list payments that have been decided,
+    /// or have gained priority.
+    levels: [[VecDeque<(Timestamp, PaymentId)>; LEVELS]; 2],
     /// What the unanswered question asks for, by level.
-    asked: Vec<(usize, PaymentId)>,
+    asked: Vec<(Priority, usize, PaymentId)>,
     ask_at: Timestamp,
     denials: usize,
 }
 
 impl Inquiries {
-    pub(super) fn new(archives: usize) -> Self {
-        Self { archives, ..Self::default() }
+    pub(super) fn new(archives: usize, memory_bytes: usize) -> Self {
+        let most_ids = (memory_bytes / MEMORY_PER_ID).max(4 * MAX_RECEIPT_REQUESTS);
+        Self { archives, most_ids, ..Self::default() }
     }
 
-    pub(super) fn add(&mut self, id: PaymentId, now: Timestamp) {
-        if self.archives > 0 && self.open.insert(id) {
-            self.levels[0].push_back((now + CONFIRMATION_DEADLINE, id));
+    /// Returns false if there is no room. The payment must then be offered again, or be given to the [`Past`].
+    #[must_use]
+    pub(super) fn add(&mut self, id: PaymentId, priority: Priority, now: Timestamp) -> bool {
+        if self.archives == 0 || self.open.get(&id).is_some_and(|&known| known <= priority) {
+            return true;
         }
-        if self.open.len() > MAX_IDS
-            && let Some((_, denied)) = self.levels[LEVELS - 1].pop_front()
-        {
-            self.open.remove(&denied);
+        let has_room = self.queued(priority) < self.most_ids;
+        if has_room {
+            self.open.insert(id, priority);
+            self.levels[priority as usize][0].push_back((now + CONFIRMATION_DEADLINE, id));
         }
+        has_room
+    }
+
+    /// [`Self::add`] for a payment that will not be offered again.
+    pub(super) fn keep(&mut self, id: PaymentId, priority: Priority, past: &mut Past, now: Timestamp) {
+        if !self.add(id, priority, now) {
+            past.push_question(priority, id);
+        }
+    }
+
+    fn queued(&self, priority: Priority) -> usize {
+        self.levels[priority as usize].iter().map(VecDeque::len).sum()
     }
 
     pub(super) fn handle_decided(&mut self, id: &PaymentId) {
@@ -56,7 +88,7 @@ impl Inquiries {
         receipts: &'a [Receipt],
         bodies: Vec<Body>,
     ) -> (Vec<(&'a Receipt, PaymentId)>, Vec<Bundle>) {
-        let is_wanted = |receipt: &&Receipt| self.open.contains(&receipt.payment().id(network));
+        let is_wanted = |receipt: &&Receipt| self.open.contains_key(&receipt.payment().id(network));
         let proved = |receipt| Some((receipt, Receipt::verify(receipt, network).ok()?.id()));
         let receipts: Vec<_> = receipts.iter().filter(is_wanted).map_while(proved).collect();
         let roots = receipts
@@ -69,34 +101,100 @@ impl Inquiries {
     }
 
     /// The next question. New payments go first, so that old ones which nobody can prove do not hold them up.
-    pub(super) fn poll(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
+    pub(super) fn poll(&mut self, past: &mut Past, now: Timestamp) -> Option<Vec<PaymentId>> {
         if now < self.ask_at {
             return None;
         }
-        self.asked.retain(|(_, id)| self.open.contains(id));
-        for (level, queue) in self.levels.iter_mut().enumerate() {
-            while self.asked.len() < MAX_RECEIPT_REQUESTS
-                && let Some((_, id)) = queue.pop_front_if(|(due, _)| *due <= now)
+        self.asked.retain(|(priority, _, id)| self.open.get(id) == Some(priority));
+        for priority in [Priority::Vouched, Priority::Doubtful] {
+            // Half of the room is left for new payments.
+            if past.has_questions(priority)
+                && self.queued(priority) + MAX_RECEIPT_REQUESTS <= self.most_ids / 2
             {
-                self.asked.extend(self.open.contains(&id).then_some((level, id)));
+                let ids = past.pop_questions(priority, MAX_RECEIPT_REQUESTS);
+                ids.into_iter().for_each(|id| self.keep(id, priority, past, now));
+            }
+            for (level, queue) in self.levels[priority as usize].iter_mut().enumerate() {
+                while self.asked.len() < MAX_RECEIPT_REQUESTS
+                    && let Some((_, id)) = queue.pop_front_if(|(due, _)| *due <= now)
+                {
+                    self.asked
+                        .extend((self.open.get(&id) == Some(&priority)).then_some((priority, level, id)));
+                }
             }
         }
         (!self.asked.is_empty()).then(|| {
             self.ask_at = now + REQUEST_TIMEOUT;
-            self.asked.iter().map(|&(_, id)| id).collect()
+            self.asked.iter().map(|&(.., id)| id).collect()
         })
     }
 
     /// An answer that proved something may have been cut short, and another archive may have what one denies. So the
     /// question is put again at once, until each archive has had its turn to deny it.
-    pub(super) fn handle_answer(&mut self, proved_something: bool, now: Timestamp) {
+    pub(super) fn handle_answer(&mut self, proved_something: bool, past: &mut Past, now: Timestamp) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
         if self.denials >= self.archives {
             (self.ask_at, self.denials) = (now + CONFIRMATION_DEADLINE, 0);
-            for (level, id) in self.asked.drain(..) {
+            for (priority, level, id) in self.asked.drain(..) {
+                if level >= YIELDING_LEVEL
+                    && past.has_questions(priority)
+                    && self.open.get(&id) == Some(&priority)
+                {
+                    self.open.remove(&id);
+                    past.push_question(priority, id);
+                    continue;
+                }
                 let level = (level + 1).min(LEVELS - 1);
-                self.levels[level].push_back((now + CONFIRMATION_DEADLINE * (1 << level), id));
+                self.levels[priority as usize][level]
+                    .push_back((now + CONFIRMATION_DEADLINE * (1 << level), id));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use super::*;
+
+    fn id(number: u32) -> PaymentId {
+        let mut id = [0; 32];
+        id[..4].copy_from_slice(&number.to_be_bytes());
+        PaymentId(id)
+    }
+
+    fn at(second: u64) -> Timestamp {
+        Timestamp::ZERO + Duration::from_secs(second)
+    }
+
+    /// Five times as many as there is room for, which is enough for a file.
+    fn flooded() -> (Inquiries, Past) {
+        let (mut inquiries, mut past) = (Inquiries::new(1, 0), Past::new(std::env::temp_dir()));
+        (0..20_000).for_each(|number| inquiries.keep(id(number), Priority::Doubtful, &mut past, at(0)));
+        (inquiries, past)
+    }
+
+    #[test]
+    fn memory_is_bounded_and_every_payment_is_asked_about_again_and_again() {
+        let (mut inquiries, mut past) = flooded();
+        for round in 0..2 {
+            let mut asked = BTreeSet::new();
+            for now in (300 * round..300 * (round + 1)).map(at) {
+                asked.extend(inquiries.poll(&mut past, now).into_iter().flatten());
+                inquiries.handle_answer(false, &mut past, now);
+                assert!(inquiries.open.len() <= 5 * MAX_RECEIPT_REQUESTS);
+            }
+            assert_eq!(asked.len(), 20_000);
+        }
+    }
+
+    #[test]
+    fn a_payment_with_many_votes_goes_before_those_of_liars() {
+        let (mut inquiries, mut past) = flooded();
+        let vouched = [id(4000), id(30_000)];
+        assert!(vouched.iter().all(|&id| inquiries.add(id, Priority::Vouched, at(0))));
+        assert_eq!(inquiries.poll(&mut past, at(1)).unwrap()[..2], vouched);
     }
 }

@@ -22,6 +22,7 @@ mod lost_votes;
 mod past;
 mod proofs;
 mod ranking;
+mod records;
 mod recovery;
 mod remembered;
 mod report;
@@ -47,6 +48,7 @@ use self::index::BundleKey;
 use self::past::Past;
 pub use self::past::ScratchError;
 use self::proofs::Backing;
+use self::records::Records;
 use self::recovery::Recovery;
 use self::retention::Retention;
 use self::reviews::{Review, Reviews};
@@ -68,6 +70,7 @@ pub struct View {
     catching_up: bool,
     counter: Counter,
     crosscheck: Crosscheck,
+    records: Records,
     reviews: Reviews,
     /// Bundles whose late votes may give narrower ranges.
     to_narrow: BTreeSet<BundleKey>,
@@ -97,9 +100,10 @@ impl View {
             catching_up: false,
             counter: Counter::new(network.clone(), Past::new(options.scratch.clone())),
             crosscheck: Crosscheck::new(network.clone()),
+            records: Records::new(network.quorum(), options.memory_bytes),
             reviews: Reviews::default(),
             to_narrow: BTreeSet::new(),
-            recovery: Recovery::new(&network, options.resend),
+            recovery: Recovery::new(&network, options),
             retention: Retention::new(options),
             released: Vec::new(),
             network,
@@ -211,7 +215,7 @@ impl View {
 
     /// Payments whose receipts to ask an archive for.
     pub fn poll_inquiry(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
-        if self.catching_up { None } else { self.recovery.inquiries.poll(now) }
+        if self.catching_up { None } else { self.recovery.inquiries.poll(&mut self.counter.store.past, now) }
     }
 
     /// Whether so many payments are waiting that logs should not be read ahead of a quorum.
@@ -274,19 +278,21 @@ impl View {
         }
         let key = self.counter.handle_bundle(bundle, None);
         for (record, index) in self.counter.coverage.lost_votes.take_passed(bundle.root()) {
-            self.counter.store.charge(key, record_bytes(&record));
-            self.counter.handle_stamp(key, record.header().validator, &Cast::logged(&record, index), now);
+            self.counter.handle_stamp(
+                key,
+                record.header().validator,
+                &self.records.casts(&record)(index),
+                now,
+            );
         }
     }
 
     fn take_record(&mut self, record: &Arc<VerifiedRecord>, now: Timestamp) {
         let (counter, header) = (&mut self.counter, record.header());
-        // The whole record stays for as long as any of its stamps does, so one of them pays for it.
-        let mut bytes = Some(record_bytes(record));
+        let cast = self.records.casts(record);
         for (index, stamp) in record.stamps.iter().enumerate() {
             if let Some(bundle) = counter.store.key_of(&stamp.bundle) {
-                bytes.take().into_iter().for_each(|bytes| counter.store.charge(bundle, bytes));
-                counter.handle_stamp(bundle, header.validator, &Cast::logged(record, index), now);
+                counter.handle_stamp(bundle, header.validator, &cast(index), now);
                 self.recovery.last_stamped[header.validator.as_usize()] = bundle;
             } else {
                 counter.coverage.lost_votes.handle_passed(record, index);
@@ -305,7 +311,7 @@ impl View {
                 if self.counter.coverage.heads.horizon().is_some() {
                     self.counter.store.past.add_listed(&id, self.counter.report.past_perfect());
                 }
-                self.recovery.handle_lost(id, self.counter.coverage.lost_votes.possible_voters(&id), now);
+                self.recovery.handle_lost(&mut self.counter, id, now);
             }
         }
     }
@@ -338,7 +344,7 @@ impl View {
             self.take_receipt(receipt, id, now);
             self.recovery.inquiries.handle_decided(&id);
         }
-        self.recovery.inquiries.handle_answer(!receipts.is_empty(), now);
+        self.recovery.inquiries.handle_answer(!receipts.is_empty(), &mut self.counter.store.past, now);
     }
 
     fn review(&mut self, round: &[Review], now: Timestamp) {
@@ -375,16 +381,13 @@ impl View {
 
     fn forget(&mut self, bundle: BundleKey, now: Timestamp) {
         self.counter.list_all(bundle);
+        let waiting: Vec<_> = self.counter.store.waiting(bundle).collect();
+        waiting.into_iter().for_each(|key| self.recovery.handle_forgotten(&mut self.counter, key, now));
         let store = &self.counter.store;
-        store.waiting(bundle).for_each(|key| self.recovery.inquire(&self.counter, key, now));
         // Later stamps on it can be ignored only if they can change nothing.
         self.released.extend(store.undecided(bundle).next().map(|_| store[bundle].tally.bundle.root()));
         self.counter.forget(bundle);
         self.reviews.remove(bundle);
         self.to_narrow.remove(&bundle);
     }
-}
-
-fn record_bytes(record: &VerifiedRecord) -> usize {
-    size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..])
 }

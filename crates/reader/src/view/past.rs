@@ -1,20 +1,26 @@
-//! What a reader must never forget of its own reports, and has no memory for. It goes to files that last as long as it does.
+//! What a reader must never forget of its reports and its open questions, and has no memory for.
+//! It goes to files that last as long as it does.
 //!
 //! If they fail, the reader can no longer tell what it has said, and so says no more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_store::{Direction, Index, ScratchDisk, TablesError};
 
+use super::inquiries::Priority;
+
 /// Rows gather in memory until there are this many, so that no file is tiny.
 const ROWS_PER_FILE: usize = 8192;
 
 const DECIDED: u8 = 0;
 const LISTED: u8 = 1;
+/// The first of two tables, one for each priority.
+const QUESTIONS: u8 = 2;
 
 /// The second in which a payment was issued, and the fingerprint that [`super::index`] gives it.
 pub(super) type Trace = (u64, u64, u16);
@@ -34,15 +40,23 @@ pub(super) struct Past {
     /// The rows that are not in a file yet, in order.
     decided: Vec<Trace>,
     listed: BTreeSet<[u8; 40]>,
+    questions: [Questions; 2],
     /// The latest second of any decided payment. New payments are issued later, and so cost no lookup.
     latest: Option<u64>,
     failure: Option<ScratchError>,
 }
 
+/// A queue whose older part is in the files, by number.
+#[derive(Default)]
+struct Questions {
+    in_files: Range<u64>,
+    newer: VecDeque<PaymentId>,
+}
+
 impl Past {
     pub(super) fn new(folder: PathBuf) -> Self {
-        let (files, decided, listed, latest, failure) = Default::default();
-        Self { folder, files, decided, listed, latest, failure }
+        let (files, decided, listed, questions, latest, failure) = Default::default();
+        Self { folder, files, decided, listed, questions, latest, failure }
     }
 
     /// It is a failure unless files can be made in the folder.
@@ -96,6 +110,39 @@ impl Past {
         self.listed.range(first..=last).next().is_some() || self.look_up(in_files)
     }
 
+    /// Queues a payment that archives are to be asked about.
+    pub(super) fn push_question(&mut self, priority: Priority, id: PaymentId) {
+        let Questions { in_files, newer } = &mut self.questions[priority as usize];
+        newer.push_back(id);
+        if newer.len() >= ROWS_PER_FILE {
+            let rows = (in_files.end..).zip(std::mem::take(newer));
+            in_files.end += ROWS_PER_FILE as u64;
+            let keys = rows.map(|(number, id)| [&number.to_be_bytes()[..], &id.0].concat());
+            let written = self.write(QUESTIONS + priority as u8, keys);
+            self.note(written);
+        }
+    }
+
+    pub(super) fn has_questions(&self, priority: Priority) -> bool {
+        let Questions { in_files, newer } = &self.questions[priority as usize];
+        !(in_files.is_empty() && newer.is_empty())
+    }
+
+    /// Takes up to `most` of the oldest.
+    pub(super) fn pop_questions(&mut self, priority: Priority, most: usize) -> Vec<PaymentId> {
+        let Questions { in_files, newer } = &mut self.questions[priority as usize];
+        let Some(files) = self.files.as_ref().filter(|_| !in_files.is_empty()) else {
+            return newer.drain(..most.min(newer.len())).collect();
+        };
+        let first = in_files.start.to_be_bytes();
+        let rows =
+            files.view().scan(QUESTIONS + priority as u8, &first[..]..=&[u8::MAX][..], Direction::Ascending);
+        let id = |(key, _): (Vec<u8>, _)| PaymentId(key[8..].try_into().expect("it was written so"));
+        let ids: Result<Vec<_>, _> = rows.take(most).map(|row| row.map(id)).collect();
+        in_files.start += ids.as_ref().map_or(0, Vec::len) as u64;
+        self.note(ids)
+    }
+
     fn look_up(&mut self, question: impl FnOnce(&Index) -> Result<bool, TablesError>) -> bool {
         let answer = self.files.as_ref().map_or(Ok(false), question);
         self.note(answer)
@@ -104,7 +151,7 @@ impl Past {
     fn files(&mut self) -> Result<&Index, TablesError> {
         let files = match self.files.take() {
             Some(files) => files,
-            None => Index::create(Arc::new(ScratchDisk::open(self.folder.clone())?), 2)?,
+            None => Index::create(Arc::new(ScratchDisk::open(self.folder.clone())?), QUESTIONS + 2)?,
         };
         Ok(self.files.insert(files))
     }

@@ -10,8 +10,9 @@ use super::counter::Counter;
 use super::coverage::is_quorum_with_liars;
 use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
-use super::inquiries::Inquiries;
+use super::inquiries::{Inquiries, Priority};
 use super::store::Store;
+use crate::options::Options;
 use crate::resend::{PaymentStore, Resender};
 use crate::timing::CONFIRMATION_DEADLINE;
 
@@ -28,10 +29,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub(super) fn new(network: &Network, resend: bool) -> Self {
+    pub(super) fn new(network: &Network, options: &Options) -> Self {
         Self {
-            resender: resend.then(Resender::default),
-            inquiries: Inquiries::new(network.file().archives.len()),
+            resender: options.resend.then(Resender::default),
+            inquiries: Inquiries::new(network.file().archives.len(), options.memory_bytes),
             last_stamped: vec![BundleKey::default(); network.quorum().validators()],
             quorum: network.quorum(),
             late_at: Timestamp::ZERO,
@@ -55,27 +56,45 @@ impl Recovery {
     /// Sends a stuck payment to the validators that have not spoken.
     pub(super) fn handle_stuck(&mut self, counter: &Counter, stuck: &Dispute, now: Timestamp) {
         self.resend(stuck, ValidatorSet::all(self.quorum));
-        self.inquire(counter, stuck.key, now);
+        if counter.coverage.may_be_final(&counter.store, stuck.key) {
+            let id = counter.store.id(stuck.key);
+            let _else_at_its_next_review =
+                self.inquiries.add(id, self.priority(counter, &id, stuck.voters), now);
+        }
     }
 
-    /// Asks archives for a pending payment, if it may be final.
-    pub(super) fn inquire(&mut self, Counter { store, coverage, .. }: &Counter, key: Key, now: Timestamp) {
-        if coverage.may_be_final(store, key) {
-            self.inquiries.add(store.id(key), now);
+    /// A pending payment is about to be forgotten. Archives go on being asked for it, if it may be final.
+    pub(super) fn handle_forgotten(&mut self, counter: &mut Counter, key: Key, now: Timestamp) {
+        if counter.coverage.may_be_final(&counter.store, key) {
+            let id = counter.store.id(key);
+            let priority = self.priority(counter, &id, counter.store.voters(key));
+            self.inquiries.keep(id, priority, &mut counter.store.past, now);
         }
     }
 
     /// A payment that only notices name is in no bundle, so no review will find it stuck. Archives are asked for it from
     /// here, though never on the word of liars alone, whose ids cost them nothing.
-    pub(super) fn handle_lost(&mut self, id: PaymentId, voters: ValidatorSet, now: Timestamp) {
-        if is_quorum_with_liars(self.quorum, voters) {
-            self.inquiries.add(id, now);
+    pub(super) fn handle_lost(&mut self, counter: &mut Counter, id: PaymentId, now: Timestamp) {
+        if is_quorum_with_liars(self.quorum, counter.coverage.lost_votes.possible_voters(&id)) {
+            let priority = self.priority(counter, &id, ValidatorSet::default());
+            self.inquiries.keep(id, priority, &mut counter.store.past, now);
         }
+    }
+
+    /// Votes that the reader may merely have forgotten do not count.
+    fn priority(&self, counter: &Counter, id: &PaymentId, voters: ValidatorSet) -> Priority {
+        let lost = counter.coverage.lost_votes.get(id).map(|lost| lost.voters).unwrap_or_default();
+        if (voters | lost).len() > self.quorum.byzantine() { Priority::Vouched } else { Priority::Doubtful }
     }
 
     fn resend(&mut self, Dispute { key, voters, opposition, .. }: &Dispute, among: ValidatorSet) {
         if let Some(resender) = &mut self.resender {
-            resender.add(*key, opposition.undecided(self.quorum, *voters) & among);
+            let to = opposition.undecided(self.quorum, *voters) & among;
+            if voters.len() > self.quorum.byzantine() {
+                resender.add(*key, to)
+            } else {
+                resender.add_doubtful(*key, to, *voters)
+            }
         }
     }
 }

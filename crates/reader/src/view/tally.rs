@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Bundle, CastVote, Exclusions, Place, Sequence, Timestamp, ValidatorIndex, ValidatorSet, VerifiedRecord,
-    Vote,
+    Bundle, CastVote, Exclusions, Place, Sequence, Stamp, Timestamp, ValidatorIndex, ValidatorSet,
+    VerifiedRecord, Vote,
 };
+
+use super::records::Kept;
 
 /// A stamp, with what it takes to prove it.
 #[derive(Clone, Debug)]
@@ -20,7 +22,9 @@ pub(super) struct Cast {
 
 #[derive(Clone, Debug)]
 enum Origin {
-    Log(Arc<VerifiedRecord>, u16),
+    Log(Arc<Kept>, u16),
+    /// From the log too, but without its record.
+    Copy(Arc<Vote>),
     Receipt(Arc<Vote>),
 }
 
@@ -47,9 +51,24 @@ impl Cast {
     /// About what a vote from a receipt takes, with its Merkle path.
     pub(super) const SHOWN_BYTES: usize = size_of::<Vote>() + 160;
 
-    pub(super) fn logged(record: &Arc<VerifiedRecord>, stamp: usize) -> Self {
+    pub(super) fn logged(record: &Arc<Kept>, stamp: usize) -> Self {
         let (timestamp, whole) = (record.header().timestamp, record.stamps[stamp].exclusions.is_empty());
         Self { origin: Origin::Log(record.clone(), stamp as u16), timestamp, whole }
+    }
+
+    pub(super) fn copied(vote: Vote) -> Self {
+        let (timestamp, whole) = (vote.timestamp, vote.exclusions.is_empty());
+        Self { origin: Origin::Copy(Arc::new(vote)), timestamp, whole }
+    }
+
+    /// About what a vote from a log takes: its part of the record, or its copy with the longest Merkle path.
+    pub(super) fn logged_bytes(&self) -> usize {
+        let fixed = match &self.origin {
+            Origin::Log(record, _) => size_of::<Stamp>() + size_of::<VerifiedRecord>() / record.stamps.len(),
+            Origin::Copy(_) => size_of::<Vote>() + 320,
+            Origin::Receipt(_) => return 0,
+        };
+        fixed + self.exclusions().bytes()
     }
 
     /// A vote from a receipt, for a tally of its whole bundle or of the receipt's payment `alone`.
@@ -65,14 +84,14 @@ impl Cast {
     pub(super) fn vote(&self) -> Vote {
         match &self.origin {
             Origin::Log(record, stamp) => record.vote(usize::from(*stamp)),
-            Origin::Receipt(vote) => Vote::clone(vote),
+            Origin::Copy(vote) | Origin::Receipt(vote) => Vote::clone(vote),
         }
     }
 
     pub(super) fn exclusions(&self) -> &Exclusions {
         match &self.origin {
             Origin::Log(record, stamp) => &record.stamps[usize::from(*stamp)].exclusions,
-            Origin::Receipt(vote) => &vote.exclusions,
+            Origin::Copy(vote) | Origin::Receipt(vote) => &vote.exclusions,
         }
     }
 
@@ -85,7 +104,7 @@ impl Cast {
     pub(super) fn sequence(&self) -> Sequence {
         match &self.origin {
             Origin::Log(record, _) => record.header().sequence,
-            Origin::Receipt(vote) => vote.sequence,
+            Origin::Copy(vote) | Origin::Receipt(vote) => vote.sequence,
         }
     }
 }
@@ -94,7 +113,7 @@ impl CastVote for &Cast {
     fn validator(&self) -> ValidatorIndex {
         match &self.origin {
             Origin::Log(record, _) => record.header().validator,
-            Origin::Receipt(vote) => vote.validator,
+            Origin::Copy(vote) | Origin::Receipt(vote) => vote.validator,
         }
     }
 
@@ -191,6 +210,10 @@ impl Tally {
 
     pub(super) fn stampers(&self) -> usize {
         self.stampers
+    }
+
+    pub(super) fn stamped_by(&self) -> ValidatorSet {
+        ValidatorSet::from_words(self.stamped.iter().copied())
     }
 
     pub(super) fn votes_for(&self, position: usize) -> usize {

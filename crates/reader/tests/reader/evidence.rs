@@ -1,7 +1,7 @@
 //! Each kind of offence that the view can see. `following` has the rest, and `model` shows that honest
 //! output is never taken for one.
 
-use tallyline_protocol::{Receipt, ValidatorIndex};
+use tallyline_protocol::{Payment, Receipt, Signature, ValidatorIndex};
 
 use crate::stage::{Stage, at, stamp};
 
@@ -95,4 +95,32 @@ fn a_receipts_votes_are_compared_with_the_logs() {
     stage.seal(6..9, at(1), &[stamp(&bundle, &[])]);
     stage.settle();
     assert_eq!(stage.convictions(), [(0, "unlogged_vote"), (1, "fork"), (2, "time_reversed")]);
+}
+
+#[test]
+fn a_convicted_forgers_bundles_are_hardly_checked_and_hold_back_no_past_perfect_time() {
+    let mut stage = Stage::new();
+    let forged = |stage: &mut Stage, payer| {
+        let valid = stage.payment_at(payer, at(0));
+        let mut payments = vec![Payment { signature: Signature([1; 64]), ..valid }; 300];
+        (1..).zip(&mut payments).for_each(|(offset, payment)| payment.terms.offset.0 = offset);
+        payments.push(valid);
+        stage.bundle(&payments)
+    };
+    let bundles: Vec<_> = (0..5).map(|payer| forged(&mut stage, payer)).collect();
+    stage.seal([0], at(1), &[stamp(&bundles[0], &[])]);
+    stage.settle();
+    assert_eq!(stage.convictions(), [(0, "invalid_vote")]);
+    bundles[1..].iter().for_each(|bundle| stage.seal([0], at(2), &[stamp(bundle, &[])]));
+    stage.seal(0..11, at(3), &[]);
+    assert_eq!(stage.view.past_perfect(), at(3));
+    stage.settle();
+    let is_listed = |stage: &Stage, number: usize| stage.story(bundles[number].ids()[300]) == ["pending"];
+    assert_eq!([1, 2, 3, 4].map(|number| is_listed(&stage, number)), [true, false, false, false]);
+
+    stage.seal([1], at(4), &[stamp(&bundles[4], &[])]);
+    stage.seal(0..11, at(5), &[]);
+    assert_eq!(stage.view.past_perfect(), at(3), "this stamper may be honest");
+    stage.settle();
+    assert!(is_listed(&stage, 4) && stage.view.past_perfect() == at(5));
 }

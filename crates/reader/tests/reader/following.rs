@@ -2,7 +2,7 @@
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{Bundle, Sequence, Signature, ValidatorIndex};
+use tallyline_protocol::{Bundle, Sequence, Signature, Stamp, ValidatorIndex};
 use tallyline_reader::{Begin, Followed, Options};
 use tallyline_stand_in::Conduct;
 
@@ -168,6 +168,19 @@ fn no_budget_holds_up_more_logs_than_there_can_be_liars() {
     for debtors in [3, 9, 11] {
         assert!(lone_bundles_fetched(debtors, 0) >= 95 * usize::from(debtors), "{debtors} logs");
     }
+}
+
+#[test]
+fn a_log_that_no_quorum_needs_is_read_at_a_bounded_rate_in_bytes() {
+    let taken = |logs| {
+        let mut rig = live(&Options::default());
+        let nothing = Stamp { exclusions: [0, 1023].into_iter().collect(), ..rig.stamp(1) };
+        (0..40).for_each(|_| rig.seal(0..logs, at(1), &vec![nothing.clone(); 1024]));
+        rig.run(ms(3000));
+        rig.taken(0).len()
+    };
+    assert!((13..20).contains(&taken(2)), "2 MiB, and 256 KiB a second, of 164 kB each");
+    assert_eq!(taken(3), 40);
 }
 
 /// One validator has used most of its budget for 100 s, and the reader comes afterwards.

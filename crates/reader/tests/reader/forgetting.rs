@@ -119,6 +119,31 @@ fn a_payment_from_after_the_start_is_confirmed_though_it_was_forgotten_and_past_
     assert_eq!(stage.story(id), ["pending historical", "pending historical", "historical"]);
 }
 
+/// Each record has 165 kB of stamps that vote for nothing, and one on a small bundle that stays pending.
+#[test]
+fn small_bundles_keep_no_more_of_a_liars_large_records_than_its_share() {
+    let mut stage = Stage::with(&Options { memory_bytes: 16 << 20, ..Options::default() });
+    let filler = stage.bundle(&[stage.payment_at(1000, at(0))]);
+    let mut records = Vec::new();
+    for payer in 0..20 {
+        let pending = stage.bundle(&[stage.payment_at(payer, at(0))]);
+        let mut stamps = vec![stamp(&filler, &[0, 1023]); 1024];
+        stamps[1023] = stamp(&pending, &[]);
+        let record = stage.sign(0, at(1), stamps).verify(&stage.sample.network).map(Arc::new).unwrap();
+        records.push((Arc::downgrade(&record), pending.clone()));
+        for followed in
+            [Followed::Bundle(filler.clone()), Followed::Bundle(pending), Followed::Record(record)]
+        {
+            stage.view.handle_followed(followed, stage.now);
+        }
+    }
+    stage.settle();
+    assert!(records.iter().filter(|(record, _)| record.strong_count() > 0).count() <= 4);
+    let last = &records[19].1;
+    stage.seal(1..9, at(2), &[stamp(last, &[])]);
+    stage.view.receipt(&last.ids()[0]).unwrap().verify(&stage.sample.network).unwrap();
+}
+
 #[test]
 fn liars_cannot_drag_the_horizon_forward_with_payments_from_the_future() {
     let mut stage = Stage::with(&Options { memory_bytes: 0, ..Options::default() });

@@ -3,7 +3,7 @@
 //! A hole takes memory, and only its payer can close it. Refusing a new one is always safe, but costs an honest payer
 //! time if a quorum needs this validator. The limit is each account's own, and falls only in a shard that is crowded with holes.
 
-use tallyline_protocol::wire::Refusal;
+use tallyline_protocol::wire::{MAX_NAMED_HOLES, Refusal};
 use tallyline_protocol::{Offset, Range};
 
 use super::pages::Pages;
@@ -22,9 +22,6 @@ pub(super) fn allowed(most: usize, in_shard: usize) -> usize {
     if in_shard < CROWDED_SHARD { most } else { most.min(CROWDED_HOLES) }
 }
 
-/// A refusal names this many holes. They are the highest, since a busy wallet no longer has the lowest at hand.
-const NAMED_HOLES: usize = 16;
-
 /// Whether an account that may have `most` holes has room for a range that `held` does not overlap, and its floor.
 pub(super) fn check_room(held: &Pages, most: usize, floor: Offset, range: Range) -> Result<(), Refusal> {
     let widened =
@@ -35,5 +32,8 @@ pub(super) fn check_room(held: &Pages, most: usize, floor: Offset, range: Range)
         return Ok(());
     }
     let between = |pair: &[Range]| Range { start: pair[0].end, end: pair[1].start };
-    Err(Refusal::TooManyHoles(held.highest().windows(2).rev().take(NAMED_HOLES).rev().map(between).collect()))
+    // The highest are named, since a busy wallet no longer has the lowest at hand.
+    Err(Refusal::TooManyHoles(
+        held.highest().windows(2).rev().take(MAX_NAMED_HOLES).rev().map(between).collect(),
+    ))
 }
