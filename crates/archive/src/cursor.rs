@@ -3,7 +3,7 @@
 //! After such a loss the same addresses hold other things, so a bare address could skip an announcement. A cursor
 //! therefore names the run that issued it. The journal agrees with that run's up to where the next run began, so
 //! the cursor is cut back to there; if the run is unknown, to the beginning. Whatever was announced in the lost
-//! part is announced again after that point. This is also why nothing waits for a sync before it is served.
+//! part is announced again after that point.
 
 use std::collections::VecDeque;
 use std::fmt;

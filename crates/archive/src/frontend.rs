@@ -14,6 +14,7 @@ use tallyline_service::{Problem, Shutdown};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::address::Address;
 use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::query::QueryContext;
@@ -76,23 +77,44 @@ impl Frontend {
         })
     }
 
+    /// For an answer that rests on votes, which is held back until they are durable. Whoever hears that a payment is
+    /// confirmed may stop offering its receipt, and a liar need not show its vote again after a power cut.
+    pub async fn read_votes<T>(
+        &self,
+        pool: Pool,
+        ask: impl FnOnce(&mut QueryContext) -> Result<T>,
+    ) -> std::result::Result<T, Problem> {
+        let read = |store: &Store| {
+            let mut context = QueryContext::new(store);
+            Ok((ask(&mut context)?, context.read_up_to))
+        };
+        let (answer, end) = self.read(pool, read).await?;
+        self.sync_up_to(end).await.map(|()| answer)
+    }
+
+    pub async fn sync_up_to(&self, end: Address) -> std::result::Result<(), Problem> {
+        if self.store.journal.is_durable(end) {
+            return Ok(());
+        }
+        self.read(Pool::Syncs, |store| store.journal.sync_up_to(end)).await
+    }
+
     /// For a question that judges payments. If that takes a long search, it is asked again in the pool for those.
     pub async fn query<T>(
         &self,
         pool: Pool,
         ask: impl Fn(&mut QueryContext) -> Result<T>,
     ) -> std::result::Result<T, Problem> {
-        let briefly = |store: &Store| {
-            let mut context = QueryContext::new(store);
+        let briefly = |context: &mut QueryContext| {
             context.max_rows = SHORT_SEARCH_ROWS;
-            match ask(&mut context) {
+            match ask(context) {
                 Err(Error::LongSearch) => Ok(None),
                 answer => answer.map(Some),
             }
         };
-        match self.read(pool, briefly).await? {
+        match self.read_votes(pool, briefly).await? {
             Some(answer) => Ok(answer),
-            None => self.read(Pool::Searches, |store| ask(&mut QueryContext::new(store))).await,
+            None => self.read_votes(Pool::Searches, ask).await,
         }
     }
 

@@ -9,6 +9,8 @@
 //!    [`tallyline_protocol::Fate`]. What is still pending goes to the reader's [`tallyline_reader::Resender`].
 //! 4. `query` reads statuses, proofs, histories and feeds back, and `http` and `links` serve them through the `frontend`.
 //!
+//! Any start may be from an old or empty disk. `recall` finds out what the archive may have forgotten, and asks each `peer`.
+//!
 //! Memory holds the index rows since the last checkpoint and a few bounded caches. It does not grow with history.
 
 mod address;
@@ -27,7 +29,9 @@ mod known_payment;
 mod links;
 mod metrics;
 mod node;
+mod peer;
 mod query;
+mod recall;
 mod recent;
 mod review_queue;
 mod splits;

@@ -77,10 +77,23 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Sender) -
         ToArchive::Receipts(ids) => {
             let mut receipts = Receipts::default();
             for ids in ids.chunks(IDS_PER_READ) {
-                frontend.read(Pool::Bulk, |held| receipts.add(held, ids)).await?;
+                frontend.read_votes(Pool::Bulk, |context| receipts.add(context, ids)).await?;
             }
             receipts.into_answer()
         }
+        ToArchive::Imported(cursor) => {
+            let (cursor, is_ready) = (cursor.parse().unwrap_or_default(), frontend.metrics.is_ready());
+            let (receipts, cursor) = frontend.read(Pool::Bulk, |held| held.imported(cursor)).await?;
+            FromArchive::Imported { receipts, cursor: cursor.to_string(), is_ready }
+        }
+        ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
+            frontend
+                .read(Pool::Bulk, |held| {
+                    let logs = held.network.validators().zip(from);
+                    logs.map(|((validator, _), from)| held.index.first_held(validator, from)).collect()
+                })
+                .await?,
+        ),
         ToArchive::Bodies(roots) => return send_bodies(&roots, frontend, answers).await,
     };
     Ok(answers.send(&answer).await?)

@@ -1,4 +1,4 @@
-//! The process: one thread follows, one writes, and the runtime serves. If any part fails, all stop.
+//! The process: one thread follows, one writes, one recalls, and the runtime serves. If any part fails, all stop.
 //!
 //! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
 //! start again for each pass over a damaged journal.
@@ -19,7 +19,7 @@ use crate::follow::Following;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::writer::{Stall, Writer};
-use crate::{Config, folder, http, links};
+use crate::{Config, folder, http, links, recall};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
@@ -103,10 +103,11 @@ impl Node {
                     .run()
                     .await
             };
-            move || {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                runtime.block_on(stop.until(follow)).unwrap_or(Ok(()))
-            }
+            move || block_on(follow, &stop)
+        });
+        let recalling = on_thread("recall", {
+            let (frontend, identity, stop) = (frontend.clone(), self.identity.clone(), stop.clone());
+            move || block_on(recall::run(frontend, identity), &stop)
         });
         let writing = on_thread("write", {
             let stop = stop.clone();
@@ -118,15 +119,16 @@ impl Node {
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
         };
-        let (followed, written, served, watched, ..) = tokio::join!(
+        let (followed, recalled, written, served, watched, ..) = tokio::join!(
             then_stop(following, &stop),
+            then_stop(recalling, &stop),
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
             stop.until(links::serve(&self.listener, frontend.clone())),
             stop.until(self.amendments.follow()),
         );
-        written.and(followed).and(served).and(watched)
+        written.and(followed).and(recalled).and(served).and(watched)
     }
 }
 
@@ -137,6 +139,11 @@ async fn on_thread<T: Send + 'static>(
     let (done, result) = oneshot::channel();
     std::thread::Builder::new().name(name.to_owned()).spawn(move || _ = done.send(work()))?;
     result.await.expect("a broken invariant stops the process")
+}
+
+fn block_on(part: impl Future<Output = Result<()>>, stop: &Shutdown) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(stop.until(part)).unwrap_or(Ok(()))
 }
 
 async fn then_stop(part: impl Future<Output = Result<()>>, stop: &Shutdown) -> Result<()> {

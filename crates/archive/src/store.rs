@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tallyline_protocol::{Account, Network, Timestamp};
+use tallyline_protocol::{Account, Network};
 use tokio::sync::watch;
 
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
+use crate::recall::Recall;
 use crate::recent::Recent;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
@@ -19,6 +20,7 @@ pub(crate) struct Store {
     pub index: Index,
     pub summary: RwLock<Summary>,
     pub recent: RwLock<Recent>,
+    pub recall: RwLock<Recall>,
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
@@ -38,12 +40,9 @@ impl Store {
             index,
             summary: RwLock::new(summary),
             recent: RwLock::default(),
+            recall: RwLock::default(),
             subscribers: Mutex::default(),
         }
-    }
-
-    pub fn caught_up_to(&self) -> Timestamp {
-        self.summary.read().caught_up_to(self.network.quorum())
     }
 
     pub fn subscribe(self: &Arc<Self>, account: &Account) -> Subscription {

@@ -102,6 +102,8 @@ const types: Record<string, Codec<unknown>> = {
     Bodies: { roots: list(hash) },
     RecordsSince: { validator: u16, time: u64 },
     Receipts: { ids: list(hash) },
+    Imported: { cursor: bytes },
+    FirstHeld: { from: list(u64) },
   }),
   FromArchive: variants({
     NewestSeal: { seal: optional(Seal) },
@@ -110,6 +112,8 @@ const types: Record<string, Codec<unknown>> = {
     Body,
     Receipts: { receipts: list(Endorsement), bodies: list(bytes) },
     Lost,
+    Imported: { receipts: list(Endorsement), cursor: bytes, ready: bool },
+    FirstHeld: { first: list(optional(u64)) },
   }),
 };
 

@@ -30,6 +30,11 @@ pub(crate) enum Entry<'a> {
     Awaited(Vec<(BundleRoot, Vote)>),
     /// It comes before its record, in place of a bundle. If that comes after all, the stamp is counted then.
     Lost(Cow<'a, LossNotice>),
+    /// All that another archive had imported before its `cursor` is confirmed here.
+    Copied {
+        archive: String,
+        cursor: String,
+    },
 }
 
 /// A dead payment, or a cancel without a quorum, has votes that its bank should add up.

@@ -21,7 +21,7 @@ use crate::address::{Address, Bitmap, Location};
 use crate::error::{Error, Result};
 use crate::tally::{Ballot, Tally};
 
-pub(crate) const TABLES: u8 = 17;
+pub(crate) const TABLES: u8 = 19;
 
 pub(crate) struct Index {
     disk: Arc<tallyline_store::Index>,
@@ -53,6 +53,10 @@ pub(crate) struct Index {
     /// The bundles that have ever been open when the review queue had no room for them.
     pub parked: Table<1, ()>,
     pub losses: Losses,
+    /// The imported receipts.
+    pub imported: Table<1, ()>,
+    /// Root; an imported receipt that has votes on that bundle, with its payment's position in the bundle.
+    named: Table<5, ()>,
 }
 
 /// A bundle that has got stamps, with what [`Tally::add_all`] said.
@@ -122,6 +126,8 @@ impl Index {
             parked: Table::new(&disk, 12),
             losses: Losses::new(&disk, [13, 14, 15]),
             references: Table::new(&disk, 16),
+            imported: Table::new(&disk, 17),
+            named: Table::new(&disk, 18),
             disk,
         }
     }
@@ -185,6 +191,13 @@ impl Index {
         Ok(consecutive.map(|((_, address), _)| address).collect())
     }
 
+    /// A validator's first record from `from` on. It is a later one if `from` lies in a hole.
+    pub fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>> {
+        let validator = u64::from(validator.0);
+        let rows = self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, 1)?;
+        Ok(rows.first().map(|&([_, held], _)| Sequence(held)))
+    }
+
     /// How many tallies are held in memory for the next checkpoint. A late stamp brings a whole one back.
     pub fn changed_tallies(&self) -> usize {
         self.tallies.changed()
@@ -192,6 +205,27 @@ impl Index {
 
     pub fn add_root(&self, root: &BundleRoot, bundle: Address) {
         self.roots.insert([(words(&root.0), bundle)]);
+    }
+
+    /// Notes an imported receipt, and the places that it has votes on.
+    pub fn add_imported(&self, receipt: Address, places: impl Iterator<Item = (BundleRoot, usize)>) {
+        self.imported.insert([([receipt.0], ())]);
+        self.named.insert(places.map(|(root, position)| {
+            let [a, b, c, d] = words(&root.0);
+            ([a, b, c, d, receipt.location(position).0], ())
+        }));
+    }
+
+    /// Marks the payments of a new bundle that were announced from their receipts, before the bundle came.
+    pub fn mark_announced(&self, root: &BundleRoot, bundle: Address) -> Result<()> {
+        let [a, b, c, d] = words(&root.0);
+        for row in self.named.walk([a, b, c, d, 0]..=[a, b, c, d, u64::MAX]) {
+            let named = Location(row?.0[4]);
+            if self.tally(named.address(), |receipt| receipt.verdicts.confirmed.contains(0))? {
+                self.tallies.update([bundle.0], |tally| tally.verdicts.confirmed.insert(named.index()))?;
+            }
+        }
+        Ok(())
     }
 
     /// The tally goes in first, so that whoever finds a payment finds its tally.
@@ -353,6 +387,8 @@ impl Index {
             &self.outcomes,
             &self.exceptions,
             &self.parked,
+            &self.imported,
+            &self.named,
             &self.tallies,
         ]
     }

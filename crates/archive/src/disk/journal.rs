@@ -31,6 +31,8 @@ pub(crate) struct Journal {
     files: Mutex<Files>,
     /// Where the last finished write ended. A file's length may be in the middle of an entry.
     written: AtomicU64,
+    /// How far this run has synced. It can be read while a sync is under way.
+    durable: AtomicU64,
     synced: Mutex<Synced>,
 }
 
@@ -65,6 +67,7 @@ impl Journal {
             disk,
             files,
             written: AtomicU64::new(0),
+            durable: AtomicU64::new(0),
             synced: Mutex::new(Synced { length, failed: false }),
         };
         if is_new {
@@ -138,6 +141,24 @@ impl Journal {
         Address(self.written.load(Ordering::Acquire))
     }
 
+    /// Whether all that lies before `end` is known to be durable.
+    pub fn is_durable(&self, end: Address) -> bool {
+        end.0 <= self.durable.load(Ordering::Acquire)
+    }
+
+    /// Writes again all that lies beyond the note. If a sync failed in an earlier run, those pages may read back whole
+    /// and yet count as clean, so that no later sync would cover them.
+    pub fn rewrite_tail(&self) -> Result<()> {
+        let (start, file) = self.file_of(u64::MAX)?;
+        let (from, length) = (self.synced.lock().length.value.saturating_sub(start), file.len()?);
+        for offset in (from..length).step_by(MAX_ENTRY_BYTES) {
+            let mut bytes = vec![0; (length - offset).min(MAX_ENTRY_BYTES as u64) as usize];
+            file.read_at(offset, &mut bytes)?;
+            file.write_at(offset, &bytes)?;
+        }
+        Ok(())
+    }
+
     /// Makes all that has been written durable.
     pub fn sync(&self) -> Result<()> {
         self.sync_up_to(Address(u64::MAX))
@@ -157,6 +178,7 @@ impl Journal {
         // A crash here leaves the note behind, but nobody has yet been told of what it lacks.
         synced.length.raise(&*self.disk, written).map_err(std::io::Error::other)?;
         synced.failed = false;
+        self.durable.store(written, Ordering::Release);
         Ok(())
     }
 

@@ -12,8 +12,10 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::ToValidator;
-use tallyline_protocol::{Evidence, Seal, SealOrVote, SecretKey, Sequence, Timestamp};
-use tallyline_reader::{Begin, Followed, Follower, Links, Options, Resend};
+use tallyline_protocol::{
+    Evidence, MAX_ISSUED_AHEAD, Seal, SealOrVote, SecretKey, Sequence, Timestamp, ValidatorSet,
+};
+use tallyline_reader::{Begin, Followed, Follower, Links, Options, Progress, Resend};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -37,6 +39,8 @@ pub(crate) struct Following {
     stalls: Stalls,
     contacts: Vec<Contact>,
     started: Timestamp,
+    /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken.
+    level_at: Vec<Option<Sequence>>,
     /// Gives each log's first sequence number that was not yet written when the sync began.
     syncing: Option<JoinHandle<Result<Vec<Sequence>>>>,
 }
@@ -61,6 +65,7 @@ impl Following {
             stalls: Stalls::new(stalls, links.now()),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
+            level_at: vec![None; network.quorum().validators()],
             syncing: None,
             store,
             metrics,
@@ -81,6 +86,7 @@ impl Following {
                 upkept = Instant::now();
                 self.find_bodies(now)?;
                 self.resend();
+                self.note_level_logs();
                 self.report();
                 if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
@@ -145,7 +151,37 @@ impl Following {
         }
     }
 
-    /// The archive is ready once a quorum of its logs reach past its own start. An old disk then hides nothing.
+    /// Tells [`crate::recall`] which logs are level.
+    fn note_level_logs(&mut self) {
+        let (network, summary) = (&self.store.network, self.store.summary.read());
+        let (mut unheard, mut arriving) = (ValidatorSet::default(), ValidatorSet::default());
+        for (((validator, _), log), level_at) in
+            network.validators().zip(&summary.validators).zip(&mut self.level_at)
+        {
+            let Progress { connected, behind, taken, .. } = self.follower.progress(validator);
+            if !behind {
+                level_at.get_or_insert(taken.map_or(Sequence(0), |seal| seal.header.sequence.next()));
+            }
+            // A validator that is out of reach may be heard through another archive. No honest clock is this far ahead.
+            let has_passed_start = log.time() > self.started + MAX_ISSUED_AHEAD;
+            if !has_passed_start && level_at.is_none_or(|level_at| log.next() < level_at) {
+                unheard.insert(validator);
+                if connected {
+                    arriving.insert(validator);
+                }
+            }
+        }
+        let quorum = network.quorum();
+        let has_quorum = quorum.validators() - unheard.len() >= quorum.size()
+            && summary.caught_up_to(quorum) >= self.started
+            && !self.follower.is_catching_up()
+            && self.stalls.len() == 0;
+        drop(summary);
+        let mut recall = self.store.recall.write();
+        (recall.unheard.logs, recall.arriving) = (unheard, arriving);
+        recall.has_quorum |= has_quorum;
+    }
+
     fn report(&mut self) {
         for ((validator, _), contact) in self.store.network.validators().zip(&mut self.contacts) {
             contact.connected = self.follower.progress(validator).connected;
@@ -160,8 +196,12 @@ impl Following {
                 "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \
                  another archive (if none has it, see `skip_lost_history`)"
             ));
-        } else if self.store.caught_up_to() >= self.started && !self.follower.is_catching_up() {
+        } else if self.store.recall.read().may_answer {
             self.metrics.monitor.set_ready();
+        } else if self.store.recall.read().has_quorum {
+            self.metrics
+                .monitor
+                .set_not_ready("catching up: reading the last logs, and asking the other archives");
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
             let network = &self.store.network;

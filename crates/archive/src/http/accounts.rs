@@ -14,7 +14,6 @@ use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQu
 use super::{Answer, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::frontend::{Frontend, Pool};
-use crate::query::QueryContext;
 use crate::store::Subscription;
 
 /// A page of an account's payments.
@@ -82,9 +81,8 @@ impl IncomingStream {
     async fn next(&mut self) -> Option<Incoming> {
         while self.unsent.is_empty() {
             let (account, cursor) = (self.account, self.cursor);
-            let read = self
-                .frontend
-                .read(Pool::Proofs, move |store| QueryContext::new(store).stream(&account, cursor));
+            let read =
+                self.frontend.read_votes(Pool::Proofs, move |context| context.stream(&account, cursor));
             match read.await.ok()? {
                 (payments, Some(cursor)) => (self.unsent, self.cursor) = (payments.into(), cursor),
                 (_, None) => self.subscription.wait().await,

@@ -67,8 +67,7 @@ async fn long_poll(
     let began = Instant::now();
     loop {
         let readiness = frontend.require_ready();
-        let (page, has_news) =
-            frontend.read(pool, |store| read(&mut QueryContext::new(store), bank, cursor)).await?;
+        let (page, has_news) = frontend.read_votes(pool, |context| read(context, bank, cursor)).await?;
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };
@@ -91,7 +90,9 @@ pub(super) async fn positions(
     Extension(amendments): Extension<Amendments>,
 ) -> Answer<Json<Positions>> {
     frontend.require_ready()?;
-    let (network, summary) = (amendments.network(), frontend.store.summary.read());
+    let unlisted = frontend.store.recall.read().horizons.values().max().copied();
+    let (network, summary) = (amendments.network(), frontend.store.summary.read().clone());
+    frontend.sync_up_to(summary.end).await?;
     let banks = (0..).map(BankIndex).zip(&summary.banks).map(|(bank, totals)| Position {
         bank,
         name: network.bank(bank).map_or_else(|| format!("bank {bank}"), |info| info.name.clone()),
@@ -100,5 +101,5 @@ pub(super) async fn positions(
         net: totals.received.cast_signed() - totals.paid.cast_signed(),
     });
     let (caught_up_to, horizon) = (summary.caught_up_to(network.quorum()), summary.horizon(network.quorum()));
-    Ok(Json(Positions { caught_up_to, horizon, banks: banks.collect() }))
+    Ok(Json(Positions { caught_up_to, horizon: horizon.max(unlisted), banks: banks.collect() }))
 }

@@ -16,7 +16,6 @@ use tallyline_service::api::text::Base64;
 use tokio::sync::oneshot;
 
 use super::{Answer, page_size, parse, parse_cursor};
-use crate::address::Address;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
 use crate::known_payment::KnownPayment;
@@ -151,12 +150,9 @@ pub(super) async fn import(
     if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await? {
         let (reply, imported) = oneshot::channel();
         frontend.writer.try_send(Input::Receipt(Box::new(receipt), reply)).map_err(|_| Frontend::busy())?;
-        if imported.await != Ok(true) {
-            return Err(Problem::unavailable("catching_up", "the logs have not brought this payment yet"));
-        }
+        imported.await.map_err(|_| Frontend::busy())?;
     }
-    let written = frontend.store.journal.written();
-    frontend.read(Pool::Syncs, |store| store.journal.sync_up_to(written)).await?;
+    frontend.sync_up_to(frontend.store.journal.written()).await?;
     look_up(&frontend, payment).await.map(Json)
 }
 
@@ -167,24 +163,31 @@ async fn look_up(frontend: &Frontend, payment: Payment) -> Answer<PaymentStatus>
             return Ok(Err(unprocessable("invalid_payment", invalid).with("reason", invalid)));
         }
         let known = context.with_votes(payment)?;
-        let judged = judge_durably(context, &known)?;
+        let judged = context.judge(&known)?;
+        if let Err(behind) = check_known(context, &known, &judged, &readiness) {
+            return Ok(Err(behind));
+        }
         Ok(Ok(PaymentStatus {
             proof: context.proof(&known, &judged)?,
             ..context.status(&known, judged.fate)
         }))
     });
-    let status = status.await??;
-    if status.state.is_final() { Ok(status) } else { readiness.map(|()| status) }
+    status.await?
 }
 
-/// Whoever hears that a payment is confirmed may stop offering its receipt, whose votes nothing else could bring back.
-fn judge_durably(context: &mut QueryContext, known: &KnownPayment) -> Result<Judgement> {
-    if let Some(receipt) =
-        known.votes().filter(|stored| stored.is_imported()).map(|stored| stored.ballot.source).max()
-    {
-        context.store.journal.sync_up_to(Address(receipt.0 + 1))?;
+/// What is final is told at any time. Anything less might be only what an old disk thinks.
+fn check_known(
+    context: &QueryContext,
+    known: &KnownPayment,
+    judged: &Judgement,
+    readiness: &Answer<()>,
+) -> Answer<()> {
+    if context.may_have_forgotten(known, judged) {
+        let detail = "a validator or an archive that has not been heard since this archive started may have \
+                      the votes that decide this payment";
+        return Err(Problem::unavailable("catching_up", detail));
     }
-    context.judge(known)
+    if judged.fate.is_final() { Ok(()) } else { readiness.clone() }
 }
 
 async fn proof(
@@ -210,7 +213,6 @@ async fn proof(
     }
 }
 
-/// What is final is told at any time. Anything less might be only what an old disk thinks.
 async fn find<T>(
     frontend: &Frontend,
     pool: Pool,
@@ -220,21 +222,18 @@ async fn find<T>(
     let (id, readiness) = (parse("id", id)?, frontend.require_ready());
     let found = frontend.query(pool, |context| {
         let Some(known) = context.find(id)? else {
-            return Ok(Err((context.caught_up_to, context.horizon)));
-        };
-        let judged = judge_durably(context, &known)?;
-        Ok(Ok((judged.fate, answer(context, &known, &judged)?)))
-    });
-    match found.await? {
-        Ok((state, answer)) if state.is_final() => Ok(answer),
-        Ok((_, answer)) => readiness.map(|()| answer),
-        Err((caught_up_to, horizon)) => {
-            readiness?;
             let detail = "this archive has seen no valid payment with that id so far";
             let unknown = Problem::new(StatusCode::NOT_FOUND, "unknown_payment", Retry::Later, detail);
-            Err(unknown.with("caught_up_to", caught_up_to).with("horizon", horizon))
+            let unknown = unknown.with("caught_up_to", context.caught_up_to).with("horizon", context.horizon);
+            return Ok(readiness.clone().and(Err(unknown)));
+        };
+        let judged = context.judge(&known)?;
+        match check_known(context, &known, &judged, &readiness) {
+            Ok(()) => answer(context, &known, &judged).map(Ok),
+            Err(behind) => Ok(Err(behind)),
         }
-    }
+    });
+    found.await?
 }
 
 fn unprocessable(code: &str, detail: impl std::fmt::Display) -> Problem {

@@ -11,6 +11,7 @@ use crate::address::{Address, Location};
 use crate::disk::{Entry, Outcome, id_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{KnownPayment, PaymentCopy};
+use crate::recall::Unheard;
 use crate::store::Store;
 use crate::tally::Tally;
 
@@ -29,6 +30,10 @@ pub(crate) struct QueryContext<'a> {
     pub(super) whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,
     pub horizon: Option<Timestamp>,
+    /// Also read before any tally.
+    pub(super) unheard: Unheard,
+    /// Every vote that has been read lies before this.
+    pub read_up_to: Address,
     /// The longest search for rivals that may be made here.
     pub max_rows: usize,
     /// How much has been read so far, in rows. Whoever has many payments to go through stops early by this.
@@ -99,6 +104,7 @@ impl Store {
 
 impl<'a> QueryContext<'a> {
     pub fn new(store: &'a Store) -> Self {
+        let unheard = store.recall.read().unheard;
         let (quorum, summary) = (store.network.quorum(), store.summary.read());
         Self {
             store,
@@ -107,6 +113,8 @@ impl<'a> QueryContext<'a> {
             whole_since: summary.validators.iter().map(|log| log.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
             horizon: summary.horizon(quorum),
+            unheard,
+            read_up_to: Address(0),
             max_rows: usize::MAX,
             work: 0,
             contents: Cache(BTreeMap::new()),
@@ -127,6 +135,8 @@ impl<'a> QueryContext<'a> {
         let size = self.contents(address)?.payments().len();
         self.tallies.get(address, || {
             let tally = self.store.index.tally(address, Tally::clone)?;
+            let newest = tally.ballots().iter().map(|ballot| ballot.source).fold(address, Address::max);
+            self.read_up_to = self.read_up_to.max(Address(newest.0.saturating_add(1)));
             tally.fits(size, self.quorum).then_some(tally).ok_or(Error::DamagedIndex)
         })
     }

@@ -52,21 +52,22 @@ impl QueryContext<'_> {
     /// The valid payments seen from an account, highest range first.
     pub fn outgoing(&mut self, payer: &Account, from: HistoryCursor, limit: usize) -> Result<History> {
         let tag = account_tag(payer);
-        let range = [tag, 0, 0]..=[tag, from.0, from.1];
+        let (range, mut horizon) = ([tag, 0, 0]..=[tag, from.0, from.1], self.horizon);
         let rows = self.store.index.outgoing.scan(range, Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for &(_, (.., location)) in unread.by_ref().take(limit) {
             let terms = self.payment(location)?.terms;
             if let Some(known) = self.find(terms.id(&self.store.network))?.filter(|_| terms.payer == *payer) {
-                let fate = self.judge(&known)?.fate;
-                payments.push(self.status(&known, fate));
+                let judged = self.judge(&known)?;
+                horizon = horizon.max(self.may_have_forgotten(&known, &judged).then_some(terms.issued_at));
+                payments.push(self.status(&known, judged.fate));
             }
             if self.work >= PAGE_WORK {
                 break;
             }
         }
         let next = unread.next().map(|&([_, end, id], _)| HistoryCursor(end, id).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
     }
 
     /// The confirmed payments to an account, newest first.
@@ -95,6 +96,7 @@ impl QueryContext<'_> {
         from: HistoryCursor,
         limit: usize,
     ) -> Result<History> {
+        let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
         let rows = table.scan([tag, 0]..=[tag, from.1], Direction::Descending, limit + 1)?;
         let (mut payments, mut unread) = (Vec::new(), rows.iter());
         for &([_, location], ()) in unread.by_ref().take(limit) {
@@ -108,7 +110,7 @@ impl QueryContext<'_> {
             }
         }
         let next = unread.next().map(|&([_, location], ())| HistoryCursor(0, location).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon: self.horizon })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
     }
 
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more.

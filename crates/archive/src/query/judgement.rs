@@ -51,6 +51,18 @@ impl QueryContext<'_> {
         self.recorded_death(known)?.map_or_else(|| self.search(known), Ok)
     }
 
+    /// Whether the payment is undecided here, and yet may have been called final before the archive started.
+    pub fn may_have_forgotten(&self, known: &KnownPayment, judged: &Judgement) -> bool {
+        !judged.fate.is_final()
+            && (self.unheard.could_confirm(self.quorum, known)
+                || self.unheard.could_kill(self.quorum, &judged.rivals))
+    }
+
+    /// Whether an archive that lost nothing might list this payment as confirmed, while this one does not.
+    pub fn may_be_unlisted(&self, known: &KnownPayment) -> bool {
+        !known.is_announced() && self.unheard.could_confirm(self.quorum, known)
+    }
+
     pub fn recorded_death(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
         for address in self.store.index.deaths(&known.id) {
             let Entry::Void(report) = self.store.journal.read(address?)? else {

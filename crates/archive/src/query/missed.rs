@@ -1,11 +1,14 @@
-//! Answers for a reader that lacks something: where a log stood at some time, and receipts.
+//! Answers for a reader or another archive that lacks something: where a log stood at some time, and receipts.
 
 use std::collections::HashSet;
 
 use tallyline_protocol::{Body, PaymentId, Receipt, Sequence, Timestamp, ValidatorIndex, wire};
 
 use super::QueryContext;
-use crate::error::Result;
+use crate::address::Address;
+use crate::cursor::Cursor;
+use crate::disk::{Direction, Entry};
+use crate::error::{Error, Result};
 use crate::store::Store;
 
 /// A receipt takes a reader a millisecond to check, on the thread that confirms payments.
@@ -39,6 +42,25 @@ impl Store {
         }
         Ok(Sequence(low))
     }
+
+    /// The next page of the receipts that were imported here, and the cursor after it.
+    pub fn imported(&self, cursor: Cursor) -> Result<(Vec<Receipt>, Cursor)> {
+        let ((from, end), mut next) = (self.unread(cursor), cursor);
+        let (mut receipts, mut bytes) = (Vec::new(), 0);
+        let range = [from.address().0]..=[end.address().0 - 1];
+        for ([address], ()) in self.index.imported.scan(range, Direction::Ascending, MAX_RECEIPTS)? {
+            let Entry::Receipt(receipt) = self.journal.read(Address(address))? else {
+                return Err(Error::DamagedIndex);
+            };
+            bytes += wire::encode(&receipt).len();
+            receipts.push(receipt.into_owned());
+            next = self.cursor(Address(address + 1).location(0));
+            if bytes > ANSWER_BYTES {
+                break;
+            }
+        }
+        Ok((receipts, next))
+    }
 }
 
 impl Receipts {
@@ -46,8 +68,8 @@ impl Receipts {
         self.receipts.len() == MAX_RECEIPTS || self.bytes > ANSWER_BYTES
     }
 
-    pub fn add(&mut self, store: &Store, ids: &[PaymentId]) -> Result<()> {
-        let mut context = QueryContext::new(store);
+    pub fn add(&mut self, context: &mut QueryContext, ids: &[PaymentId]) -> Result<()> {
+        let store = context.store;
         for id in ids {
             if self.is_full() || self.covered.contains(id) {
                 continue;

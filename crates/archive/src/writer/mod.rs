@@ -3,7 +3,8 @@
 //! Almost every payment gets its quorum inside one bundle, and is announced from that bundle's tally with no lookup.
 //! That cannot announce it twice. Once a payment has α votes anywhere, α − β of them honest, no bundle without
 //! those votes can reach α; and a payment that is announced any other way is marked, by the same journal entry, in
-//! every held bundle that has some of those α votes. The rest are left to [`Writer::review`].
+//! every held bundle that has some of those α votes. A bundle that comes after a receipt with votes on it is marked as it
+//! comes. The rest are left to [`Writer::review`].
 
 mod doubts;
 mod pending;
@@ -24,7 +25,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub(crate) use salvage::Stall;
-use tallyline_protocol::{Bundle, BundleRoot, Evidence, Receipt, Record};
+use tallyline_protocol::{Bundle, BundleRoot, Evidence, Part, Receipt, Record};
 use tallyline_reader::{Followed, Resender};
 pub(crate) use thread::Input;
 
@@ -92,7 +93,9 @@ impl Writer {
         }
         self.appender.write()?;
         losses.into_iter().for_each(|(address, lost)| self.store.index.losses.add(address, lost));
-        bundles.iter().for_each(|&(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()));
+        bundles
+            .iter()
+            .try_for_each(|&(address, bundle)| self.indexer.apply_bundle(address, bundle.clone()))?;
         self.indexer.apply_records(&records)?;
         bundles
             .iter()
@@ -165,7 +168,7 @@ impl Indexer {
             Entry::Bundle(body) => {
                 let bundle = Bundle::decode(&self.store.network, body.clone());
                 let bundle = Arc::new(bundle.or(Err(Error::DamagedJournal(address.0)))?);
-                self.apply_bundle(address, bundle.clone());
+                self.apply_bundle(address, bundle.clone())?;
                 self.apply_late_stamps(address, &bundle.root())?;
             }
             Entry::Lost(notice) => self.store.index.losses.add(address, &notice.lost),
@@ -197,6 +200,9 @@ impl Indexer {
                 self.store.summary.write().dead += u64::from(report.is_first);
                 self.touched.insert(report.copy.address());
             }
+            Entry::Copied { archive, cursor } => {
+                self.store.summary.write().copied.insert(archive.clone(), cursor.clone());
+            }
             Entry::Awaited(votes) => {
                 self.store.index.add_awaited(address, votes);
                 let logs = &mut self.store.summary.write().validators;
@@ -212,13 +218,15 @@ impl Indexer {
         Ok(())
     }
 
-    fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) {
+    fn apply_bundle(&mut self, address: Address, bundle: Arc<Bundle>) -> Result<()> {
         let (index, tally) = (&self.store.index, Tally::new(bundle.ids().len(), self.store.network.quorum()));
         index.add_payments(address, bundle.payments(), bundle.ids(), tally);
         index.add_root(&bundle.root(), address);
+        index.mark_announced(&bundle.root(), address)?;
         self.unvouched.insert(address);
         self.touched.extend(self.splits.handle_bundle(address, bundle.ids()));
         self.store.recent.write().push(address, bundle);
+        Ok(())
     }
 
     /// Counts the earlier stamps on a bundle that were passed as lost.
@@ -254,7 +262,7 @@ impl Indexer {
         Ok(())
     }
 
-    /// It goes straight to the review queue, since it is never the only copy of its payment.
+    /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
         let mut tally = Tally::new(1, self.store.network.quorum());
         for vote in receipt.0.votes() {
@@ -266,6 +274,8 @@ impl Indexer {
         let stamped =
             Stamped { bundle: source, voted: [0].into_iter().collect(), unvoted: Bitmap::default() };
         self.store.index.add_ids(&stamped, |_| id);
+        let place = |part: &Part| Some((part.place.bundle(&id).ok()?, part.place.index()));
+        self.store.index.add_imported(source, receipt.0.parts.iter().filter_map(place));
         self.review_queue.handle_stamp(source, Duration::ZERO);
     }
 

@@ -4,7 +4,6 @@
 //! vote that is still ahead of its log is journalled, and compared when the log gets there.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use tallyline_protocol::{BundleRoot, Evidence, Receipt, SealOrVote, Vote};
 
@@ -12,44 +11,21 @@ use super::Writer;
 use super::reviewing::Due;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
-use crate::known_payment::KnownPayment;
 use crate::query::QueryContext;
 
 impl Writer {
-    /// Takes a verified receipt as votes, and says whether its payment is now confirmed here.
-    pub fn import(&mut self, receipt: &Receipt) -> Result<bool> {
+    /// Takes a verified receipt as votes. It waits for no bundle, since one may never come.
+    pub fn import(&mut self, receipt: &Receipt) -> Result<()> {
         let store = self.store.clone();
         let mut context = QueryContext::new(&store);
         let known = context.with_votes(*receipt.payment())?;
-        let is_needed = !known.is_confirmed(context.quorum);
-        if is_needed && self.lacks_bundle(&known, receipt)? {
-            return Ok(false);
-        }
         self.compare_or_keep(context.unlogged(&known, receipt)?)?;
-        if is_needed {
+        if !known.is_confirmed(context.quorum) {
             let address = self.appender.end();
             self.commit(&[Entry::Receipt(Cow::Borrowed(receipt))])?;
             self.review(Due::whole(address))?;
         }
-        Ok(true)
-    }
-
-    /// A receipt waits for any bundle on which it has more than β votes that were not skipped. Only such a bundle could
-    /// later reach a quorum alone and announce the payment again, and an honest validator's log is about to bring it.
-    fn lacks_bundle(&self, known: &KnownPayment, receipt: &Receipt) -> Result<bool> {
-        // Whoever holds a receipt can divide one bundle's votes among any number of parts.
-        let (store, mut to_come) = (&self.store, BTreeMap::<BundleRoot, usize>::new());
-        for part in &receipt.0.parts {
-            let root = part.place.bundle(&known.id).expect("the receipt was verified");
-            let votes = part.votes.iter().filter(|vote| !store.summary.read().has_skipped(vote));
-            *to_come.entry(root).or_default() += votes.count();
-        }
-        for (root, votes) in to_come {
-            if votes > store.network.quorum().byzantine() && store.index.bundle(&root)?.is_none() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(())
     }
 
     /// Takes verified votes.

@@ -28,6 +28,7 @@ impl Writer {
         checkpoint_kib: u64,
     ) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
+        journal.rewrite_tail()?;
         match Self::replay(network.clone(), journal.clone(), folder, checkpoint_kib) {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");

@@ -111,7 +111,7 @@ impl Writer {
             Entry::Bundle(body) if let Ok(bundle) = Bundle::decode(network, body.clone()) => {
                 self.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO)
             }
-            Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt).map(drop),
+            Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt),
             Entry::Lost(notice)
                 if let Ok(lost) = notice.verify(network)
                     && !self.store.index.losses.contains(lost.validator, lost.sequence, &lost.bundle)? =>

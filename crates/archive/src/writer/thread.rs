@@ -10,7 +10,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Writer;
 use super::searches::Found;
+use crate::address::Address;
 use crate::background;
+use crate::disk::Entry;
 use crate::error::Result;
 use crate::metrics::Metrics;
 
@@ -24,8 +26,12 @@ const QUEUED_RESULTS: usize = 256;
 /// Work for the writer.
 pub(crate) enum Input {
     Followed(Vec<Followed>),
-    /// A verified receipt. The reply is that of [`Writer::import`].
-    Receipt(Box<Receipt>, oneshot::Sender<bool>),
+    /// A verified receipt. The reply says that it has been written.
+    Receipt(Box<Receipt>, oneshot::Sender<()>),
+    /// Another archive's name, and how far its imported receipts have been copied.
+    Copied(String, String),
+    /// Asks where the journal ends, and which bundles are in the review queue.
+    OpenBundles(oneshot::Sender<(Address, Vec<Address>)>),
 }
 
 impl Writer {
@@ -70,6 +76,10 @@ impl Writer {
             match inputs.recv_timeout(IDLE_TICK) {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
+                Ok(Input::Copied(archive, cursor)) => self.commit(&[Entry::Copied { archive, cursor }])?,
+                Ok(Input::OpenBundles(reply)) => {
+                    _ = reply.send((self.appender.end(), self.indexer.review_queue.bundles()));
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }

@@ -8,7 +8,6 @@ use tallyline_service::api::archive::{
     Accusation, Endorsed, History, Lookup, PaymentStatus, Positions, Proof, State, Votes,
 };
 use tallyline_service::api::text::Base64;
-use tallyline_store::{Disk, RealDisk, Watermark};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -29,6 +28,8 @@ async fn accusations(rig: &Rig, count: usize) -> Vec<(u16, String)> {
 async fn votes_add_up_over_bundles_and_restarts_and_are_announced_once() {
     let rig = Rig::new().await;
     let (payment, filler) = (rig.payment(0, 1, 0, 70), |number| rig.payment(number, 2, 0, 1));
+    // While it is away, a restarted archive cannot rule out a receipt with a hidden vote.
+    let _other = rig.start(1).await;
     let mut archive = rig.start(0).await;
     for (voters, other) in [(0..3, 10), (3..4, 11)] {
         rig.stamp(&[filler(other), payment], voters, &[]);
@@ -169,7 +170,6 @@ async fn a_hidden_vote_is_made_up_for_by_a_resend_or_a_receipt() {
     let receipt = Proof {
         proof: Base64(ProofFile::Receipt(Receipt(Endorsement { payment, parts })).encode(rig.network())),
     };
-    assert!(rig.post::<PaymentStatus>("/v1/receipts", &receipt).await.unwrap_err().retry);
 
     rig.stamp(&[payment], 0..4, &[]);
     let sent = |validator: usize| rig.committee.logs[validator].lock().submitted.contains(&bundle.root());
@@ -261,11 +261,7 @@ async fn a_receipt_is_on_disk_before_it_is_acknowledged() {
         rig.catch_up(0).await;
         rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
         drop(archive);
-        // The power goes too: all that no sync had covered is lost.
-        let disk = RealDisk::open(rig.data(0).join("journal")).unwrap();
-        let synced = Watermark::recover(&disk, &disk.list().unwrap(), "synced").unwrap().value;
-        disk.open("0000000000000000.journal").unwrap().truncate(synced).unwrap();
-        drop(disk);
+        rig.lose_unsynced(0);
         archive = rig.start(0).await;
         assert_eq!(rig.state(&payment).await, State::Confirmed);
     }

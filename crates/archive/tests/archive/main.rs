@@ -4,6 +4,7 @@ mod committee;
 mod fates;
 mod faults;
 mod process;
+mod recall;
 mod rig;
 mod salvage;
 mod serving;

@@ -14,6 +14,7 @@ use tallyline_protocol::{Account, Bundle, Network, Payment, PaymentId, ProofFile
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
+use tallyline_store::{Disk, RealDisk, Watermark};
 use tempfile::TempDir;
 
 use crate::committee::Committee;
@@ -32,7 +33,7 @@ fn archive_process() {
 
 pub struct Rig {
     pub committee: Arc<Committee>,
-    http: reqwest::Client,
+    pub http: reqwest::Client,
     folder: TempDir,
 }
 
@@ -113,6 +114,23 @@ impl Rig {
 
     pub fn data(&self, archive: usize) -> PathBuf {
         self.folder.path().join(format!("archive-{archive}"))
+    }
+
+    /// The power goes at a killed archive: all that no sync had covered is lost.
+    pub fn lose_unsynced(&self, archive: usize) {
+        let disk = RealDisk::open(self.data(archive).join("journal")).unwrap();
+        let synced = Watermark::recover(&disk, &disk.list().unwrap(), "synced").unwrap().value;
+        disk.open("0000000000000000.journal").unwrap().truncate(synced).unwrap();
+    }
+
+    /// Kills an archive, and starts it on an empty disk. Returns as soon as it calls itself ready.
+    pub async fn replace_disk(&self, archive: usize, process: Process) -> Process {
+        drop(process);
+        std::fs::remove_dir_all(self.data(archive)).unwrap();
+        let (process, url) = (self.spawn(archive), format!("{}/ready", self.committee.url(archive)));
+        eventually("it is ready", async || self.http.get(&url).send().await.ok()?.error_for_status().ok())
+            .await;
+        process
     }
 
     pub fn spawn(&self, archive: usize) -> Process {

@@ -32,6 +32,10 @@ pub enum ToArchive {
     RecordsSince(ValidatorIndex, Timestamp),
     /// Asks for one [`FromArchive::Receipts`], about at most [`MAX_RECEIPT_REQUESTS`] payments.
     Receipts(Vec<PaymentId>),
+    /// Asks for the next of the receipts that the archive took as votes, which no log may show. An empty cursor is the start.
+    Imported(String),
+    /// Asks, for each validator in turn, which is the first record that the archive holds from this sequence number on.
+    FirstHeld(Vec<Sequence>),
 }
 
 /// From an archive, which may lie.
@@ -50,4 +54,15 @@ pub enum FromArchive {
     Receipts(Vec<Receipt>, #[serde(deserialize_with = "at_most::<MAX_BODIES, _, _>")] Vec<Body>),
     /// A notice about a bundle that was asked for and that the archive lacks. Any others, and an empty [`Self::Body`], follow.
     Lost(Box<LossNotice>),
+    /// The answer to [`ToArchive::Imported`].
+    Imported {
+        /// As many as fit. There are none once the cursor is at the end.
+        receipts: Vec<Receipt>,
+        /// Where the next page starts.
+        cursor: String,
+        /// Whether the archive has caught up itself.
+        is_ready: bool,
+    },
+    /// The answer to [`ToArchive::FirstHeld`].
+    FirstHeld(Vec<Option<Sequence>>),
 }

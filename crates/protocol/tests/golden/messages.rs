@@ -122,6 +122,8 @@ fn messages() {
             ToArchive::Bodies(vec![bundle.root()]),
             ToArchive::RecordsSince(ValidatorIndex(3), at(10)),
             ToArchive::Receipts(bundle.ids().to_vec()),
+            ToArchive::Imported("1f-400".to_owned()),
+            ToArchive::FirstHeld(vec![Sequence(0), Sequence(300)]),
         ]),
         cases(&[
             FromArchive::NewestSeal(Some(Box::new(record.seal))),
@@ -130,6 +132,12 @@ fn messages() {
             FromArchive::Body(bundle.root(), None),
             FromArchive::Receipts(vec![SAMPLE.receipt(&bundle, 0)], vec![bundle.body().clone()]),
             FromArchive::Lost(loss(&bundle)),
+            FromArchive::Imported {
+                receipts: vec![SAMPLE.receipt(&bundle, 0)],
+                cursor: "1f-800".to_owned(),
+                is_ready: true,
+            },
+            FromArchive::FirstHeld(vec![None, Some(Sequence(310))]),
         ]),
     ];
     pin("messages.jsonl", &all.concat());

@@ -172,7 +172,7 @@ impl Follower {
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(Followed::Receipts(receipts, bodies));
             }
-            FromArchive::NewestSeal(_) | FromArchive::Heads(_) | FromArchive::Receipts(..) => {}
+            _ => {}
         }
     }
 
@@ -367,6 +367,11 @@ impl Follower {
         self.jump(validator, seal.header.sequence.next(), now);
         let chain = &mut self.chains[validator.as_usize()];
         (chain.accepted, chain.taken) = (Some((seal, seal.header.hash(&self.network))), Some(seal));
+    }
+
+    /// Gives up on a log's records before `sequence`, which leaves a hole in it.
+    pub fn skip_to(&mut self, validator: ValidatorIndex, sequence: Sequence, now: Timestamp) {
+        self.jump(validator, sequence, now);
     }
 
     /// Roots that are needed and slow to come. A consumer with a disk may [`Self::hold`] them already.

@@ -105,6 +105,8 @@ impl Judge {
                     )],
                 )
             }
+            // Only another archive asks these.
+            ToArchive::Imported(_) | ToArchive::FirstHeld(_) => return Vec::new(),
             ToArchive::Heads | ToArchive::NewestSeal(_) => {
                 let heads = self.scenario.setting.indexes().map(|index| Some(log(index).last()?.seal));
                 return vec![FromArchive::Heads(heads.collect())];

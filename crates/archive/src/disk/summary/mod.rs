@@ -1,11 +1,11 @@
 //! The part of an archive's state that is small: heads, gaps, evidence, totals and runs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Evidence, Gap, MAX_ISSUED_AHEAD, Network, Payment, Quorum, Seal, SealHeader, Sequence, Timestamp,
-    ValidatorIndex, Vote,
+    ValidatorIndex,
 };
 
 use super::entry::Outcome;
@@ -23,6 +23,8 @@ pub(crate) struct Summary {
     pub banks: Vec<Totals>,
     pub confirmed: u64,
     pub dead: u64,
+    /// For each other archive, by its name, the cursor up to which its imported receipts have been copied.
+    pub copied: BTreeMap<String, String>,
 }
 
 /// What is known of one validator.
@@ -68,6 +70,7 @@ impl Summary {
             banks: vec![Totals::default(); network.file().banks.len()],
             confirmed: 0,
             dead: 0,
+            copied: BTreeMap::new(),
         }
     }
 
@@ -100,11 +103,6 @@ impl Summary {
     pub fn horizon(&self, quorum: Quorum) -> Option<Timestamp> {
         let mut holes: Vec<_> = self.validators.iter().map(|log| log.whole_since).collect();
         Some((*holes.select_nth_unstable(quorum.validators() - 1 - quorum.byzantine()).1)? + MAX_ISSUED_AHEAD)
-    }
-
-    /// Whether the log of a verified vote has gone on past a hole that may hold it.
-    pub fn has_skipped(&self, vote: &Vote) -> bool {
-        self.validators[vote.validator.as_usize()].whole_since.is_some_and(|since| vote.timestamp < since)
     }
 
     pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {

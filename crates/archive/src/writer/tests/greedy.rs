@@ -76,7 +76,7 @@ fn a_receipt_for_a_bundle_that_has_no_vote_yet_is_announced_once() {
     let payments = [stage.sample.payment(1, 0, 0, 1)];
     stage.stamp_but([5], &payments, 0..1);
     let bundle = Bundle::new(&stage.sample.network, payments.to_vec());
-    assert!(stage.writer.import(&Receipt(stage.sample.endorsement(&bundle, 0, 0..5))).unwrap());
+    stage.writer.import(&Receipt(stage.sample.endorsement(&bundle, 0, 0..5))).unwrap();
     stage.stamp(0..5, &payments);
     assert_eq!(stage.confirmed(), 1);
 }

@@ -194,3 +194,16 @@ fn a_lost_vote_bounds_its_payment_and_counts_once_the_bundle_comes_from_another(
     stage.wait();
     assert_eq!((status(&stage).votes, stage.writer.store.summary.read().confirmed), (5, 1));
 }
+
+#[test]
+fn a_receipt_is_taken_though_its_bundle_is_lost_and_not_announced_again_if_the_bundle_turns_up() {
+    let mut stage = Stage::new();
+    let payments = [0, 1].map(|payer| stage.sample.payment(payer, 2, 0, 1));
+    let bundle = Bundle::new(&stage.sample.network, payments.to_vec());
+    (0..5).for_each(|validator| stage.lose(validator, &payments));
+    stage.writer.import(&stage.sample.receipt(&bundle, 1)).unwrap();
+    assert_eq!(stage.confirmed(), 1);
+    stage.stamp([5], &payments);
+    stage.wait();
+    assert_eq!(stage.confirmed(), 2);
+}

@@ -8,10 +8,13 @@ mod incomplete;
 mod salvage;
 
 use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyline_protocol::sample::Sample;
@@ -19,8 +22,8 @@ use tallyline_protocol::{
     BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, Vote,
 };
 use tallyline_reader::Followed;
-use tallyline_store::FaultyDisk;
 use tallyline_store::drill::Snapshot;
+use tallyline_store::{Disk, FaultyDisk, File};
 
 use super::Writer;
 use crate::cursor::Cursor;
@@ -230,7 +233,7 @@ fn a_receipt_leaves_out_the_vote_with_the_longest_path() {
 }
 
 #[test]
-fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
+fn a_receipt_that_comes_before_its_bundle_is_announced_once_though_it_lists_each_vote_apart() {
     let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
     let mut writer = open(&sample, &disk, folder.path()).unwrap();
     let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 1)]));
@@ -239,11 +242,74 @@ fn a_receipt_waits_for_its_bundle_though_it_lists_each_vote_apart() {
     receipt.0.parts = receipt.0.votes().map(apart).collect();
     receipt.verify(&sample.network).unwrap();
 
-    let was_taken = writer.import(&receipt).unwrap();
+    writer.import(&receipt).unwrap();
+    assert_eq!(writer.store.summary.read().confirmed, 1);
+    writer.close().unwrap();
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
     (0..6).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&bundle]));
+    review(&mut writer, Duration::from_secs(60), usize::MAX).unwrap();
     let mut bank = Bank::default();
     bank.read(&writer);
-    assert_eq!((bank.confirmed.len(), writer.store.summary.read().confirmed, was_taken), (1, 1, false));
+    assert_eq!((bank.confirmed.len(), writer.store.summary.read().confirmed), (1, 1));
+}
+
+#[test]
+fn a_start_writes_again_what_no_sync_is_known_to_have_covered() {
+    let (sample, disk, folder) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &disk, folder.path()).unwrap();
+    let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 1)]));
+    let synced = writer.appender.end().0;
+    (0..5).for_each(|validator| stamp_first(&mut writer, &sample, validator, &[&bundle]));
+    let (end, written) = (writer.appender.end().0, Arc::default());
+    drop(writer);
+    disk.kill();
+
+    let watched = Watched(disk, Arc::clone(&written));
+    Writer::open(Arc::new(sample.network.clone()), Arc::new(watched), folder.path(), 24).unwrap();
+    assert!((synced..end).all(|byte| written.lock().iter().any(|span| span.contains(&byte))));
+}
+
+/// A disk, or a file, that notes where it is written.
+struct Watched<T>(T, Arc<Mutex<Vec<Range<u64>>>>);
+
+impl Disk for Watched<FaultyDisk> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Watched(self.0.open(name)?, self.1.clone())))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for Watched<Arc<dyn File>> {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.lock().push(offset..offset + bytes.len() as u64);
+        self.0.write_at(offset, bytes)
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.0.truncate(len)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
 }
 
 #[test]

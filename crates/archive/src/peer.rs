@@ -1,0 +1,39 @@
+//! A link to another archive, for one question at a time. It may lie, or never answer.
+
+use std::time::Duration;
+
+use tallyline_link::{Error, Receiver, Result, Sender, connect};
+use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{Network, SecretKey, ServiceInfo};
+use tokio::time::timeout;
+
+/// Longer than a question may wait for the other's disk.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Peer(Receiver, Sender);
+
+/// The archives of the network file, but for the one with this link key.
+pub(crate) fn others<'a>(network: &'a Network, identity: &SecretKey) -> Vec<&'a ServiceInfo> {
+    network.file().archives.iter().filter(|info| info.link_key != identity.public()).collect()
+}
+
+/// For an answer that an honest archive would not give.
+pub(crate) fn wrong_answer() -> Error {
+    Error::Malformed("the archive's answer does not fit the question".to_owned())
+}
+
+impl Peer {
+    pub async fn connect(info: &ServiceInfo, identity: &SecretKey) -> Result<Self> {
+        let (answers, questions) =
+            connect(&info.address, &info.link_key, Some(identity), MAX_FRAME_BYTES).await?.split();
+        Ok(Self(answers, questions))
+    }
+
+    pub async fn ask(&mut self, question: &ToArchive) -> Result<FromArchive> {
+        let exchange = async {
+            self.1.send(question).await?;
+            self.0.next().await
+        };
+        timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?
+    }
+}

@@ -1,0 +1,142 @@
+//! Copying from another archive the votes that no validator's log need show.
+//!
+//! Those are in the receipts that it has imported, which are copied for as long as both run, and on its side of a liar's
+//! fork, for which it is asked about each payment that is nearly confirmed here.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use tallyline_protocol::wire::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
+use tallyline_protocol::{PaymentId, Receipt, Seal, SecretKey, ServiceInfo};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::tracking::open_payments;
+use crate::cursor::Cursor;
+use crate::frontend::Frontend;
+use crate::peer::{Peer, wrong_answer};
+use crate::query::QueryContext;
+use crate::writer::Input;
+
+const POLL: Duration = Duration::from_millis(250);
+/// How often the open payments are asked about again, once a validator is known to have forked.
+const FORK_POLL: Duration = Duration::from_secs(10);
+
+/// The other archive's failure, or this one's. Either way the copying is tried again.
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+/// How the copying from one archive stands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Report {
+    pub has_given_receipts: bool,
+    /// Whether this archive also holds every log as far as the other did when it was first reached.
+    pub is_copied: bool,
+    /// Whether the last attempt failed.
+    pub has_failed: bool,
+    pub is_ready: bool,
+}
+
+pub(super) struct Copier<'a> {
+    pub frontend: &'a Frontend,
+    pub identity: &'a SecretKey,
+    pub info: &'a ServiceInfo,
+    pub report: &'a Cell<Report>,
+}
+
+impl Copier<'_> {
+    /// `open` are the payments to ask about first. It never returns.
+    pub async fn run(self, mut open: Vec<PaymentId>) {
+        loop {
+            let Err(error) = self.session(&mut open).await;
+            tracing::debug!(archive = self.info.name, %error, "cannot copy from another archive");
+            self.report.update(|report| Report { has_failed: true, is_ready: false, ..report });
+            sleep(POLL).await;
+        }
+    }
+
+    async fn session(&self, open: &mut Vec<PaymentId>) -> Result<std::convert::Infallible> {
+        let (store, mut peer) = (&self.frontend.store, Peer::connect(self.info, self.identity).await?);
+        let FromArchive::Heads(heads) = peer.ask(&ToArchive::Heads).await? else { Err(wrong_answer())? };
+        self.report.update(|report| Report { has_failed: false, ..report });
+        let mut ask_again_at = Instant::now();
+        loop {
+            let is_ready = self.copy_imported(&mut peer).await?;
+            self.ask_about(&mut peer, open).await?;
+            let lacks = |head: &Seal| store.summary.read().lacks(head);
+            let is_copied = self.report.get().is_copied || !heads.iter().flatten().any(lacks);
+            self.report.set(Report { has_given_receipts: true, is_copied, has_failed: false, is_ready });
+
+            let began = Instant::now();
+            let has_fork =
+                store.network.validators().any(|(it, _)| store.summary.read().has_evidence(it, "fork"));
+            if has_fork && began >= ask_again_at {
+                *open = open_payments(self.frontend).await?.unwrap_or_default().1;
+                ask_again_at = Instant::now() + FORK_POLL.max(10 * began.elapsed());
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Reads on to the end of its imported receipts, and returns whether it says that it is ready.
+    async fn copy_imported(&self, peer: &mut Peer) -> Result<bool> {
+        let saved =
+            self.frontend.store.summary.read().copied.get(&self.info.name).cloned().unwrap_or_default();
+        let mut from = saved.clone();
+        loop {
+            let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
+            let FromArchive::Imported { receipts, cursor, is_ready } = answer else { Err(wrong_answer())? };
+            if receipts.is_empty() {
+                if from != saved {
+                    _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));
+                }
+                return Ok(is_ready);
+            }
+            self.import(receipts).await?;
+            from = cursor.parse::<Cursor>()?.to_string();
+        }
+    }
+
+    /// Takes each payment off the list once it is confirmed here, or the other archive has no receipt for it.
+    async fn ask_about(&self, peer: &mut Peer, open: &mut Vec<PaymentId>) -> Result<()> {
+        while !open.is_empty() {
+            let rest = open.len().saturating_sub(MAX_RECEIPT_REQUESTS);
+            let asked = self.unconfirmed(&open[rest..])?;
+            let answer = peer.ask(&ToArchive::Receipts(asked.clone())).await?;
+            let FromArchive::Receipts(receipts, _) = answer else { Err(wrong_answer())? };
+            let mut left = Vec::new();
+            if !receipts.is_empty() {
+                self.import(receipts).await?;
+                left = self.unconfirmed(&asked)?;
+                if left.len() == asked.len() {
+                    Err(wrong_answer())?;
+                }
+            }
+            open.splice(rest.., left);
+        }
+        Ok(())
+    }
+
+    async fn import(&self, receipts: Vec<Receipt>) -> Result<()> {
+        let network = &self.frontend.store.network;
+        for receipt in receipts {
+            if !self.unconfirmed(&[receipt.payment().id(network)])?.is_empty() {
+                receipt.verify(network)?;
+                let (reply, written) = oneshot::channel();
+                _ = self.frontend.writer.send(Input::Receipt(Box::new(receipt), reply));
+                written.await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn unconfirmed(&self, ids: &[PaymentId]) -> Result<Vec<PaymentId>> {
+        let (mut context, mut unconfirmed) = (QueryContext::new(&self.frontend.store), Vec::new());
+        for &id in ids {
+            if !context.find(id)?.is_some_and(|known| known.is_confirmed(context.quorum)) {
+                unconfirmed.push(id);
+            }
+        }
+        Ok(unconfirmed)
+    }
+}

@@ -1,0 +1,63 @@
+//! Taking nothing back. Any start may be from an old or empty disk, and a snapshot leaves no sign of that.
+//!
+//! A log is *level* once the archive holds all that its validator had when it was first reached. A quorum of level logs has
+//! an honest vote for every payment that was confirmed, and for a rival of every one that was dead. So whatever the
+//! archive once called final has a vote before the *boundary*, which is where the journal ended at that moment.
+//!
+//! The rest of such a payment's votes may be in the logs that are not level, or, if liars cast them, only at another
+//! archive. For as long as those could make it final, the archive says of it that it is catching up. Meanwhile it sends
+//! the payment to the validators again, reads the missing logs from the other archives, and asks those for receipts.
+//! No time-out ends that. One only ends the wait for readiness, which lets it answer about everything else.
+
+mod copying;
+mod tracking;
+
+use foldhash::HashMap;
+use tallyline_protocol::{Quorum, Timestamp, ValidatorSet};
+pub(crate) use tracking::run;
+
+use crate::address::Address;
+use crate::known_payment::KnownPayment;
+
+/// How far the archive has got in finding out what it may have forgotten.
+#[derive(Default)]
+pub(crate) struct Recall {
+    pub unheard: Unheard,
+    /// The validators that are connected, and whose logs are not level yet.
+    pub arriving: ValidatorSet,
+    /// Whether a quorum of the logs is level.
+    pub has_quorum: bool,
+    /// Whether the archive may call itself ready.
+    pub may_answer: bool,
+    /// Whether another archive is ready, and answering.
+    pub has_ready_peer: bool,
+    /// For the tag of each payee and reference whose list may lack a payment, when the latest such was issued.
+    pub horizons: HashMap<u64, Timestamp>,
+}
+
+/// Who may have votes that the archive once held.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unheard {
+    /// The logs that are not level.
+    pub logs: ValidatorSet,
+    /// Whether some other archive has yet to give its receipts.
+    pub archives: bool,
+    pub boundary: Address,
+}
+
+impl Unheard {
+    pub fn could_confirm(&self, quorum: Quorum, known: &KnownPayment) -> bool {
+        let hidden = if self.archives { quorum.byzantine() } else { 0 };
+        self.is_old(known) && (known.voters() | self.logs).len() + hidden >= quorum.size()
+    }
+
+    /// Whether the payment that has these rivals may be dead.
+    pub fn could_kill(&self, quorum: Quorum, rivals: &[KnownPayment]) -> bool {
+        let voters = rivals.iter().fold(self.logs, |voters, rival| voters | rival.voters());
+        rivals.iter().any(|rival| self.is_old(rival)) && voters.len() >= quorum.fatal()
+    }
+
+    fn is_old(&self, known: &KnownPayment) -> bool {
+        known.votes().any(|stored| stored.ballot.source < self.boundary)
+    }
+}

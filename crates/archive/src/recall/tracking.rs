@@ -1,0 +1,122 @@
+//! Finding the payments that may have been confirmed before the start, and watching them until they are settled.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use futures_util::future::join_all;
+use tallyline_protocol::{PaymentId, SecretKey};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::Unheard;
+use super::copying::{Copier, Report};
+use crate::address::Address;
+use crate::disk::{account_tag, reference_tag};
+use crate::error::Result;
+use crate::frontend::Frontend;
+use crate::peer;
+use crate::query::QueryContext;
+use crate::store::Store;
+use crate::writer::Input;
+
+const POLL: Duration = Duration::from_millis(20);
+/// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
+pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
+    let (store, began) = (&frontend.store, Instant::now());
+    let others = peer::others(&store.network, &identity);
+    frontend.metrics.peers_not_copied.set(others.len() as i64);
+    while !store.recall.read().has_quorum {
+        sleep(POLL).await;
+    }
+    let deadline = Instant::now() + began.elapsed() + PATIENCE;
+    let Some((boundary, open)) = open_payments(&frontend).await? else { return Ok(()) };
+    {
+        let unheard = &mut store.recall.write().unheard;
+        (unheard.boundary, unheard.archives) = (boundary, !others.is_empty());
+    }
+    let reports = vec![Cell::new(Report::default()); others.len()];
+    let copiers = others.into_iter().zip(&reports).map(|(info, report)| {
+        Copier { frontend: &frontend, identity: &identity, info, report }.run(open.clone())
+    });
+    let copying = async {
+        join_all(copiers).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        failed = watch(&frontend, open.clone(), &reports, deadline) => failed,
+        never = copying => never,
+    }
+}
+
+/// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
+/// has stopped.
+pub(super) async fn open_payments(frontend: &Frontend) -> Result<Option<(Address, Vec<PaymentId>)>> {
+    let (store, (reply, replied)) = (&frontend.store, oneshot::channel());
+    let logs = store.recall.read().unheard.logs;
+    _ = frontend.writer.send(Input::OpenBundles(reply));
+    let Ok((boundary, queued)) = replied.await else { return Ok(None) };
+    let parked = store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
+    let (unheard, mut seen, mut open) =
+        (Unheard { logs, archives: true, boundary }, BTreeSet::new(), Vec::new());
+    for bundle in queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()? {
+        let mut context = QueryContext::new(store);
+        for index in store.index.tally(bundle, |tally| Vec::from_iter(tally.open()))? {
+            let id = context.contents(bundle)?.id(index, &store.network);
+            if seen.insert(id)
+                && context.find(id)?.is_some_and(|known| unheard.could_confirm(context.quorum, &known))
+            {
+                open.push(id);
+            }
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(Some((boundary, open)))
+}
+
+async fn watch(
+    frontend: &Frontend,
+    mut open: Vec<PaymentId>,
+    reports: &[Cell<Report>],
+    deadline: Instant,
+) -> Result<()> {
+    let store = &frontend.store;
+    loop {
+        let (began, reports) = (Instant::now(), Vec::from_iter(reports.iter().map(Cell::get)));
+        store.recall.write().unheard.archives = reports.iter().any(|report| !report.has_given_receipts);
+        update_horizons(store, &mut open)?;
+        let not_copied = reports.iter().filter(|report| !report.is_copied);
+        frontend.metrics.peers_not_copied.set(not_copied.clone().count() as i64);
+        frontend.metrics.unrecalled_payments.set(open.len() as i64);
+        {
+            let mut recall = store.recall.write();
+            let is_waiting = !open.is_empty()
+                || !recall.arriving.is_empty()
+                || not_copied.clone().any(|report| !report.has_failed);
+            recall.may_answer |= !is_waiting || began >= deadline;
+            recall.has_ready_peer = reports.iter().any(|report| report.is_ready);
+        }
+        // However many payments a cheat has left undecided, they get a tenth of a core.
+        sleep(POLL.max(10 * began.elapsed())).await;
+    }
+}
+
+/// Drops the payments that are settled, and says which lists may lack the others.
+fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
+    let (mut context, mut horizons) = (QueryContext::new(store), HashMap::default());
+    for id in std::mem::take(open) {
+        let Some(known) = context.find(id)?.filter(|known| context.may_be_unlisted(known)) else { continue };
+        let terms = known.payment.terms;
+        for tag in [account_tag(&terms.payee), reference_tag(&terms.reference)] {
+            let horizon = horizons.entry(tag).or_insert(terms.issued_at);
+            *horizon = terms.issued_at.max(*horizon);
+        }
+        open.push(id);
+    }
+    store.recall.write().horizons = horizons;
+    Ok(())
+}

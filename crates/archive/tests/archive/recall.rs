@@ -1,0 +1,148 @@
+//! An archive that has lost some of what it knew takes nothing back.
+
+use serde_json::Value;
+use tallyline_protocol::{Bundle, Payment, ProofFile, Receipt};
+use tallyline_service::api::archive::{History, PaymentStatus, Positions, Proof, State};
+use tallyline_service::api::text::Base64;
+
+use crate::rig::{Bank, Rig, eventually};
+
+/// The state, or the code of the error, just now.
+async fn said(rig: &Rig, payment: &Payment) -> Result<State, String> {
+    let status = rig.get::<PaymentStatus>(&format!("/v1/payments/{}", rig.id(payment))).await;
+    status.map(|status| status.state).map_err(|problem| problem.code)
+}
+
+/// Its first answer other than that it is catching up must be this.
+async fn comes_to_say(rig: &Rig, payment: &Payment, state: State) {
+    let answer = async || Some(said(rig, payment).await).filter(|it| *it != Err("catching_up".to_owned()));
+    assert_eq!(eventually("it answers", answer).await, Ok(state));
+}
+
+/// What the operator waits for before replacing the next disk.
+async fn has_copied(rig: &Rig, archive: usize) {
+    let url = format!("{}/metrics", rig.committee.url(archive));
+    eventually("it has copied the other", async || {
+        let metrics = rig.http.get(&url).send().await.ok()?.text().await.ok()?;
+        metrics.contains("archive_peers_not_copied 0").then_some(())
+    })
+    .await;
+}
+
+async fn has_horizon(rig: &Rig, account: u64, direction: &str) -> bool {
+    let path = format!("/v1/accounts/{}/payments?direction={direction}", rig.account(account));
+    rig.get::<History>(&path).await.unwrap().horizon.is_some()
+}
+
+#[tokio::test]
+async fn a_verdict_that_needs_a_missing_log_is_not_taken_back() {
+    let rig = Rig::new().await;
+    let [payment, hopeless, later] = [0, 2, 4].map(|payer| rig.payment(payer, payer + 1, 0, 70));
+    let archive = rig.start(0).await;
+    rig.stamp(&[payment], 1..6, &[]);
+    rig.stamp(&[hopeless], 2..4, &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    rig.committee.logs[1].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+
+    assert_eq!(said(&rig, &payment).await, Err("catching_up".to_owned()));
+    assert!(has_horizon(&rig, 0, "outgoing").await && has_horizon(&rig, 1, "incoming").await);
+    assert!(rig.get::<Positions>("/v1/positions").await.unwrap().horizon.is_some());
+    // All else is answered meanwhile.
+    assert_eq!(said(&rig, &hopeless).await, Ok(State::Pending));
+    assert!(!has_horizon(&rig, 2, "outgoing").await && !has_horizon(&rig, 3, "incoming").await);
+    rig.stamp(&[later], 2..6, &[]);
+    eventually("it answers", async || (said(&rig, &later).await == Ok(State::Pending)).then_some(())).await;
+
+    // It finds out by itself, with that validator still away.
+    eventually("it is sent again", async || {
+        (!rig.committee.logs[0].lock().submitted.is_empty()).then_some(())
+    })
+    .await;
+    rig.stamp(&[payment], [0], &[]);
+    comes_to_say(&rig, &payment, State::Confirmed).await;
+    eventually("the list is whole", async || (!has_horizon(&rig, 1, "incoming").await).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_death_that_needs_a_missing_log_is_not_taken_back() {
+    let rig = Rig::new().await;
+    let [payment, rival] = [70, 71].map(|amount| rig.payment(0, 1, 0, amount));
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    rig.stamp(&[payment], [0], &[]);
+    rig.stamp(&[rival], 1..4, &[]);
+    assert_eq!(rig.state(&payment).await, State::Dead);
+    rig.catch_up(1).await;
+    other.stop();
+    rig.committee.logs[1].go_away();
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_eq!(said(&rig, &payment).await, Err("catching_up".to_owned()));
+    let _other = rig.spawn(1);
+    comes_to_say(&rig, &payment, State::Dead).await;
+}
+
+#[tokio::test]
+async fn receipts_outlive_the_loss_of_each_archives_disk_in_turn() {
+    let rig = Rig::new().await;
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    // More than a page of them. The first has a liar's vote, and no log shows any vote for the others.
+    let payments: Vec<_> = (0..20).map(|offset| rig.payment(0, 1, offset, 1)).collect();
+    rig.stamp(&payments[..1], 0..4, &[]);
+    for payment in &payments {
+        let bundle = Bundle::new(rig.network(), vec![*payment]);
+        let receipt = Receipt(rig.committee.sample.endorsement(&bundle, 0, [0, 1, 2, 3, 5]));
+        let proof = Base64(ProofFile::Receipt(receipt).encode(rig.network()));
+        rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
+    }
+    let other = rig.replace_disk(1, other).await;
+    has_copied(&rig, 1).await;
+    let archive = rig.replace_disk(0, archive).await;
+    has_copied(&rig, 0).await;
+    for payment in &payments {
+        assert_eq!(said(&rig, payment).await, Ok(State::Confirmed));
+    }
+    rig.follow_feed(&mut Bank { index: 1, ..Bank::default() }, |bank| bank.confirmed.len() == 20).await;
+
+    other.stop();
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_eq!(said(&rig, &payments[0]).await, Err("catching_up".to_owned()));
+    let _other = rig.spawn(1);
+    comes_to_say(&rig, &payments[0], State::Confirmed).await;
+}
+
+#[tokio::test]
+async fn a_vote_on_the_other_side_of_a_fork_comes_from_the_archive_that_saw_it() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    let payment = rig.payment(0, 1, 0, 70);
+    rig.stamp(&[payment], [0, 1, 2, 3, 5], &[]);
+    let [archive, _other] = [rig.start(0).await, rig.start(1).await];
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    rig.committee.logs[5].lock().log.clear();
+    rig.committee.seal(5, Vec::new());
+    let _archive = rig.replace_disk(0, archive).await;
+    comes_to_say(&rig, &payment, State::Confirmed).await;
+}
+
+#[tokio::test]
+async fn no_answer_shows_a_vote_that_a_power_cut_could_take() {
+    let payment = |rig: &Rig| rig.payment(0, 1, 0, 70);
+    let paths: [fn(&Rig, &Payment) -> String; 3] = [
+        |rig, payment| format!("/v1/payments/{}", rig.id(payment)),
+        |rig, _| format!("/v1/accounts/{}/payments?direction=incoming", rig.account(1)),
+        |_, _| "/v1/banks/1/feed?wait_ms=0".to_owned(),
+    ];
+    for path in paths {
+        let rig = Rig::new().await;
+        let (archive, payment) = (rig.start(0).await, payment(&rig));
+        rig.stamp(&[payment], 0..5, &[]);
+        eventually("it is confirmed", async || (rig.catch_up(0).await.confirmed == 1).then_some(())).await;
+        rig.get::<Value>(&path(&rig, &payment)).await.unwrap();
+        drop(archive);
+        rig.lose_unsynced(0);
+        rig.committee.logs.iter().for_each(|log| log.go_away());
+        let _archive = rig.spawn(0);
+        eventually("it answers", async || rig.request("/v1/status").send().await.ok()).await;
+        assert_eq!(said(&rig, &payment).await, Ok(State::Confirmed));
+    }
+}

@@ -1,0 +1,28 @@
+# A1. A restarted archive took back "confirmed"
+
+Status: fixed
+
+**How it showed.** An archive came back on an empty disk while one validator was paused, and called a payment pending that it had called
+confirmed. The black box's `an_archive_takes_nothing_back` failed this way in about one run of three.
+
+**Cause.** An archive was ready once any quorum of its logs had passed its start. A payment with a bare quorum may need a log outside that one.
+
+**Fix.** A snapshot leaves no sign, so every start is treated as one from an old disk (`archive/src/recall`). A log is level once the archive
+holds all that its validator had when it was first reached, which needs no clock. A quorum of level logs shows at least one vote for, or
+against, every payment that was ever final. For each such payment that is undecided, the archive asks whether the logs that are not level
+could confirm or kill it, and whether β hidden votes at an archive that it has not yet heard could confirm it. If so, it answers
+`catching_up` about that payment alone, and gives a `horizon` with the lists that it could be in. Meanwhile it sends the payment to the
+validators again, and asks the other archives. No time-out ends that. Readiness also waits until nothing is left in doubt and the other
+archives are copied, but for no more than 3 s plus the time that the quorum took, so that a liar cannot hold it up.
+
+Refusing to be ready until every log is level would have been simpler, and would let one validator that is down stop every archive.
+
+**Tests.** `a_verdict_that_needs_a_missing_log_is_not_taken_back`, `a_death_that_needs_a_missing_log_is_not_taken_back` and
+`a_vote_on_the_other_side_of_a_fork_comes_from_the_archive_that_saw_it`. `archive/takes-back-confirmed` went from BUG to ok.
+
+**Cost.** A start takes about 0.1 s longer, and 3 s longer if another archive hangs or a payment is in doubt. A double spend from before the
+start that a missing validator or archive could decide is answered with 503 until that one is back, even if the disk lost nothing.
+
+**What remains.** A dead payment whose only votes are in logs that no reachable validator or archive has is `unknown_payment` after a lost
+disk; `lookup` by its bytes is right. A death that rested on one side of a liar's fork is not fetched from the archive that saw that side.
+A bank's feed carries no `horizon` for a payment in doubt: it arrives there once it is confirmed again.
