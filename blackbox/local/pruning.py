@@ -52,8 +52,15 @@ def receipts_of(rig: Rig) -> list[Pieces]:
     return [r for r in receipts if str(r.payment.payee) in opened and r.payment.payer.bank != r.payment.payee.bank]
 
 
+def _entry(rig: Rig, archive: Node) -> str:
+    (entry,) = re.findall(rf'\[\[archives]]\nname = "{archive}"\n(?:.+\n)+', rig.network.read_text())
+    return entry
+
+
 def _skip(rig: Rig, archive: Node) -> None:
-    rig.start([archive], rig.edited_config(archive, {"data = ": "skip_lost_history = true\ndata = "}))
+    """It skips nothing until every archive in its network file has said what it holds, and the others stay away."""
+    gone = {_entry(rig, other): "" for other in rig.named("archive") if other is not archive}
+    rig.start([archive], rig.edited_config(archive, {"data = ": "skip_lost_history = true\ndata = "}, gone))
 
 
 def _note_horizon(rig: Rig, archive: Node, first: list[float], receipts: list[Pieces]) -> None:

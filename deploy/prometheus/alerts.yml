@@ -64,6 +64,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "The past-perfect point of {{ $labels.instance }} is over 5 s old" }
+      - alert: ArchiveDamaged
+        expr: tallyline_archive_damaged > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has a damaged journal that it cannot salvage yet" }
       - alert: PaymentsInDoubt
         expr: tallyline_archive_bundles_in_doubt > 0
         for: 10m

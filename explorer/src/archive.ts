@@ -43,6 +43,8 @@ export interface Votes {
 export interface Page {
   payments: { state: string; payment: string }[];
   next: string | null;
+  /** If it is set, payments issued up to this time may be missing. */
+  horizon: number | null;
 }
 
 const PAGE_SIZE = "10";
@@ -52,7 +54,7 @@ const get = <T>(path: string) => call<T>("", `/v1/${path}`);
 export const archive = {
   network: () => get<{ file: NetworkFile }>("network"),
   status: () => get<Status>("status"),
-  positions: () => get<{ banks: Position[] }>("positions"),
+  positions: () => get<{ banks: Position[]; horizon: number | null }>("positions"),
   evidence: () => get<{ validator: number; kind: string; proof: string }[]>("evidence"),
   history: (address: string, direction: "incoming" | "outgoing", cursor: string) =>
     get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),

@@ -31,6 +31,12 @@ export function clock(micros: number): string {
   return new Date(micros / 1000).toJSON()?.split("T")[1]?.slice(0, -1) ?? "far future";
 }
 
+/** What an answer with a horizon may lack. */
+export function incomplete(horizon: number): string {
+  const time = new Date(horizon / 1000).toJSON()?.slice(0, 19).replace("T", " ");
+  return `incomplete: payments ${time ? `up to ${time} UTC ` : ""}may be missing`;
+}
+
 export const short = (hex: string) => `${hex.slice(0, 8)}…${hex.slice(-4)}`;
 
 /** The start of an address is mostly its bank, so more of it is shown than of a hash. */

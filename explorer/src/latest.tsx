@@ -20,10 +20,11 @@ async function newest(network: Network, status: Status, last: Seen = new Map()):
     .map((record) => decode(LogRecord, fromBase64(record)))
     .flatMap(({ stamps }) => stamps);
   const seen: Seen = new Map();
-  for (const { bundle } of stamps.slice(-SHOWN).reverse()) {
+  for (const { bundle, exclusions } of stamps.slice(-SHOWN).reverse()) {
     if (seen.size >= SHOWN) break;
     const payments = decode(Body, fromBase64((await archive.bundle(bundle)).body));
-    for (const { terms } of payments.slice(0, SHOWN)) seen.set(paymentId(network, terms), terms);
+    const voted = payments.filter((_, index) => !(((exclusions[index >> 3] ?? 0) >> (index & 7)) & 1));
+    for (const { terms } of voted.slice(0, SHOWN)) seen.set(paymentId(network, terms), terms);
   }
   return new Map([...new Map([...seen, ...last])].slice(0, SHOWN));
 }

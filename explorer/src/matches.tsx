@@ -3,7 +3,7 @@
 import { decode, fromBase64, type Network, Payment, paymentId } from "@tallyline/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { archive, type Page } from "./archive.js";
-import { bankOf, money, purpose, referenceInHex, short } from "./format.js";
+import { bankOf, incomplete, money, purpose, referenceInHex, short } from "./format.js";
 
 export function Matches({ network, search }: { network: Network; search: string }) {
   const address = search.toLowerCase();
@@ -34,6 +34,7 @@ function List({ title, network, ask }: ListProps) {
   /** `null` after the last page, and `undefined` while one is on its way. */
   const [next, setNext] = useState<string | null>();
   const [failure, setFailure] = useState("");
+  const [horizon, setHorizon] = useState<number>();
   const read = async (cursor: string) => {
     setNext(undefined);
     try {
@@ -43,6 +44,7 @@ function List({ title, network, ask }: ListProps) {
         payment: decode(Payment, fromBase64(payment)),
       }));
       setRows((rows) => [...rows, ...more]);
+      setHorizon((last) => (page.horizon === null ? last : Math.max(last ?? 0, page.horizon)));
       setNext(page.next);
       setFailure("");
     } catch (error) {
@@ -51,11 +53,13 @@ function List({ title, network, ask }: ListProps) {
     }
   };
   useEffect(() => void read(""), []);
+  const isEmpty = next === null && rows.length === 0;
+  const remark = horizon === undefined ? isEmpty && "nothing" : incomplete(horizon);
   return (
     <section class="matches" aria-label={title}>
       <div class="heading">
         <h2>{title}</h2>
-        <span class="muted">{failure || (next === null && rows.length === 0 && "nothing")}</span>
+        <span class="muted">{failure || remark}</span>
       </div>
       <ul class="rows">
         {rows.map(({ state, payment: { terms } }) => {

@@ -2,7 +2,7 @@
 
 import type { Network } from "@tallyline/sdk";
 import { archive, usePolled } from "./archive.js";
-import { money } from "./format.js";
+import { incomplete, money } from "./format.js";
 
 export function Positions({ network }: { network: Network }) {
   const { value, error } = usePolled(archive.positions, 1000);
@@ -15,6 +15,7 @@ export function Positions({ network }: { network: Network }) {
         <h2>Net positions</h2>
         <span class="muted">{error ? "not current" : "received less paid"}</span>
       </div>
+      {value?.horizon != null && <p class="muted">{incomplete(value.horizon)}</p>}
       <ul class="rows positions">
         {banks.map(({ bank, name, paid, received, net }) => (
           <li

@@ -1,7 +1,16 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
-import { type Account, accountOf, type Paid, type Wallet } from "@tallyline/sdk";
+import {
+  type Account,
+  accountOf,
+  decode,
+  encode,
+  fromBase64,
+  LogRecord,
+  type Paid,
+  type Wallet,
+} from "@tallyline/sdk";
 import { buildSync } from "esbuild";
 import type { Browser, Page } from "playwright-core";
 import { parse } from "smol-toml";
@@ -80,6 +89,34 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await devnet.pausing("validator", [4], () => page.getByTitle("validator-4: away").waitFor());
     await page.getByTitle("validator-4: healthy").click();
     await shows("Validators", /\d (m?s|min) to \d\d:/);
+  });
+
+  test("shows as stamped no payment that the stamp leaves out", async () => {
+    await rewrite<{ records: string[] }>("validators/*/log?*", (log) => ({
+      records: log.records.map((text) => {
+        const record = decode(LogRecord, fromBase64(text));
+        const stamps = record.stamps.map((stamp) => ({
+          ...stamp,
+          exclusions: new Uint8Array(128).fill(255),
+        }));
+        return Buffer.from(encode(LogRecord, { ...record, stamps })).toString("base64");
+      }),
+    }));
+    await wallet.pay({ payee: await shop(), amount: 9n });
+    await page.goto(home);
+    await page.waitForResponse("**/v1/bundles/*");
+    // The next poll begins once the last one has been shown.
+    await page.waitForRequest("**/v1/validators/*/log?*");
+    await shows("Lately stamped", "nothing yet");
+  });
+
+  test("says that an answer with a horizon is incomplete", async () => {
+    const horizon = Date.UTC(2030, 0, 2) * 1000;
+    await rewrite<object>("positions", (positions) => ({ ...positions, horizon }));
+    await rewrite<object>("accounts/*/payments?*", (list) => ({ ...list, payments: [], horizon }));
+    await page.goto(`${home}/#${wallet.account}`);
+    for (const region of ["Net positions", "Received", "Paid"])
+      await shows(region, "incomplete: payments up to 2030-01-02 00:00:00 UTC may be missing");
   });
 
   test("finds a payment, and draws its votes and sway range", async () => {

@@ -21,8 +21,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Its public API.
     pub http: HttpConfig,
-    /// Whether to go on past a part of a log that its validator no longer has, without waiting for another archive.
-    /// Set it only when no archive has that part: the hole is never filled.
+    /// Whether to go on past a part of a log that neither its validator nor any other archive has. They are all asked
+    /// first, and must all answer. The hole is never filled, so restore any backup before you set it.
     #[serde(default)]
     pub skip_lost_history: bool,
     /// The index goes to disk whenever the journal has grown by this much. It bounds the archive's memory, and how much a

@@ -1,13 +1,15 @@
-//! The data folder, and what becomes of a journal that does not replay.
+//! The data folder, and what becomes of a journal that does not replay, or in which the scrubber finds damage.
 //!
 //! It is renamed `damaged-N` in one step and never written again, and a new journal is filled from it. Once it has nothing
 //! more to give it is renamed `salvaged-N`, which only the operator removes. A crash anywhere repeats a pass.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tallyline_protocol::Network;
+use parking_lot::Mutex;
+use tallyline_protocol::{Network, Sequence, ValidatorIndex};
 use tallyline_store::{FolderLock, RealDisk};
 
 use crate::Config;
@@ -15,15 +17,29 @@ use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
 use crate::writer::{Stall, Writer};
 
+/// What a running archive has learnt that the next opening of its folder must act on.
+#[derive(Default)]
+pub(crate) struct SalvagePlan {
+    /// Where the scrubber found the journal damaged.
+    pub damage: Mutex<Option<u64>>,
+    /// For each log that is held up, the record before which nobody else has what it lacks.
+    pub skip_until: Mutex<BTreeMap<ValidatorIndex, Sequence>>,
+}
+
 /// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest.
-pub(crate) fn open(network: &Arc<Network>, config: &Config) -> Result<(Writer, Vec<Stall>)> {
+pub(crate) fn open(
+    network: &Arc<Network>,
+    config: &Config,
+    plan: &SalvagePlan,
+) -> Result<(Writer, Vec<Stall>)> {
     let data = &config.data;
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
     let replay =
         || Writer::open(network.clone(), Arc::new(RealDisk::open(&journal)?), &index, config.checkpoint_kib);
-    let mut writer = match replay() {
+    let damage = plan.damage.lock().take();
+    let mut writer = match damage.map_or_else(replay, |byte| Err(Error::DamagedJournal(byte))) {
         Err(Error::DamagedJournal(byte)) => {
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
             let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
@@ -36,18 +52,15 @@ pub(crate) fn open(network: &Arc<Network>, config: &Config) -> Result<(Writer, V
     }?;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {
-        stalls.extend(salvage(&mut writer, config, number)?);
+        stalls.extend(salvage(&mut writer, data, number, plan)?);
     }
     Ok((writer, stalls))
 }
 
-fn salvage(
-    writer: &mut Writer,
-    Config { data, skip_lost_history, .. }: &Config,
-    number: u32,
-) -> Result<Vec<Stall>> {
+fn salvage(writer: &mut Writer, data: &Path, number: u32, plan: &SalvagePlan) -> Result<Vec<Stall>> {
     let (damaged, salvaged) = (path(data, "damaged", number), path(data, "salvaged", number));
-    let stalls = writer.salvage(&Journal::open(Arc::new(RealDisk::open(&damaged)?))?, *skip_lost_history)?;
+    let stalls =
+        writer.salvage(&Journal::open(Arc::new(RealDisk::open(&damaged)?))?, &plan.skip_until.lock())?;
     if stalls.is_empty() {
         rename(data, &damaged, &salvaged)?;
         tracing::warn!(kept_as = %salvaged.display(), "salvaged the damaged journal; its disk wants replacing");

@@ -34,6 +34,7 @@ mod query;
 mod recall;
 mod recent;
 mod review_queue;
+mod scrubber;
 mod splits;
 mod store;
 mod tally;

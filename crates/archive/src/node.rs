@@ -1,4 +1,4 @@
-//! The process: one thread follows, one writes, one recalls, and the runtime serves. If any part fails, all stop.
+//! The process: one thread follows, one writes, one recalls, one scrubs, and the runtime serves. If any part fails, all stop.
 //!
 //! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
 //! start again for each pass over a damaged journal.
@@ -15,11 +15,12 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::disk::Index;
 use crate::error::{Error, Result};
+use crate::folder::SalvagePlan;
 use crate::follow::Following;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::writer::{Stall, Writer};
-use crate::{Config, folder, http, links, recall};
+use crate::{Config, folder, http, links, recall, scrubber};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
@@ -42,7 +43,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
     let amendments = Amendments::open(&network, &config.data);
-    let node = Node { config, network, amendments, identity, listener, shutdown };
+    let node = Node { config, network, amendments, identity, listener, plan: Arc::default(), shutdown };
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
@@ -65,14 +66,15 @@ struct Node {
     amendments: Amendments,
     identity: SecretKey,
     listener: Listener,
+    plan: Arc<SalvagePlan>,
     shutdown: Shutdown,
 }
 
 impl Node {
     /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
     async fn run_once(&self, server: Server) -> Result<()> {
-        let (config, network) = (self.config.clone(), self.network.clone());
-        let (writer, stalls) = on_thread("replay", move || folder::open(&network, &config)).await?;
+        let (config, network, plan) = (self.config.clone(), self.network.clone(), self.plan.clone());
+        let (writer, stalls) = on_thread("replay", move || folder::open(&network, &config, &plan)).await?;
         let store = writer.store.clone();
         let ended = self.work(writer, stalls, server).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
@@ -97,17 +99,21 @@ impl Node {
 
         let following = on_thread("follow", {
             let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
-            let (identity, skip_lost_history) = (self.identity.clone(), self.config.skip_lost_history);
+            let (identity, skips) =
+                (self.identity.clone(), self.config.skip_lost_history.then(|| self.plan.clone()));
             let follow = async move {
-                Following::start(store, metrics, &identity, skip_lost_history, stalls, (inputs, resent))
-                    .run()
-                    .await
+                Following::start(store, metrics, &identity, skips, stalls, (inputs, resent)).run().await
             };
             move || block_on(follow, &stop)
         });
         let recalling = on_thread("recall", {
             let (frontend, identity, stop) = (frontend.clone(), self.identity.clone(), stop.clone());
             move || block_on(recall::run(frontend, identity), &stop)
+        });
+        let scrubbing = on_thread("scrub", {
+            let (store, metrics) = (writer.store.clone(), metrics.clone());
+            let (plan, stop) = (self.plan.clone(), stop.clone());
+            move || block_on(scrubber::run(&store, &metrics, &plan), &stop)
         });
         let writing = on_thread("write", {
             let stop = stop.clone();
@@ -119,16 +125,17 @@ impl Node {
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
         };
-        let (followed, recalled, written, served, watched, ..) = tokio::join!(
+        let (followed, recalled, scrubbed, written, served, watched, ..) = tokio::join!(
             then_stop(following, &stop),
             then_stop(recalling, &stop),
+            then_stop(scrubbing, &stop),
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
             stop.until(links::serve(&self.listener, frontend.clone())),
             stop.until(self.amendments.follow()),
         );
-        written.and(followed).and(recalled).and(served).and(watched)
+        written.and(followed).and(recalled).and(scrubbed).and(served).and(watched)
     }
 }
 

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Quorum, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{
+    MAX_BUNDLE_PAYMENTS, Quorum, Record, Stamp, Timestamp, ValidatorIndex, ValidatorSet,
+};
 
 use crate::address::{Address, Bitmap};
 
@@ -16,18 +18,22 @@ pub(crate) struct Ballot {
     /// The record or the imported receipt that proves it.
     pub source: Address,
     pub timestamp: Timestamp,
+    /// Its record's stamps fill about so many times [`Ballot::WEIGHT_BYTES`], rounded down. Nearly always that is none.
+    pub weight: u8,
     /// What the stamp leaves out, and what this validator had already voted for in this bundle.
     pub exclusions: Bitmap,
 }
 
 /// No two of its ballots have a vote of one validator for one payment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Packed", into = "Packed")]
 pub(crate) struct Tally {
     size: usize,
     ballots: Vec<Ballot>,
     /// The validators that have a ballot.
     voters: Bitmap,
+    /// For each validator that has stamped the bundle again, the payments that it has not voted for. Only in memory.
+    left: BTreeMap<ValidatorIndex, Bitmap>,
     /// Payments that no ballot covers. They decide nothing, so however many there are, they cost no work.
     unvoted: Bitmap,
     /// Whether any stamp has come, even one that leaves everything out.
@@ -47,6 +53,14 @@ pub(crate) struct Verdicts {
 }
 
 impl Ballot {
+    pub const WEIGHT_BYTES: usize = 2048;
+
+    pub fn weight_of(record: &Record) -> u8 {
+        let bytes =
+            |stamp: &Stamp| 34 + if stamp.exclusions.is_empty() { 0 } else { MAX_BUNDLE_PAYMENTS / 8 };
+        (record.stamps.iter().map(bytes).sum::<usize>() / Self::WEIGHT_BYTES).try_into().unwrap_or(u8::MAX)
+    }
+
     pub fn covers(&self, index: usize) -> bool {
         !self.exclusions.contains(index)
     }
@@ -59,6 +73,7 @@ impl Tally {
             size,
             ballots: Vec::with_capacity(quorum.validators()),
             voters: Bitmap::default(),
+            left: BTreeMap::new(),
             unvoted: (0..size).collect(),
             is_stamped: false,
             verdicts: Verdicts::default(),
@@ -70,9 +85,18 @@ impl Tally {
         self.is_stamped = true;
         self.unvoted.intersect(&ballot.exclusions);
         if self.voters.contains(ballot.validator.as_usize()) {
-            for earlier in self.ballots.iter().filter(|earlier| earlier.validator == ballot.validator) {
-                ballot.exclusions.unite(&(0..self.size).filter(|&index| earlier.covers(index)).collect());
+            let left = self.left.entry(ballot.validator).or_insert_with(|| {
+                let mut left: Bitmap = (0..self.size).collect();
+                let earlier = self.ballots.iter().filter(|earlier| earlier.validator == ballot.validator);
+                earlier.for_each(|earlier| left.intersect(&earlier.exclusions));
+                left
+            });
+            let before = left.clone();
+            left.intersect(&ballot.exclusions);
+            if *left == before {
+                return;
             }
+            ballot.exclusions.unite(&(0..self.size).filter(|&index| !before.contains(index)).collect());
         }
         if (0..self.size).any(|index| ballot.covers(index)) {
             self.voters.insert(ballot.validator.as_usize());
@@ -145,7 +169,7 @@ impl Tally {
 #[derive(Serialize, Deserialize)]
 struct Packed {
     size: usize,
-    ballots: Vec<(ValidatorIndex, i64, i64, Bitmap)>,
+    ballots: Vec<(ValidatorIndex, i64, i64, u8, Bitmap)>,
     unvoted: Bitmap,
     is_stamped: bool,
     verdicts: Verdicts,
@@ -161,6 +185,7 @@ impl From<Tally> for Packed {
                 ballot.validator,
                 step(&mut source, ballot.source.0),
                 step(&mut time, ballot.timestamp.0),
+                ballot.weight,
                 ballot.exclusions,
             )
         };
@@ -179,12 +204,12 @@ impl TryFrom<Packed> for Tally {
             return Err("a position or a validator does not fit in a bitmap");
         }
         let (mut source, mut time) = (0u64, 0u64);
-        let unpack = |(validator, source_step, time_step, exclusions)| {
+        let unpack = |(validator, source_step, time_step, weight, exclusions)| {
             (source, time) = (source.wrapping_add_signed(source_step), time.wrapping_add_signed(time_step));
-            Ballot { validator, source: Address(source), timestamp: Timestamp(time), exclusions }
+            Ballot { validator, source: Address(source), timestamp: Timestamp(time), weight, exclusions }
         };
         let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
-        Ok(Self { size, ballots, voters, unvoted, is_stamped, verdicts })
+        Ok(Self { size, ballots, voters, left: BTreeMap::new(), unvoted, is_stamped, verdicts })
     }
 }

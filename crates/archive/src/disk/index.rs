@@ -275,10 +275,11 @@ impl Index {
     /// A bundle gets many stamps at a time, so they are gathered by bundle first. Returns those bundles.
     pub fn add_records(&self, records: &[(Address, &Record)]) -> Result<Vec<Stamped>> {
         let mut gathered = HashMap::<&BundleRoot, Vec<Ballot>>::default();
-        for &(source, Record { seal, stamps }) in records {
+        for &(source, record @ Record { seal, stamps }) in records {
+            let weight = Ballot::weight_of(record);
             let SealHeader { validator, timestamp, .. } = seal.header;
             for Stamp { bundle, exclusions } in stamps {
-                let ballot = Ballot { validator, source, timestamp, exclusions: exclusions.clone() };
+                let ballot = Ballot { validator, source, timestamp, weight, exclusions: exclusions.clone() };
                 gathered
                     .entry(bundle)
                     .or_insert_with(|| Vec::with_capacity(records.len().min(32)))
@@ -313,8 +314,14 @@ impl Index {
         record: &Record,
     ) -> Result<Stamped> {
         let SealHeader { validator, timestamp, .. } = record.seal.header;
-        let ballot =
-            |stamp: &Stamp| Ballot { validator, source, timestamp, exclusions: stamp.exclusions.clone() };
+        let weight = Ballot::weight_of(record);
+        let ballot = |stamp: &Stamp| Ballot {
+            validator,
+            source,
+            timestamp,
+            weight,
+            exclusions: stamp.exclusions.clone(),
+        };
         self.add_ballots(
             bundle,
             record.stamps.iter().filter(|stamp| stamp.bundle == *root).map(ballot).collect(),

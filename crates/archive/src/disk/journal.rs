@@ -136,6 +136,17 @@ impl Journal {
         Ok(start + file.len()?)
     }
 
+    /// The first address of one of its files, at random.
+    pub fn any_file(&self) -> Address {
+        let starts = &self.files.lock().starts;
+        Address(starts.iter().nth(rand::random_range(0..starts.len())).copied().unwrap_or(0))
+    }
+
+    /// With a tenth to spare, for what comes meanwhile.
+    pub fn has_room_for_a_copy(&self) -> Result<bool> {
+        Ok(self.disk.free_bytes()? > self.written().0 / 10 * 11)
+    }
+
     /// The address after the last entry that can be read.
     pub fn written(&self) -> Address {
         Address(self.written.load(Ordering::Acquire))

@@ -5,6 +5,7 @@
 //!
 //! This runs on a thread of its own. When the writer is behind, the thread blocks, and so the links back up.
 
+mod skipping;
 mod stalls;
 
 use std::sync::Arc;
@@ -20,8 +21,10 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+use self::skipping::Skipping;
 use self::stalls::Stalls;
 use crate::error::Result;
+use crate::folder::SalvagePlan;
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
 use crate::writer::{Input, Stall};
@@ -37,6 +40,7 @@ pub(crate) struct Following {
     links: Links,
     follower: Follower,
     stalls: Stalls,
+    skipping: Option<Skipping>,
     contacts: Vec<Contact>,
     started: Timestamp,
     /// For each log, a point beyond all that its validator had when it was first reached, once that has been taken.
@@ -46,23 +50,24 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    /// Needs a Tokio runtime.
+    /// Needs a Tokio runtime. Lost history is skipped only if `skips` gives a plan to note that in.
     pub fn start(
         store: Arc<Store>,
         metrics: Arc<Metrics>,
         identity: &SecretKey,
-        skip_holes: bool,
+        skips: Option<Arc<SalvagePlan>>,
         stalls: Vec<Stall>,
         (writer, resends): (SyncSender<Input>, mpsc::Receiver<Resend>),
     ) -> Self {
         let network = store.network.clone();
         let links = Links::start(&network, Some(identity));
         let begin = Begin::After(store.summary.read().heads());
-        let options = Options { begin, skip_holes, ..Options::default() };
+        let options = Options { begin, ..Options::default() };
         metrics.sample(&store, links.now(), None);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),
+            skipping: skips.map(|plan| Skipping::new(network.clone(), identity.clone(), plan, links.now())),
             contacts: vec![Contact::default(); network.quorum().validators()],
             started: links.now(),
             level_at: vec![None; network.quorum().validators()],
@@ -91,6 +96,11 @@ impl Following {
                 if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
                 }
+                if let Some(skipping) = &mut self.skipping
+                    && skipping.skip(&mut self.follower, &self.stalls, now).await
+                {
+                    return Ok(());
+                }
             }
             if synced.elapsed() >= SYNC_INTERVAL {
                 let elapsed = std::mem::replace(&mut synced, Instant::now()).elapsed();
@@ -108,6 +118,9 @@ impl Following {
         while let Some(followed) = self.follower.poll_followed() {
             match &followed {
                 Followed::Heads(seals) => self.compare_seals(seals, &mut batch)?,
+                &Followed::Pruned(validator, first) if let Some(skipping) = &mut self.skipping => {
+                    skipping.handle_pruned(validator, first);
+                }
                 Followed::Record(record) => {
                     let ahead = record.header().timestamp.0.wrapping_sub(now.0).cast_signed();
                     self.contacts[record.header().validator.as_usize()].last = Some((arrived, ahead));
@@ -190,7 +203,14 @@ impl Following {
         if self.metrics.is_ready() {
             return;
         }
-        if let stalled @ 1.. = self.stalls.len() {
+        if let Some(archive) = self.skipping.as_ref().and_then(|skipping| skipping.waits_for.as_ref())
+            && !self.store.recall.read().may_answer
+        {
+            self.metrics.monitor.set_not_ready(format!(
+                "catching up: nothing is skipped until {archive} says what it holds (if it is gone for good, take it \
+                 out of the network file)"
+            ));
+        } else if let stalled @ 1.. = self.stalls.len() {
             // It once answered from those logs, and must take nothing back.
             self.metrics.monitor.set_not_ready(format!(
                 "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \

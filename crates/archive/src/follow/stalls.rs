@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{BundleRoot, Sequence, Timestamp};
+use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex};
 
 use crate::error::Result;
 use crate::store::Store;
@@ -30,6 +30,11 @@ impl Stalls {
 
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    /// Whether a damaged journal has records of this log from `next` on.
+    pub fn has_more(&self, validator: ValidatorIndex, next: Sequence) -> bool {
+        self.0.iter().any(|watched| watched.stall.validator == validator && watched.stall.last >= next)
     }
 
     /// Nobody else may have a record that names these, so the follower might never ask for them.

@@ -1,9 +1,8 @@
 //! A bank's two feeds, in journal order, with their proofs. Nothing is searched for here: each item takes O(n) reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use foldhash::HashSet;
-use tallyline_protocol::{BankIndex, Extract, Payment, Place, Terms, wire};
+use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, Terms, wire};
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
@@ -15,18 +14,22 @@ use crate::error::{Error, Result};
 use crate::store::Store;
 use crate::tally::{Ballot, Tally};
 
-/// A page ends at whichever of these it reaches first, which keeps it to a few megabytes.
+/// A page ends at whichever of these it reaches first.
 const MAX_OUTCOMES_SCANNED: usize = 4096;
-const MAX_RECORDS: usize = 4096;
 const MAX_PAYMENTS: usize = 4096;
+const PAGE_BYTES: usize = 3 << 20;
 const MAX_PROOF_BYTES: usize = 1 << 20;
+/// A payment whose records would be more than this goes as a receipt. So even in base64 a page is under 16 MiB, which a
+/// bank will read.
+const MAX_BACKING_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 struct Page {
-    records: HashSet<Address>,
+    records: BTreeMap<Address, Record>,
     payments: Vec<(Terms, Vec<Place>)>,
     proofs: Vec<Base64>,
     void: Vec<Base64>,
+    extract_bytes: usize,
     proof_bytes: usize,
 }
 
@@ -93,9 +96,7 @@ impl QueryContext<'_> {
 
     fn finish(&self, page: Page, next: Location, end: Location) -> Result<(FeedPage, bool)> {
         let has_news = !page.payments.is_empty() || page.proof_bytes > 0;
-        let mut records = Vec::from_iter(page.records);
-        records.sort_unstable();
-        let records = records.into_iter().map(|address| self.store.record(address)).collect::<Result<_>>()?;
+        let records = page.records.into_values().collect();
         let page = FeedPage {
             cursor: self.store.cursor(next).to_string(),
             more: next < end,
@@ -147,8 +148,12 @@ impl QueryContext<'_> {
                 continue;
             }
             let is_logged = !matches!(*contents, Contents::Imported(_));
-            if is_logged && backing.add_quorum(index, self.quorum.size(), &mut page.records) {
-                page.payments.push((terms, vec![self.bundle(outcome.bundle)?.place(index)]));
+            if let Some(ballots) = backing.more_for(index, self.quorum.size()).filter(|_| is_logged) {
+                page.add_payment(
+                    self.store,
+                    ballots,
+                    (terms, vec![self.bundle(outcome.bundle)?.place(index)]),
+                )?;
             } else {
                 self.add_split(page, *payment)?;
             }
@@ -156,30 +161,48 @@ impl QueryContext<'_> {
         Ok(None)
     }
 
-    /// Adds a payment whose quorum is in several bundles. It needs a receipt only if the logs lack some of its votes.
+    /// Adds a payment whose quorum is in several bundles. It needs a receipt only if the logs lack some of its votes,
+    /// or have them in records that are too large.
     fn add_split(&mut self, page: &mut Page, payment: Payment) -> Result<()> {
         let known = self.with_votes(payment)?;
         let mut logged = known.counted(self.quorum);
         logged.retain(|stored| !stored.is_imported());
         // The earliest are those by which it was announced, and so lie in few bundles.
-        logged.sort_by_key(|stored| stored.ballot.source);
-        let Some(quorum) = logged.get(..self.quorum.size()) else {
+        logged.sort_by_key(|stored| (stored.ballot.weight, stored.ballot.source));
+        let quorum = logged.get(..self.quorum.size());
+        let Some(quorum) = quorum.filter(|quorum| fit_a_page(quorum.iter().map(|stored| stored.ballot)))
+        else {
             page.add_proof(self.receipt(&known)?);
             return Ok(());
         };
-        page.records.extend(quorum.iter().map(|stored| stored.ballot.source));
         let copies = BTreeSet::from_iter(quorum.iter().map(|stored| stored.location));
         let place = |location: Location| Ok(self.bundle(location.address())?.place(location.index()));
-        page.payments.push((payment.terms, copies.into_iter().map(place).collect::<Result<_>>()?));
-        Ok(())
+        let places = copies.into_iter().map(place).collect::<Result<_>>()?;
+        page.add_payment(self.store, quorum.iter().map(|stored| stored.ballot), (payment.terms, places))
     }
 }
 
 impl Page {
     fn is_full(&self) -> bool {
-        self.records.len() >= MAX_RECORDS
+        self.extract_bytes + self.proof_bytes >= PAGE_BYTES
             || self.payments.len() >= MAX_PAYMENTS
             || self.proof_bytes >= MAX_PROOF_BYTES
+    }
+
+    fn add_payment<'a>(
+        &mut self,
+        store: &Store,
+        ballots: impl IntoIterator<Item = &'a Ballot>,
+        payment: (Terms, Vec<Place>),
+    ) -> Result<()> {
+        for ballot in ballots {
+            if let btree_map::Entry::Vacant(slot) = self.records.entry(ballot.source) {
+                self.extract_bytes += wire::encode(slot.insert(store.record(ballot.source)?)).len();
+            }
+        }
+        self.extract_bytes += wire::encode(&payment).len();
+        self.payments.push(payment);
+        Ok(())
     }
 
     fn add_proof(&mut self, proof: Base64) {
@@ -188,8 +211,13 @@ impl Page {
     }
 }
 
-/// Chooses the records that back a bundle's payments. It prefers the same validators for every bundle, so that
-/// neighbouring bundles share their records.
+fn fit_a_page<'a>(ballots: impl Iterator<Item = &'a Ballot>) -> bool {
+    ballots.map(|ballot| (usize::from(ballot.weight) + 1) * Ballot::WEIGHT_BYTES).sum::<usize>()
+        <= MAX_BACKING_BYTES
+}
+
+/// Chooses the records that back a bundle's payments. It prefers small ones, which no liar has padded, and then the same
+/// validators for every bundle, so that neighbouring bundles share their records.
 struct Backing<'a> {
     /// Each with whether its record is on the page.
     ballots: Vec<(&'a Ballot, bool)>,
@@ -200,25 +228,27 @@ struct Backing<'a> {
 impl<'a> Backing<'a> {
     fn new(tally: &'a Tally) -> Self {
         let mut ballots: Vec<_> = tally.ballots().iter().map(|ballot| (ballot, false)).collect();
-        ballots.sort_by_key(|(ballot, _)| ballot.validator);
+        ballots.sort_by_key(|(ballot, _)| (ballot.weight, ballot.validator));
         Self { ballots, whole: 0 }
     }
 
-    /// Adds the records of a quorum for one payment, unless it has none in this bundle alone.
-    fn add_quorum(&mut self, index: usize, needed: usize, records: &mut HashSet<Address>) -> bool {
+    /// The ballots that the page still needs for one payment. `None` unless this bundle alone has a quorum for it that fits.
+    fn more_for(&mut self, index: usize, needed: usize) -> Option<Vec<&'a Ballot>> {
+        let mut more = Vec::new();
         if self.whole >= needed {
-            return true;
+            return Some(more);
         }
-        if self.ballots.iter().filter(|(ballot, _)| ballot.covers(index)).count() < needed {
-            return false;
+        let quorum: Vec<_> =
+            self.ballots.iter_mut().filter(|(ballot, _)| ballot.covers(index)).take(needed).collect();
+        if quorum.len() < needed || !fit_a_page(quorum.iter().map(|(ballot, _)| *ballot)) {
+            return None;
         }
-        for (ballot, added) in self.ballots.iter_mut().filter(|(ballot, _)| ballot.covers(index)).take(needed)
-        {
+        for (ballot, added) in quorum {
             if !std::mem::replace(added, true) {
-                records.insert(ballot.source);
+                more.push(*ballot);
                 self.whole += usize::from(ballot.exclusions.is_empty());
             }
         }
-        true
+        Some(more)
     }
 }

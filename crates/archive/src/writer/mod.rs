@@ -267,7 +267,13 @@ impl Indexer {
         let mut tally = Tally::new(1, self.store.network.quorum());
         for vote in receipt.0.votes() {
             let exclusions = Bitmap::default();
-            tally.add(Ballot { validator: vote.validator, source, timestamp: vote.timestamp, exclusions });
+            tally.add(Ballot {
+                validator: vote.validator,
+                source,
+                timestamp: vote.timestamp,
+                weight: 0,
+                exclusions,
+            });
         }
         let id = receipt.payment().id(&self.store.network);
         self.store.index.add_payments(source, &[*receipt.payment()], &[id], tally);

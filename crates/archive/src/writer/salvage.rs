@@ -9,6 +9,7 @@
 //! found after damage may be something that a payer hid in a payment.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,8 +42,13 @@ struct Strand {
 }
 
 impl Writer {
-    /// One pass over `damaged`. With `skip_lost`, a log goes on past what it lacks, and so has a hole there.
-    pub fn salvage(&mut self, damaged: &Journal, skip_lost: bool) -> Result<Vec<Stall>> {
+    /// One pass over `damaged`. A log may skip to any record up to its entry in `skip_until`, and so have a hole.
+    pub fn salvage(
+        &mut self,
+        damaged: &Journal,
+        skip_until: &BTreeMap<ValidatorIndex, Sequence>,
+    ) -> Result<Vec<Stall>> {
+        let until = |validator| skip_until.get(&validator).copied().unwrap_or_default();
         let heads = self.store.summary.read().heads();
         let mut strands: Vec<_> =
             heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
@@ -56,7 +62,7 @@ impl Writer {
             match &entry {
                 Entry::Record(record) => {
                     if let Some(strand) = strands.get_mut(record.seal.header.validator.as_usize()) {
-                        self.salvage_record(record, strand, skip_lost)?;
+                        self.salvage_record(record, strand, until(record.seal.header.validator))?;
                     }
                 }
                 other => self.salvage_unordered(other)?,
@@ -64,10 +70,14 @@ impl Writer {
             self.checkpoint_if_due()?;
         }
         self.store.journal.sync()?;
-        Ok(strands.into_iter().filter_map(|strand| strand.stall).filter(|_| !skip_lost).collect())
+        Ok(strands
+            .into_iter()
+            .filter_map(|strand| strand.stall)
+            .filter(|stall| stall.last >= until(stall.validator))
+            .collect())
     }
 
-    fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_lost: bool) -> Result<()> {
+    fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_until: Sequence) -> Result<()> {
         let SealHeader { validator, sequence, previous, .. } = record.seal.header;
         let (head, next) = {
             let summary = self.store.summary.read();
@@ -82,13 +92,14 @@ impl Writer {
             return Ok(());
         }
         let is_linked = || head.is_none_or(|head| head.header.hash(&self.store.network) == previous);
-        let follows = strand.unbroken || if sequence == next { is_linked() } else { skip_lost };
+        let follows = strand.unbroken || if sequence == next { is_linked() } else { sequence <= skip_until };
         let body = if follows { self.missing_body(record)? } else { None };
         strand.unbroken = follows && body.is_none();
         if !strand.unbroken {
             strand.stall.get_or_insert(Stall { validator, next, body, last: sequence }).last = sequence;
             return Ok(());
         }
+        strand.stall = None;
         self.commit(&[Entry::Record(Cow::Borrowed(record))])?;
         self.announce_quorums(Duration::ZERO)
     }

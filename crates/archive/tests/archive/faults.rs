@@ -185,9 +185,8 @@ async fn told_to_skip_what_nobody_holds_an_archive_goes_on_and_claims_nothing_ab
     acknowledged_and_pruned(&rig).await;
     drop(archive);
     std::fs::remove_dir_all(rig.data(0)).unwrap();
-    let config = &rig.committee.configs[0];
-    let skipping = std::fs::read_to_string(config).unwrap().replace("history = false", "history = true");
-    std::fs::write(config, skipping).unwrap();
+    rig.allow_skipping(0);
+    rig.write_off(1);
     rig.stamp(&[straddling], 3..5, &[]);
     let payments = pay(&rig, 0);
 

@@ -116,6 +116,29 @@ impl Rig {
         self.folder.path().join(format!("archive-{archive}"))
     }
 
+    /// From its next start on.
+    pub fn allow_skipping(&self, archive: usize) {
+        let config = &self.committee.configs[archive];
+        let skipping = std::fs::read_to_string(config).unwrap().replace("history = false", "history = true");
+        std::fs::write(config, skipping).unwrap();
+    }
+
+    /// Takes an archive out of the network file, from the others' next start on.
+    pub fn write_off(&self, archive: usize) {
+        let mut file = self.network().file().clone();
+        file.archives.remove(archive);
+        std::fs::write(self.folder.path().join("network.toml"), Network::new(file).unwrap().to_toml())
+            .unwrap();
+    }
+
+    /// Waits until the first archive gives this as its reason for not being ready.
+    pub async fn waits_because(&self, reason: &str) {
+        eventually("it says why it waits", async || {
+            self.request("/ready").send().await.ok()?.text().await.ok()?.contains(reason).then_some(())
+        })
+        .await;
+    }
+
     /// The power goes at a killed archive: all that no sync had covered is lost.
     pub fn lose_unsynced(&self, archive: usize) {
         let disk = RealDisk::open(self.data(archive).join("journal")).unwrap();

@@ -130,13 +130,72 @@ async fn the_only_archive_waits_and_when_told_to_skip_loses_only_what_was_damage
     assert_eq!(status.unwrap_err().code, "catching_up");
     drop(archive);
 
-    let config = &rig.committee.configs[0];
-    fs::write(config, fs::read_to_string(config).unwrap().replace("history = false", "history = true"))
-        .unwrap();
+    rig.allow_skipping(0);
+    rig.write_off(1);
     let _archive = rig.start(0).await;
     assert!(rig.catch_up(0).await.horizon > Some(lost.terms.issued_at));
     for payment in &payments {
         assert_eq!(rig.state(payment).await, State::Confirmed);
     }
     assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap() == damaged);
+}
+
+#[tokio::test]
+async fn rot_is_found_and_mended_before_the_other_disk_is_lost() {
+    let (rig, payments, bundle) = only_copies().await;
+    let damaged = damage_body(&rig, 0, &bundle);
+    let _archive = rig.start(0).await;
+    eventually("it raises the alarm", async || {
+        let metrics = rig.request("/metrics").send().await.ok()?.text().await.ok()?;
+        metrics.contains("archive_damaged 1").then_some(())
+    })
+    .await;
+    assert!(!rig.data(0).join("damaged-1").exists(), "it goes on serving while no other archive can");
+
+    let other = rig.spawn(1);
+    eventually("it is salvaged", async || rig.data(0).join("salvaged-1").exists().then_some(())).await;
+    drop(other);
+    rig.catch_up(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+    assert!(fs::read(rig.data(0).join("salvaged-1").join(FILE)).unwrap().starts_with(&damaged));
+}
+
+/// Both archives have lost the bundle of the last payment, which is taken off the list. The first has lost more.
+async fn skips_only_that_payment(lose_more: impl Fn(&Rig, &[Payment])) {
+    let (rig, mut payments, bundle) = only_copies().await;
+    payments.pop();
+    for archive in 0..2 {
+        damage_body(&rig, archive, &bundle);
+        remove_index(&rig, archive);
+        rig.allow_skipping(archive);
+    }
+    lose_more(&rig, &payments);
+    let archive = rig.spawn(0);
+    rig.waits_because("nothing is skipped until archive-1 says what it holds").await;
+    drop(archive);
+
+    // The second salvages its journal alone.
+    let network = rig.data(0).with_file_name("network.toml");
+    let both = fs::read(&network).unwrap();
+    rig.write_off(0);
+    let other = rig.start(1).await;
+    other.stop();
+    fs::write(network, both).unwrap();
+
+    let _other = rig.start(1).await;
+    let _archive = rig.start(0).await;
+    assert_has_all(&rig, &mut Bank { index: 1, ..Bank::default() }, &payments).await;
+}
+
+#[tokio::test]
+async fn a_refill_skips_only_the_hole_that_the_other_archive_has() {
+    skips_only_that_payment(|rig, _| fs::remove_dir_all(rig.data(0)).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_salvage_that_may_skip_still_takes_what_the_other_archive_has() {
+    skips_only_that_payment(|rig, payments| {
+        damage_stamps(rig, 0, &rig.committee.bundle(payments[180..200].to_vec()));
+    })
+    .await;
 }

@@ -1,6 +1,8 @@
 //! One payer tries to decide how much work the archive does. Work is counted, and never timed.
 
-use tallyline_protocol::{BankIndex, Bundle, Payment, Receipt, Signature};
+use std::sync::Arc;
+
+use tallyline_protocol::{BankIndex, Bundle, MAX_SEAL_STAMPS, Payment, Receipt, Signature, Stamp};
 
 use super::Bank;
 use super::incomplete::Stage;
@@ -108,4 +110,30 @@ fn a_liars_forgeries_leave_a_history_at_the_next_checkpoint_and_take_no_true_pay
     let page =
         QueryContext::new(&stage.writer.store).outgoing(&lone.terms.payer, Default::default(), 2).unwrap();
     assert_eq!((page.payments.len(), page.next), (2, None));
+}
+
+/// The bytes of each page of a feed of 40 payments, when validator 0 pads its records and so many others vote.
+fn pages_beside_a_padder(others: u16) -> Vec<usize> {
+    let mut stage = Stage::new();
+    for offset in 0..40 {
+        let bundle =
+            Arc::new(Bundle::new(&stage.sample.network, vec![stage.sample.payment(1, 0, offset, 1)]));
+        let stamp = |excluded| Stamp { bundle: bundle.root(), exclusions: (0..excluded).collect() };
+        stage.seal(0, &bundle, [vec![stamp(0)], vec![stamp(1024); MAX_SEAL_STAMPS - 1]].concat());
+        stage.stamp(1..=others, bundle.payments());
+    }
+    let (mut cursor, mut confirmed, mut sizes) = (Default::default(), 0, Vec::new());
+    while confirmed < 40 {
+        let (page, _) = QueryContext::new(&stage.writer.store).feed(BankIndex(0), cursor).unwrap();
+        confirmed += page.verify(&stage.sample.network).unwrap().confirmed.len();
+        sizes.push(page.extract.0.len());
+        cursor = page.cursor.parse().unwrap();
+    }
+    sizes
+}
+
+#[test]
+fn padded_records_are_left_out_of_a_feed_or_else_spread_over_small_pages() {
+    assert!(matches!(pages_beside_a_padder(5)[..], [bytes] if bytes < 100_000));
+    assert!(pages_beside_a_padder(4).iter().all(|&bytes| bytes < 4 << 20));
 }

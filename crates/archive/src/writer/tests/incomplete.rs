@@ -60,6 +60,12 @@ impl Stage {
         }
     }
 
+    /// Seals the stamps of a bundle that the archive is given first.
+    pub fn seal(&mut self, validator: u16, bundle: &Arc<Bundle>, stamps: Vec<Stamp>) {
+        let record = self.sign(validator, Sample::EPOCH + self.now, stamps);
+        self.writer.take(&[Followed::Bundle(bundle.clone()), record], self.now).unwrap();
+    }
+
     /// A validator stamps these payments, and loses the bundle before the archive gets it.
     fn lose(&mut self, validator: u16, payments: &[Payment]) {
         let (network, timestamp) = (self.sample.network.clone(), Sample::EPOCH + self.now);
