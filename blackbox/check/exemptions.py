@@ -110,11 +110,6 @@ def a_source_had_the_other_side_of_a_fork(h: History):
             yield f"{' '.join(command['arguments'])} was refused"
 
 
-@exemption("requests")
-def a_restored_till_counted_what_it_had_turned_down(h: History):
-    yield from (change for change, is_excused in paybacks.changed_outcomes(h) if is_excused)
-
-
 @exemption("bank")
 def a_new_or_restored_bank_credited_an_account_that_was_not_open(h: History):
     yield from (id for id, is_excused in paybacks.strays_kept(h) if is_excused)

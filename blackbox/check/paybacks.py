@@ -1,5 +1,6 @@
 """Payment requests, refunds, and what tills and banks pay back."""
 
+import re
 from collections import Counter, defaultdict
 
 from ..journal import SECOND
@@ -28,31 +29,31 @@ def _naming(h: History) -> dict[tuple[str, bytes], list[Payment]]:
     return payments
 
 
-def changed_outcomes(h: History) -> list[tuple[str, bool]]:
-    """Each, and whether the documents excuse it: a restored till may count a timely payment that it had turned down."""
-    changes = []
+def _changed_outcomes(h: History):
     for (shop, reference), lines in _requests(h).items():
-        restored = [event["at"] for event in h.events["put back"] if event["account"] == shop]
+        restored = [event["at"] for event in h.events["put back"] if event["account"] == shop and not event["mirrored"]]
         ended = None
         for line in lines:
-            between = ended and any(ended["at"] < at < line["at"] for at in restored)
+            is_ended = line["state"] in ("paid", "expired")
             if ended and (line["state"], line["id"]) != (ended["state"], ended["id"]):
-                if not (between and line["state"] == "open"):  # A backup says so until it has heard the archives.
-                    change = (
-                        f"{reference.decode()} was {ended['state']} {ended['id']}, then {line['state']} {line['id']}"
-                    )
-                    changes.append((change, between and line["state"] == "paid"))
-            ended = ended if line["state"] == "open" else line
-    return changes
+                # A backup with no mirror may say that it does not know, but may give no other answer.
+                if is_ended or not any(ended["at"] < at < line["at"] for at in restored):
+                    yield f"{reference.decode()} was {ended['state']} {ended['id']}, then {line['state']} {line['id']}"
+            ended = line if is_ended else ended
 
 
 @check("requests")
 def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: History):
-    yield from (change for change, is_excused in changed_outcomes(h) if not is_excused)
+    yield from _changed_outcomes(h)
     naming = _naming(h)
+    uris = defaultdict(set)
     for key, lines in _requests(h).items():
-        if len({line["uri"] for line in lines}) > 1:
-            yield f"{key[1].decode()} was opened twice"
+        label = lines[0]["label"]
+        uris[key[0], label] |= {line["uri"] for line in lines}
+        if len(uris[key[0], label]) > 1:
+            yield f"{label} was opened twice"
+        if not re.fullmatch(re.escape(label) + r"\.[a-z2-7]{13}", key[1].decode()):
+            yield f"{label} has the reference {key[1].decode()}"
         for line in lines:
             right = {payment.id for payment in naming[key] if payment.amount == line["amount"]}
             timely = {id for id in right if min(timing.min for _, timing in h.timings[id]) < line["expires_at"]}

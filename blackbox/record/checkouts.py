@@ -1,4 +1,7 @@
-"""Shops that ask for payments and refund them, while their tills are killed at random and go back to a backup."""
+"""Shops that ask for payments and refund them, while their tills are killed at random and go back to a backup.
+
+Half of them mirror their requests. A shop settles what its till leaves undecided, by what that had said before.
+"""
 
 import asyncio
 import itertools
@@ -12,6 +15,7 @@ from .purse import FUNDS, Purse
 from .session import Session
 
 PRICE, OPEN_S = 100, 4
+ENDED = ("paid", "expired")
 # For each request, what comes for it: when, in seconds from its expiry, and how much.
 ORDERS = {
     "twice": [(-3, PRICE), (-3, PRICE)],
@@ -30,12 +34,15 @@ class Shop:
         self.session, self.number = session, number
         self.purse, self.payer = (Purse(session, f"{role}-{number}", sdk=False) for role in ("checkout", "shopper"))
         self.customer, self.sent, self.requests = Customer(session), [], {}
+        self.outcomes, self.mirror = {}, session.folder / f"{self.purse.name}-mirror" if number % 2 else None
 
     async def run(self) -> None:
         self.purse.create()
         # It has money of its own, so only its own care keeps it from paying back too much.
         await asyncio.gather(self.purse.owner.open(FUNDS), self.customer.open(FUNDS), self.payer.open())
         await self.purse.wallet("restore")
+        if self.mirror:
+            self.mirror.mkdir()
         for order in ORDERS:
             while order not in self.requests:
                 await self._ask(order)
@@ -56,12 +63,23 @@ class Shop:
     def _put_back(self, backup) -> None:
         shutil.rmtree(self.session.folder / self.purse.name)
         backup.rename(self.session.folder / self.purse.name)
-        self.session.journal.write("put back", account=self.purse.account)
+        self.session.journal.write("put back", account=self.purse.account, mirrored=bool(self.mirror))
 
     async def _ask(self, order: str) -> None:
         terms = ["--amount", PRICE, "--reference", f"{order}-{self.number}", "--expires-in-s", OPEN_S]
+        terms += ["--mirror", self.mirror.absolute()] if self.mirror else []
         for line in (await self.purse.command("request", *terms))["lines"]:
             self.requests[order] = line
+            if line["state"] in ENDED:
+                self.outcomes.setdefault(order, line["id"])
+
+    async def _settle(self, order: str) -> None:
+        request = self.requests[order]
+        if now() > request["expires_at"] and (request["state"] == "undecided" or request["undecided"]):
+            sale = self.outcomes.get(order, next(iter(request["undecided"]), None))
+            outcome = ["--paid-by", sale] if sale else ["--expired"]
+            await self.purse.command("request", "settle", "--reference", request["label"], *outcome)
+            await self._ask(order)
 
     async def _pay(self, order: str, at_s: float, amount: int) -> None:
         request, customer = self.requests[order], self.customer
@@ -85,18 +103,22 @@ class Shop:
 
     async def _finish(self) -> None:
         """Until every request has ended, and whatever paid none has gone back."""
+        await self._ask_all()
         while True:
             paying = {request["id"] for request in self.requests.values()}
             unwanted = [payment for payment in self.sent if payment.id not in paying]
-            if all(request["state"] != "open" for request in self.requests.values()):
+            if all(request["state"] in ENDED for request in self.requests.values()):
                 if all(await asyncio.gather(*map(self._has_gone_back, unwanted))):
                     break
             await self.purse.wallet("watch", timeout_s=self.session.random.uniform(0.2, 2))
-            for order in ORDERS:
-                await self._ask(order)
+            await self._ask_all()
         await self.purse.wallet("watch", timeout_s=1)
+        await self._ask_all()
+
+    async def _ask_all(self) -> None:
         for order in ORDERS:
             await self._ask(order)
+            await self._settle(order)
 
     async def _has_gone_back(self, payment: Payment) -> bool:
         url = f"{self.session.network.archives[-1]}/v1/payments?reference={pay_back_reference(payment.id, 0).hex()}"

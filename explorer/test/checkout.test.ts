@@ -20,10 +20,15 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   page.on("pageerror", (error) => faults.push(error.message));
   const shows = (name: string, text: string) => page.getByRole("region", { name }).getByText(text).waitFor();
   const press = (name: string) => page.getByRole("button", { name }).click();
+  await page.clock.install();
   await page.goto(String(await once(server.stdout, "data")).replace("open ", ""));
   await shows("Phone", "100.00 EUR");
 
-  await press("New order");
+  // A double click opens two requests. The first is never shown again, not even when it expires.
+  await page.getByRole("button", { name: "New order" }).evaluate((button: HTMLElement) => {
+    button.click();
+    button.click();
+  });
   await shows("Till", "Scan to pay");
   const picture = await page.getByRole("img", { name: "Payment request" }).screenshot();
   const { width, height, data } = await page.evaluate(
@@ -55,6 +60,8 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   await second.payRequest(uri);
   await eventually("it is paid back", async () => (await second.balance()) === 2000n);
 
+  await page.clock.fastForward(125_000);
+  await page.clock.setSystemTime(Date.now());
   await press("Refund 2.50 EUR");
   await shows("Till", "Refunded 2.50 EUR");
   await page.reload();

@@ -19,11 +19,11 @@ def a_pay_back(h: History, number: int) -> Payment:
 
 def last_word(h: History, order: str) -> dict:
     lines = [line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]]
-    return [line for line in lines if line["reference"] == f"{order}-0"][-1]
+    return [line for line in lines if line["label"] == f"{order}-0"][-1]
 
 
 def payments_for(h: History, order: str) -> list[Payment]:
-    return [payment for payment in h.confirmed.values() if payment.reference == f"{order}-0".encode()]
+    return [payment for payment in h.confirmed.values() if payment.reference.startswith(f"{order}-0.".encode())]
 
 
 def publication(h: History, suspended: bool) -> dict:
@@ -120,7 +120,7 @@ def a_paid_request_expires(h):
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_late_payment_pays_a_request(h):
     for line in (line for c in h.events["command"] if c.get("action") == "request" for line in c["lines"]):
-        if line["reference"] == "late-0":
+        if line["label"] == "late-0":
             line.update(state="paid", id=payments_for(h, "late")[0].id)
 
 
@@ -144,12 +144,12 @@ def a_refund_is_only_said_to_be_made(h):
     h.pay_backs[a_pay_back(h, 1).pays_back.id].clear()
 
 
-@caught_by("requests a_restored_till_counted_what_it_had_turned_down", "checkouts")
+@caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_restored_till_changes_its_mind(h):
     line = last_word(h, "by-wallet")
     at = h.events["finished"][0]["at"]
-    h.events["put back"].append({"account": line["payee"], "at": at})
-    h.events["command"].append({"action": "request", "at": at + 1, "lines": [line | {"id": "another"}]})
+    h.events["put back"].append({"account": line["payee"], "at": at, "mirrored": False})
+    h.events["command"].append({"action": "request", "at": at + 1, "lines": [line | {"state": "expired", "id": None}]})
 
 
 @caught_by("bank a_new_or_restored_bank_credited_an_account_that_was_not_open", "amendments")

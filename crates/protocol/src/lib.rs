@@ -80,7 +80,7 @@ pub use proof_error::ProofError;
 pub use range::{Range, RangeSet};
 pub use receipt::{Confirmation, Endorsement, Part, Receipt};
 pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Stamped, Void, VoidVotes, releasable};
-pub use request::{PaymentRequest, RequestError};
+pub use request::{PaymentRequest, RequestError, Timeliness};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Exclusions, Stamp};

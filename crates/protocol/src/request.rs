@@ -1,11 +1,20 @@
 //! Payment requests: what a till shows a payer, as a URI or its QR code. The network never sees one.
 
+use sha2::{Digest as _, Sha256};
+
 use crate::account::{Account, AddressError};
+use crate::bounds::Quorum;
 use crate::network::Network;
 use crate::payment::Reference;
+use crate::receipt::Receipt;
 use crate::units::{Amount, Timestamp};
 
 const SCHEME: &str = "tallyline:";
+const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
+/// How many random characters end a request's reference. They are 65 bits.
+const NONCE: usize = 13;
+/// What a reference has left for the label, beside those and a dot.
+const STEM: usize = Reference::MAX_BYTES - NONCE - 1;
 
 /// A till's offer to take one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +43,53 @@ pub enum RequestError {
     WrongCurrency,
 }
 
+/// How a receipt stands to a request's expiry. No payment has both a timely receipt and a late one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Timeliness {
+    /// At least α − β of its votes precede the expiry. Any other receipt has more than β of the honest ones among them.
+    Timely,
+    /// Neither, so another receipt of the same payment may be either.
+    Straddling,
+    /// At most β do.
+    Late,
+}
+
+impl Timeliness {
+    /// Of a receipt whose votes have these timestamps.
+    pub fn of(quorum: Quorum, votes: impl Iterator<Item = Timestamp>, expires_at: Timestamp) -> Self {
+        match votes.filter(|&vote| vote < expires_at).count() {
+            before if before >= quorum.size() - quorum.byzantine() => Self::Timely,
+            before if before > quorum.byzantine() => Self::Straddling,
+            _ => Self::Late,
+        }
+    }
+}
+
+impl Receipt {
+    /// How it stands to an expiry. Verify it first.
+    pub fn timeliness(&self, quorum: Quorum, expires_at: Timestamp) -> Timeliness {
+        Timeliness::of(quorum, self.0.votes().map(|vote| vote.timestamp), expires_at)
+    }
+}
+
 impl PaymentRequest {
+    /// The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce.
+    pub fn reference_for(label: &str, random: [u8; NONCE]) -> Result<Reference, RequestError> {
+        if label.is_empty() || label.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(RequestError::Malformed("reference"));
+        }
+        let letters =
+            |bytes: &[u8]| bytes.iter().map(|byte| BASE32[usize::from(byte % 32)]).collect::<Vec<_>>();
+        let stem = if label.len() <= STEM { label.into() } else { letters(&Sha256::digest(label)[..STEM]) };
+        Ok(Reference::new(&[stem, vec![b'.'], letters(&random)].concat()).expect("it fits"))
+    }
+
+    /// What comes before the dot, if [`Self::reference_for`] could have made the reference.
+    pub fn stem(reference: &Reference) -> Option<&[u8]> {
+        reference.as_bytes().split_last_chunk::<NONCE>()?.0.strip_suffix(b".")
+    }
+
     /// The URI that stands for the request.
     pub fn to_uri(&self, network: &Network) -> String {
         let query = form_urlencoded::Serializer::new(String::new())

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Amount, Reference};
+use tallyline_protocol::Amount;
 use tallyline_service::load_network;
 use tallyline_wallet::{Mark, RequestState, Requests, Till, Wallet, WalletOptions};
 
@@ -27,17 +27,17 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let (wallet, folder) = (devnet.join("wallets/bob"), devnet.join("wallets/bob/till"));
     let bob = Wallet::account_in(&wallet)?;
 
-    // Kill this program anywhere and run it again: it is the same request, with the same outcome.
-    let reference = Reference::new(bill.as_bytes()).ok_or("a reference has at most 36 bytes")?;
-    let requests = Requests::new(&folder, network.clone(), bob);
-    let request = requests.open(PRICE, reference, Duration::from_secs(300)).await?;
-    println!("{}", request.to_uri(&network));
-
     // Only paying back what comes late, twice or in the wrong amount needs Bob's key.
     let mut till = Till::open(&folder, network.clone(), bob, Mark::START)?;
-    till.pay_back_with(move || Wallet::open(wallet.clone(), network.clone(), WalletOptions::default()));
-    let RequestState::Paid(id) = requests.outcome(reference).await? else {
-        return Err(format!("{bill} has expired").into());
+    let own = network.clone();
+    till.pay_back_with(move || Wallet::open(wallet.clone(), own.clone(), WalletOptions::default()));
+
+    // Kill this program anywhere and run it again: it is the same request, with the same outcome.
+    let requests = Requests::new(&folder, network.clone(), bob);
+    let request = requests.open(PRICE, bill, Duration::from_secs(300)).await?;
+    println!("{}\nThe bill to pay is {:?}.", request.to_uri(&network), request.reference);
+    let RequestState::Paid(id) = requests.outcome(request.reference).await? else {
+        return Err(format!("{bill} has expired, or is undecided").into());
     };
     println!("{bill} is paid by {id}, and that is final");
     Ok(())

@@ -32,6 +32,16 @@ pub enum Error {
         "the bank has not opened this account, and would pay back whatever came; ask it to open it first"
     )]
     NotOpened,
+    #[error("a till opens no request until its bank has once said that the account is open: {0}")]
+    NotKnownOpen(#[source] CallError),
+    #[error(
+        "the request of payment {0} is undecided, so its money stays where it is until the merchant settles it"
+    )]
+    Undecided(PaymentId),
+    #[error(
+        "the request has yet to reach its expiry, or has ended otherwise, or that payment is late, has gone back, or is not one of its own"
+    )]
+    CannotSettle,
     #[error("the till has no request with this reference")]
     UnknownRequest,
     #[error("the bank gave no allowance: {0}")]
@@ -61,9 +71,10 @@ pub enum Error {
     #[error("the till cannot be read or written: {0}")]
     Till(TablesError),
     #[error(
-        "the till is damaged: {0}; a new till gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
+        "the till is damaged: move {} aside, and leave the requests beside it ({}); the till then gets the same payments from the archives but may number them differently, so read it from 0 and match them by id",
+        .0.display(), .1
     )]
-    DamagedTill(String),
+    DamagedTill(PathBuf, String),
     #[error(
         "the till does not have the takings that led to {0}, so its folder is new, or an old copy; it gets the same payments from the archives but may number them differently, so read it from 0 and match them by id"
     )]
@@ -86,22 +97,13 @@ impl From<tallyline_store::Error> for Error {
     }
 }
 
-impl From<TablesError> for Error {
-    fn from(error: TablesError) -> Self {
-        match error {
-            TablesError::Damaged(how) => Self::DamagedTill(how),
-            error => Self::Till(error),
-        }
-    }
-}
-
 impl Error {
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
-            Self::Bank(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
+            Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }

@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt,
-    Reference, ServiceInfo, Stamped, Timestamp, wire,
+    ServiceInfo, Stamped, Timestamp, wire,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{self, Endorsed, Lookup, PaymentStatus, Proof, State};
@@ -50,10 +50,6 @@ pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
 pub(crate) enum Search {
     /// An account's outgoing payments whose ranges end above this point.
     Above(Account, Offset),
-    /// Those that it has issued since this time.
-    Since(Account, Timestamp),
-    /// Anyone's confirmed payments with this reference. Archives list them in the order in which they heard of them, so all are read.
-    Named(Reference),
 }
 
 /// The most that any archive could say of a payment.
@@ -275,11 +271,8 @@ impl Inquirer {
             limit: u32,
         }
         let url = match search {
-            Search::Above(account, _) | Search::Since(account, _) => {
+            Search::Above(account, _) => {
                 format!("{archive}/v1/accounts/{account}/payments?direction=outgoing")
-            }
-            Search::Named(reference) => {
-                format!("{archive}/v1/payments?reference={}", hex::encode(reference.as_bytes()))
             }
         };
         let (http, mut query) = (self.http().await?, Paging { cursor: None, limit: FIRST_PAGE });
@@ -303,10 +296,6 @@ impl Inquirer {
             let payments = self.verify_page(search, &page.payments)?;
             let is_far_enough = match search {
                 Search::Above(_, point) => payments.iter().any(|(_, it)| it.terms.range().end <= point),
-                Search::Since(_, time) => {
-                    !payments.is_empty() && payments.iter().all(|(_, it)| it.terms.issued_at < time)
-                }
-                Search::Named(_) => false,
             };
             found.extend(payments);
             (query.cursor, query.limit) = (page.next, PAGE);
@@ -323,8 +312,7 @@ impl Inquirer {
     ) -> Result<Vec<(PaymentId, Payment)>, CallError> {
         let lie = || CallError::Malformed("it lists a payment that was not asked for".to_owned());
         let fits = |payment: &Payment| match search {
-            Search::Above(account, _) | Search::Since(account, _) => payment.terms.payer == account,
-            Search::Named(reference) => payment.terms.reference == reference,
+            Search::Above(account, _) => payment.terms.payer == account,
         };
         let decode = |status: &PaymentStatus| wire::decode::<Payment>(&status.payment.0).ok().filter(fits);
         let payments: Vec<_> = page.iter().map(decode).collect::<Option<_>>().ok_or_else(lie)?;

@@ -49,6 +49,7 @@ struct Progress {
 
 struct Worker<W> {
     note: PathBuf,
+    seal: Box<dyn Fn(u64) -> Option<String> + Send + Sync>,
     work: W,
     /// The first item that has not been tried.
     next: u64,
@@ -56,13 +57,19 @@ struct Worker<W> {
 }
 
 impl WorkQueue {
-    /// `count` is how many items there are, and `note` is the file that says how many are done.
-    pub fn start<W, F>(note: PathBuf, count: watch::Receiver<u64>, work: W) -> Self
+    /// `count` is how many items there are, and `note` is the file that says how many are done. `seal` gives a text
+    /// that stands for the first so many items, and a note counts only if it has that text.
+    pub fn start<W, F>(
+        note: PathBuf,
+        count: watch::Receiver<u64>,
+        seal: impl Fn(u64) -> Option<String> + Send + Sync + 'static,
+        work: W,
+    ) -> Self
     where
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        let (mut done, backlog) = (read_note(&note).unwrap_or(0), *count.borrow());
+        let (mut done, backlog) = (read_note(&note, &seal).unwrap_or(0), *count.borrow());
         // The items were put back from an older copy than the note, so their numbers will be used again.
         if done > backlog {
             done = 0;
@@ -70,7 +77,7 @@ impl WorkQueue {
         }
         let ((reporter, progress), hurry) =
             (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
-        let worker = Worker { note, work, next: done, failed: VecDeque::new() };
+        let worker = Worker { note, seal: Box::new(seal), work, next: done, failed: VecDeque::new() };
         let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone()));
         Self { count, progress, hurry, _task: AbortOnDropHandle::new(task) }
     }
@@ -83,6 +90,7 @@ impl WorkQueue {
         folder: &Path,
         inquirer: &Arc<Inquirer>,
         count: &watch::Receiver<u64>,
+        seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
         read: impl Fn(u64) -> Result<Option<(Receipt, Source)>, Error> + Clone + Send + Sync + 'static,
     ) -> Vec<Self> {
         let start = |archive: &tallyline_protocol::ServiceInfo| {
@@ -90,6 +98,7 @@ impl WorkQueue {
             Self::start(
                 folder.join(format!("forwarded-{:.16}", archive.link_key)),
                 count.clone(),
+                seal.clone(),
                 move |number| {
                     let (inquirer, url, receipt) = (inquirer.clone(), url.clone(), read(number));
                     async move {
@@ -139,8 +148,10 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
         loop {
             self.round(end).await;
             let done = self.failed.iter().copied().fold(self.next, u64::min);
-            if done > reporter.borrow().done {
-                let (note, text) = (self.note.clone(), format!("{done} {done}"));
+            if done > reporter.borrow().done
+                && let Some(seal) = (self.seal)(done)
+            {
+                let (note, text) = (self.note.clone(), format!("{done} {seal}"));
                 let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
             }
             reporter.send_replace(Progress { done, tried: end });
@@ -183,8 +194,8 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
     }
 }
 
-/// The number is there twice, so that damage shows.
-fn read_note(note: &Path) -> Option<u64> {
+fn read_note(note: &Path, seal: impl Fn(u64) -> Option<String>) -> Option<u64> {
     let text = std::fs::read_to_string(note).ok()?;
-    text.split_once(' ').filter(|(first, second)| first == second)?.0.parse().ok()
+    let (done, sealed) = text.split_once(' ')?;
+    done.parse().ok().filter(|&done| seal(done).as_deref() == Some(sealed))
 }

@@ -4,7 +4,8 @@ export { fetchAmendments } from "./client/amendments.js";
 export { BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64 } from "./client/http.js";
-export type { Disposition, Order, Outcome } from "./client/requests.js";
+export type { Disposition, Outcome } from "./client/outcome.js";
+export type { Order } from "./client/requests.js";
 export type { Bill, OutgoingPayment, Refund } from "./client/state.js";
 export { type Taking, Till, type TillOptions, watchIncoming } from "./client/till.js";
 export type { Waiting } from "./client/time.js";
@@ -30,6 +31,13 @@ export {
   verifyPayment,
 } from "./protocol/payment.js";
 export { type Fate, type Paid, type Verdict, verifyFate, verifyProof } from "./protocol/proof.js";
-export { type PaymentRequest, parseRequest, qrCode, requestUri } from "./protocol/request.js";
+export {
+  type PaymentRequest,
+  parseRequest,
+  qrCode,
+  referenceFor,
+  requestUri,
+  timeliness,
+} from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
 export { LogRecord } from "./protocol/vote.js";

@@ -3,9 +3,30 @@ import { execFileSync } from "node:child_process";
 import { copyFileSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { call, payBackOf, qrCode, Till, type TillOptions, type Wallet } from "@tallyline/sdk";
+import { isDeepStrictEqual } from "node:util";
+import {
+  call,
+  type Journal,
+  Network,
+  type PaymentRequest,
+  payBackOf,
+  qrCode,
+  Till,
+  type TillOptions,
+  type Wallet,
+} from "@tallyline/sdk";
 import { Devnet, eventually, PATIENCE_MS, stranger, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
+
+const NOWHERE = "http://127.0.0.1:1";
+const untilExpiry = ({ expiresAt }: PaymentRequest) => sleep(Number(expiresAt / 1000n) - Date.now());
+/** The request as a bill, which a wallet pays at any time. */
+const billOf = (request: PaymentRequest) => ({ ...request, expiresAt: undefined });
+const withoutIdentity = (journal: Journal): Journal => ({
+  read: () => journal.read(),
+  append: (line) => journal.append(line),
+  close: () => journal.close(),
+});
 
 describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   let devnet: Devnet;
@@ -25,8 +46,25 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     }
   };
 
+  /** A request is undecided for as long as an archive lags. */
+  const ended = async (till: Till, label: string) => {
+    await eventually("it has ended", async () => (await till.outcome(label)).state !== "undecided");
+    return till.outcome(label);
+  };
+  const paidBack = ({ payments }: Wallet) =>
+    payments
+      .filter(({ state }) => state !== "dead")
+      .flatMap(({ payment }) => payBackOf(payment.terms)?.original ?? []);
+  const withBankAt = (url: string) =>
+    Network.fromToml(
+      readFileSync(`${devnet.dir}/network.toml`, "utf8").replace(
+        `"${devnet.network.bank(0).http}"`,
+        `"${url}"`,
+      ),
+    );
+
   /** A merchant with 1000 of its own, so that paying back too much would not fail for lack of money. */
-  async function merchant(t: TestContext) {
+  async function merchant(t: TestContext, { isSilent = false, hasMirror = false } = {}) {
     const key = await devnet.customer();
     const files = [key.publicKey, `${key.publicKey}-till`].map((name) => `${devnet.dir}/${name}.journal`);
     const open = async (options: Partial<TillOptions> = {}) => {
@@ -34,7 +72,9 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       const till = await Till.open({
         network: devnet.network,
         account: wallet.account,
-        journal,
+        // As after a snapshot of the whole disk, nothing tells this journal from a copy.
+        journal: isSilent ? withoutIdentity(journal) : journal,
+        mirror: hasMirror ? await devnet.journal(`${key.publicKey}-mirror`) : undefined,
         wallet,
         ...options,
       });
@@ -88,13 +128,13 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await till.outcome("tea & cake")).state, "paid");
   });
 
-  test("expires for good, and pays back once what it had not saved by then", async (t) => {
+  test("expires for good, and pays back once what comes late", async (t) => {
     const [shop, payer, tardy] = await Promise.all([merchant(t), customer(), customer()]);
     const first = await shop.open();
     const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
     await first.close();
-    const { id } = await payer.pay({ ...request, expiresAt: undefined });
     await sleep(1000);
+    const { id } = await payer.pay(billOf(request));
     await rejects(tardy.payRequest(request.uri), { code: "expired" });
     equal((await payer.payRequest(request.uri)).id, id);
 
@@ -110,14 +150,18 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
     shop.restore(false);
     const { till, wallet } = await shop.open();
-    deepEqual([await till.outcome("tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
+    deepEqual([await ended(till, "tea"), (await till.next()).disposition], [{ state: "expired" }, "late"]);
     await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
     deepEqual([wallet.payments.length, await wallet.balance()], [1, 1000n]);
   });
 
   for (const inPlace of [false, true]) {
-    test(`stays paid when a backup is put back ${inPlace ? "in place" : "as new files"} after the expiry`, async (t) => {
-      const [shop, payer, second] = await Promise.all([merchant(t), customer(), customer()]);
+    test(`stays paid, with a mirror, when a backup is put back ${inPlace ? "in place" : "as new files"} after the expiry`, async (t) => {
+      const [shop, payer, second] = await Promise.all([
+        merchant(t, { hasMirror: true }),
+        customer(),
+        customer(),
+      ]);
       const first = await shop.open();
       const { uri, expiresAt } = await first.till.request({
         amount: 100n,
@@ -127,6 +171,7 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       shop.backUp();
       const { id } = await payer.payRequest(uri);
       deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+      const cake = await first.till.request({ amount: 1n, reference: "cake" });
       await second.payRequest(uri);
       await has(second, 1000n);
       await archived(first.wallet.payments[0]?.id ?? "");
@@ -136,48 +181,11 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       shop.restore(inPlace);
       const { till, wallet } = await shop.open();
       deepEqual(await till.outcome("tea"), { state: "paid", id });
+      deepEqual(await till.request({ amount: 1n, reference: "cake" }), cake);
       await eventually("it has found its pay-back", () => wallet.payments[0]?.state === "confirmed");
       deepEqual([wallet.payments.length, await wallet.balance()], [1, 1100n]);
     });
   }
-
-  test("is not paid by what went back, when a backup lacks it and it is opened again", async (t) => {
-    const [shop, payer] = await Promise.all([merchant(t), customer()]);
-    const first = await shop.open();
-    shop.backUp();
-    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 0 });
-    const { proof } = await payer.pay({ ...request, expiresAt: undefined });
-    await has(payer, 1000n);
-    await first.close();
-    shop.restore(false);
-    // With no archive, so that it does not hear of the payment first.
-    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
-    await second.till.request({ amount: 100n, reference: "tea", expiresInMs: 20_000 });
-    await second.close();
-    const { till } = await shop.open();
-    await till.accept(proof);
-    deepEqual(await till.outcome("tea"), { state: "expired" });
-  });
-
-  test("cannot claim a payment that the till had before it", async (t) => {
-    const [{ till, wallet }, payer] = await Promise.all([(await merchant(t)).open(), customer()]);
-    await till.accept((await payer.pay({ payee: wallet.account, amount: 100n, reference: "tea" })).proof);
-    await till.request({ amount: 99n, reference: "tea" });
-    equal((await till.next()).disposition, "unrequested");
-  });
-
-  test("is not paid by an older payment with its reference, when one comes just before it", async (t) => {
-    const [shop, payer, other] = await Promise.all([merchant(t), customer(), customer()]);
-    const first = await shop.open();
-    const bill = { payee: first.wallet.account, amount: 100n, reference: "tea" };
-    await first.till.accept((await other.pay(bill)).proof);
-    await first.close();
-    const { id } = await payer.pay(bill);
-    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
-    await second.till.request({ amount: 100n, reference: "tea", expiresInMs: 20_000 });
-    await second.close();
-    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
-  });
 
   test("refunds in parts, never too much, and never a pay-back", async (t) => {
     const [shop, payer] = await Promise.all([merchant(t), customer()]);
@@ -228,9 +236,10 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     shop.restore(false);
     const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
     const misled = await shop.open({ archives: [empty, "http://127.0.0.1:1"] });
-    await rejects(misled.till.outcome("tea", { signal: AbortSignal.timeout(4000) }));
+    deepEqual(await misled.till.outcome("tea"), { state: "undecided", payments: [] });
     await misled.close();
-    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
+    await archived(id);
+    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "undecided", payments: [id] });
   });
 
   test("pays no bill twice into a hole, after a restore that only one archive answered", async (t) => {
@@ -252,34 +261,6 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await (await open()).pay(rent)).id, id);
   });
 
-  test("stays paid when a backup lacks it, though an earlier payment with its reference was refunded", async (t) => {
-    const [shop, payer, other] = await Promise.all([merchant(t), customer(), customer()]);
-    const first = await shop.open();
-    shop.backUp();
-    const early = await other.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
-    await first.till.accept(early.proof);
-    await archived((await first.wallet.refund(early)).id);
-    const order = { amount: 100n, reference: "tea", expiresInMs: 20_000 };
-    const { id } = await payer.payRequest((await first.till.request(order)).uri);
-    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
-    await first.close();
-    shop.restore(false);
-    const second = await shop.open({ archives: ["http://127.0.0.1:1"] });
-    await second.till.request(order);
-    await second.close();
-    deepEqual(await (await shop.open()).till.outcome("tea"), { state: "paid", id });
-  });
-
-  test("is not paid, after a restore, by a payment that the till had before it", async (t) => {
-    const [shop, other] = await Promise.all([merchant(t), customer()]);
-    const first = await shop.open();
-    const early = await other.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
-    await first.till.accept(early.proof);
-    await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 2000 });
-    await first.close();
-    deepEqual(await (await shop.open({ restored: true })).till.outcome("tea"), { state: "expired" });
-  });
-
   test("opens no request for an account that its bank has not opened", async (t) => {
     const till = await Till.open({
       network: devnet.network,
@@ -288,6 +269,196 @@ describe("a checkout on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     });
     t.after(() => till.close());
     await rejects(till.request({ amount: 1n, reference: "tea" }), { code: "unknown_account" });
+  });
+
+  test("opens no request while its bank is away, unless that has said before that the account is open", async (t) => {
+    const [shop, network] = [await merchant(t), withBankAt(NOWHERE)];
+    const first = await shop.open({ network });
+    await rejects(first.till.request({ amount: 1n, reference: "tea" }), { code: "unreachable" });
+    await first.close();
+    const second = await shop.open();
+    await second.till.request({ amount: 1n, reference: "tea" });
+    await second.close();
+    await (await shop.open({ network })).till.request({ amount: 1n, reference: "cake" });
+  });
+
+  test("is neither paid by a payment from before it, nor returns one", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open({ archives: [NOWHERE] });
+    const pay = (reference: string, amount = 100n) =>
+      payer.pay({ payee: first.wallet.account, amount, reference });
+    const early = [await pay("order-1"), await pay("order-2", 7n), await pay("order-1.aaaaaaaaaaaaa")];
+    const order = (reference: string) => first.till.request({ amount: 100n, reference });
+    const [request] = [await order("order-1"), await order("order-2")];
+    await first.close();
+    const { till, wallet } = await shop.open();
+    for (const _ of early) equal((await till.next()).disposition, "unrequested");
+    const { id } = await payer.payRequest(request.uri);
+    deepEqual([await till.outcome("order-1"), wallet.payments], [{ state: "paid", id }, []]);
+  });
+
+  test("is not paid by what went back, when a backup lacks it and it is opened again", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    shop.backUp();
+    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 0 });
+    const { proof } = await payer.pay(billOf(request));
+    await has(payer, 1000n);
+    await first.close();
+    shop.restore(false);
+    const { till } = await shop.open({ archives: [NOWHERE] });
+    await till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
+    await till.accept(proof);
+    deepEqual(
+      [await till.outcome("tea"), (await till.next()).disposition],
+      [{ state: "expired" }, "unrequested"],
+    );
+  });
+
+  test("is paid by a timely payment though the till was off, once every archive has answered", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
+    await first.close();
+    const { id } = await payer.payRequest(request.uri);
+    await Promise.all([archived(id), untilExpiry(request)]);
+    const second = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
+    deepEqual(await second.till.outcome("tea"), { state: "undecided", payments: [id] });
+    await second.close();
+    const { till } = await shop.open();
+    deepEqual(await ended(till, "tea"), { state: "paid", id });
+  });
+
+  test("is paid by a payment that was saved in time, though a crash follows at once", async (t) => {
+    const [payer, account] = [await customer(), (await customer()).account];
+    const lines: string[] = [];
+    const append = async (line: string) => {
+      if (lines.at(-1)?.includes("proof")) throw new Error("the disk is full");
+      lines.push(line);
+    };
+    const journal = { read: async () => [...lines], append, close: async () => {} };
+    const options = { network: devnet.network, account, archives: [NOWHERE] };
+    const first = await Till.open({ ...options, journal });
+    const request = await first.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
+    const { id, proof } = await payer.payRequest(request.uri);
+    await first.accept(proof).catch(() => {});
+    await Promise.all([first.close(), untilExpiry(request)]);
+    const till = await Till.open({ ...options, journal: { ...journal, append: async () => {} } });
+    t.after(() => till.close());
+    deepEqual(await till.outcome("tea"), { state: "paid", id });
+  });
+
+  test("keeps the money until it is settled, if a backup cannot tell how it ended", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open();
+    const order = (reference: string) => first.till.request({ amount: 100n, reference, expiresInMs: 8000 });
+    const [tea, cake] = [await order("tea"), await order("cake")];
+    await first.close();
+    const [sale, unwanted] = [await payer.payRequest(tea.uri), await payer.payRequest(cake.uri)];
+    await archived((await payer.pay({ payee: tea.payee, amount: 7n })).id);
+    await untilExpiry(cake);
+
+    const { till, wallet } = await shop.open({ restored: true });
+    for (const disposition of ["undecided", "undecided", "unrequested"])
+      equal((await till.next()).disposition, disposition);
+    deepEqual(await till.outcome("tea"), { state: "undecided", payments: [sale.id] });
+    await rejects(till.settle("tea", { state: "paid", id: unwanted.id }), { code: "cannot_settle" });
+    await till.settle("tea", { state: "paid", id: sale.id });
+    await rejects(till.settle("tea", { state: "expired" }), { code: "cannot_settle" });
+    await till.settle(cake.reference, { state: "expired" });
+    await has(payer, 893n);
+    deepEqual(paidBack(wallet), [unwanted.id]);
+  });
+
+  test("does not pay back a sale that a snapshot and the archives hide", async (t) => {
+    const [shop, payer, other] = await Promise.all([merchant(t, { isSilent: true }), customer(), customer()]);
+    const first = await shop.open();
+    const request = await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 8000 });
+    shop.backUp();
+    const { id } = await payer.payRequest(request.uri);
+    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    await Promise.all([first.close(), untilExpiry(request)]);
+    shop.restore(true);
+    const empty = await liar(t, says(200, { payments: [], next: null, caught_up_to: 2 ** 52 }));
+    const misled = await shop.open({ archives: [empty, NOWHERE] });
+    await misled.till.outcome("tea");
+    await misled.close();
+
+    const { till, wallet } = await shop.open();
+    equal((await till.next()).disposition, "undecided");
+    const wrong = await other.pay({ ...billOf(request), amount: 99n });
+    await has(other, 1000n);
+    deepEqual(paidBack(wallet), [wrong.id]);
+    await till.settle("tea", { state: "paid", id });
+  });
+
+  test("keeps one of two right payments, though a snapshot hears them in the other order", async (t) => {
+    const [shop, payer, other] = await Promise.all([merchant(t, { isSilent: true }), customer(), customer()]);
+    const first = await shop.open();
+    const { uri } = await first.till.request({ amount: 100n, reference: "tea" });
+    shop.backUp();
+    const { id } = await payer.payRequest(uri);
+    deepEqual(await first.till.outcome("tea"), { state: "paid", id });
+    const second = await other.payRequest(uri);
+    await has(other, 1000n);
+    await first.close();
+    shop.restore(true);
+
+    // With no archive to tell it, the till takes the second for the sale. Its wallet then refuses to return the first.
+    const misled = await shop.open({ archives: [NOWHERE], wallet: undefined });
+    await misled.till.accept(second.proof);
+    deepEqual(await misled.till.outcome("tea"), { state: "paid", id: second.id });
+    await misled.close();
+    const { till, wallet } = await shop.open();
+    await eventually("the first is the sale again", async () =>
+      isDeepStrictEqual(await till.outcome("tea"), { state: "paid", id }),
+    );
+    deepEqual(paidBack(wallet), [second.id]);
+  });
+
+  test("goes on and ends with one archive down", async (t) => {
+    const [shop, payer] = await Promise.all([merchant(t), customer()]);
+    const first = await shop.open({ archives: [NOWHERE] });
+    await payer.pay({ payee: first.wallet.account, amount: 100n, reference: "tea" });
+    await first.till.request({ amount: 100n, reference: "tea", expiresInMs: 1000 });
+    const { id } = await payer.payRequest(
+      (await first.till.request({ amount: 100n, reference: "cake" })).uri,
+    );
+    await first.close();
+    const { till } = await shop.open({ archives: [devnet.node("archive", 0).http, NOWHERE] });
+    deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["unrequested", "paid"]);
+    deepEqual(
+      [await till.outcome("tea"), await till.outcome("cake")],
+      [{ state: "expired" }, { state: "paid", id }],
+    );
+  });
+
+  test("drops no pay-back for a server's error, which cannot pass for the SDK's own", async (t) => {
+    const [key, payer] = await Promise.all([devnet.customer(), customer()]);
+    const network = withBankAt(await liar(t, says(409, { code: "too_much", retry: false })));
+    const open = async (wallet: Wallet, onSetback?: TillOptions["onSetback"]) => {
+      const journal = await devnet.journal(`${key.publicKey}-till`);
+      const till = await Till.open({
+        network: devnet.network,
+        account: wallet.account,
+        journal,
+        wallet,
+        onSetback,
+      });
+      t.after(() => till.close());
+      return till;
+    };
+    const [deceived, setbacks] = [await devnet.wallet(key, { network }), [] as string[]];
+    const first = await open(deceived, (queue) => setbacks.push(queue));
+    const wrong = await payer.pay({
+      ...(await first.request({ amount: 100n, reference: "tea" })),
+      amount: 99n,
+    });
+    await rejects(deceived.refund(wrong), { code: "refused" });
+    await eventually("it will try again", () => setbacks.includes("pay-backs"));
+    await first.close().then(() => deceived.close());
+    await open(await devnet.wallet(key));
+    await has(payer, 1000n);
   });
 
   test("says when it can reach no archive, and is still paid by a receipt", async (t) => {

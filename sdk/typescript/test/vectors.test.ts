@@ -12,9 +12,11 @@ import {
   parseAccount,
   parseRequest,
   Quorum,
+  referenceFor,
   requestUri,
   SecretKey,
   signPayment,
+  timeliness,
   type Verdict,
   verifyAmendment,
   verifyPayment,
@@ -39,6 +41,21 @@ test("network files", () => {
     deepEqual(
       outcome(() => Network.fromToml(text)),
       { error: "malformed" },
+    );
+  }
+});
+
+test("requests' references", () => {
+  for (const { label, random, expect } of cases("references.jsonl")) {
+    equal(referenceFor(label, Buffer.from(random, "hex")), expect);
+  }
+});
+
+test("timely and late receipts", () => {
+  for (const { validators, byzantine, omission, votes, expires_at, expect } of cases("timeliness.jsonl")) {
+    equal(
+      timeliness(new Quorum(validators, byzantine, omission), votes.map(BigInt), BigInt(expires_at)),
+      expect,
     );
   }
 });

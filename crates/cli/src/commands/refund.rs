@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tallyline_protocol::{Amount, PayBack, PaymentId};
+use tallyline_protocol::{Amount, PaymentId};
 use tallyline_service::{Clock, SystemClock};
-use tallyline_wallet::{Refund, RequestState, WalletOptions};
+use tallyline_wallet::{Refund, WalletOptions};
 
 use super::pay::{Paying, explain};
 use crate::tills;
@@ -40,16 +40,13 @@ pub async fn run(args: Args) -> Result<()> {
     let original = wallet.fetch_receipt(args.payment).await?;
     let (terms, amount) = (original.receipt.payment().terms, args.amount.map(Amount));
     // Returning all of what a request has turned down is the till's own pay-back. Its number tells a restored till so.
-    let is_unwanted = match tills::requests(&args.paying.location, &network)?.state(terms.reference).await {
-        Ok(RequestState::Expired) => true,
-        Ok(RequestState::Paid(by)) => by != args.payment,
-        _ => false,
-    };
+    let requests = tills::requests(&args.paying.location, &network)?;
+    requests.disposition(&original).await?;
     let is_all = amount.is_none_or(|amount| amount == terms.amount);
-    let number = if is_unwanted && is_all { Some(PayBack::AUTOMATIC) } else { args.number };
-    let id = wallet
-        .begin_refund(&original, Refund { amount, number })
-        .await
-        .map_err(|error| explain(&network, error))?;
+    let refund = match requests.pay_back(&original).await.map_err(|error| explain(&network, error))? {
+        Some(pay_back) if is_all => Refund { amount, ..pay_back },
+        _ => Refund { amount, number: args.number, ..Refund::default() },
+    };
+    let id = wallet.begin_refund(&original, refund).await.map_err(|error| explain(&network, error))?;
     args.paying.finish(&network, &wallet, id, began, None).await
 }

@@ -29,7 +29,6 @@ Exits with 0 if the proof holds, and 1 if it does not. Read what it proves: a pr
 With --payee, --amount or --reference, only a receipt that matches passes. A merchant gives all three, and a new
 reference for each order, since the same receipt passes every time that it is shown. Then run
 `tallyline wallet accept` on it, which sees it into the archives: until it is there, the bank may not credit it.
-It also tells the till, which could otherwise count the same payment for a later request.
 A statement is checked only as far as it can be without the log. `tallyline settle --check` recomputes it.")]
 pub struct Args {
     /// The network file

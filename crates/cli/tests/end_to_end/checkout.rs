@@ -1,6 +1,7 @@
 //! Payment requests end once and for good, and what they do not want goes back once.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -32,6 +33,41 @@ impl Rig {
 
     fn till(&self) -> Background {
         Background::start(self.devnet.dir(), "wallet watch --dir . --name bob --json")
+    }
+
+    /// A till that watches every request which is opened from now on.
+    fn running_till(&self) -> Background {
+        let before = self.in_till("running").and_then(|path| fs::read(path).ok());
+        let till = self.till();
+        let run = || self.in_till("running").and_then(|path| fs::read(path).ok());
+        eventually("the till runs", || run().filter(|run| Some(run) != before.as_ref()));
+        till
+    }
+
+    fn in_till(&self, name: &str) -> Option<PathBuf> {
+        Some(fs::read_dir(self.devnet.wallet("bob").join("till")).ok()?.next()?.ok()?.path().join(name))
+    }
+
+    /// Waits until a request is no longer open, with no till running.
+    fn answer(&self, label: &str) -> Value {
+        let ask = || self.request(&format!("--reference {label}")).json();
+        eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
+    }
+
+    /// Also waits while it is undecided, as it is for as long as an archive lags.
+    fn outcome(&self, label: &str) -> Value {
+        eventually("the request ends", || Some(self.answer(label)).filter(|it| it["state"] != "undecided"))
+    }
+
+    fn settle(&self, more: &str) -> Ran {
+        self.run(&format!("request settle --dir . --name bob --json {more}"))
+    }
+
+    /// As a snapshot of the whole disk, it keeps the very files in which the till wrote its requests.
+    fn snapshot_bob(&self) {
+        let linked =
+            Command::new("cp").args(["-al", "wallets/bob", "backup"]).current_dir(self.devnet.dir()).status();
+        assert!(linked.unwrap().success());
     }
 
     /// A payment to Bob by a customer with no wallet.
@@ -100,6 +136,10 @@ fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
 
+fn reference(request: &Value) -> &str {
+    text(&request["reference"])
+}
+
 fn wait_for_expiry(request: &Value) {
     std::thread::sleep(Timestamp(request["expires_at"].as_u64().unwrap()).since(SystemClock.now()));
 }
@@ -118,13 +158,13 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
     );
     rig.run(&format!("request --dir . --name bob --amount 99 {order}")).expect(1);
 
-    let wrong = rig.pay_bob(0, 99, UUID);
+    let wrong = rig.pay_bob(0, 99, reference(&request));
     let paid = rig.pay_request(&request, "").json();
     let outcome = rig.request(&format!("{order} --wait")).json();
     assert_eq!((text(&outcome["state"]), &outcome["id"]), ("paid", &paid["id"]));
     assert_eq!(rig.pay_request(&request, "").json()["id"], paid["id"]);
 
-    let twice: Vec<_> = (1..6).map(|at| rig.pay_bob(100 * at, 100, UUID)).collect();
+    let twice: Vec<_> = (1..6).map(|at| rig.pay_bob(100 * at, 100, reference(&request))).collect();
     rig.pay_bob(900, 7, "a tip");
     for life_ms in (0..1500).step_by(75) {
         let _till = rig.till();
@@ -144,6 +184,7 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
     rig.kill(Role::Validator, 0..2);
+    let mut till = rig.running_till();
     let request = rig.request("--reference tea --expires-in-s 8").json();
     let ran = rig.pay_request(&request, "--timeout-s 1").expect(1);
     let timed_out: Value = serde_json::from_str(&ran.stdout).unwrap();
@@ -162,7 +203,6 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
     rig.kill(Role::Bank, 1..2);
     rig.restart(Role::Validator, 0..2);
     assert_eq!(rig.pay_request(&request, "--timeout-s 100").json()["id"], timed_out["id"]);
-    let mut till = rig.till();
     assert_eq!(till.events().next().unwrap()["disposition"], "late");
     std::thread::sleep(Duration::from_secs(2));
     rig.assert_paid_back(&[]);
@@ -171,6 +211,7 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
 
     drop(till);
     rig.restore_bob();
+    assert_eq!(rig.outcome("tea")["state"], "expired");
     let mut till = rig.till();
     assert_eq!(till.events().next().unwrap()["disposition"], "late");
     rig.assert_paid_back(&[(text(&timed_out["id"]), 100)]);
@@ -180,89 +221,22 @@ fn a_payment_that_times_out_and_goes_through_after_the_expiry_is_paid_back_once_
 }
 
 #[test]
-fn a_request_that_was_paid_stays_so_when_a_backup_is_put_back_after_its_expiry() {
-    let rig = Rig::whole();
-    let request = rig.request("--reference tea --expires-in-s 10").json();
-    rig.back_up_bob();
-    let till = rig.till();
-    let paid = rig.pay_request(&request, "").json();
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
-    let second = rig.pay_bob(0, 100, "tea");
-    rig.assert_paid_back(&[(&second, 100)]);
-    drop(till);
-    wait_for_expiry(&request);
-
-    rig.restore_bob();
-    let mut till = rig.till();
-    let seen: Vec<_> = till.events().take(2).map(|it| it["disposition"].clone()).collect();
-    assert_eq!(seen, ["paid", "duplicate"]);
-    assert_eq!(rig.request("--reference tea").json()["id"], paid["id"]);
-    rig.assert_paid_back(&[(&second, 100)]);
-    rig.assert_audit(3);
-}
-
-/// As after a snapshot of the whole disk, the request's file is the very one that the till wrote.
-#[test]
-fn a_request_that_was_paid_stays_so_when_the_till_is_told_of_a_restore_that_it_cannot_see() {
-    let rig = Rig::whole();
-    let request = rig.request("--reference tea --expires-in-s 10").json();
-    let linked =
-        Command::new("cp").args(["-al", "wallets/bob", "backup"]).current_dir(rig.devnet.dir()).status();
-    assert!(linked.unwrap().success());
-    let id = rig.pay_bob(0, 100, "tea");
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], id);
-    wait_for_expiry(&request);
-    rig.restore_bob();
-    rig.wallet("bob", "restore");
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], id);
-}
-
-#[test]
-fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened_again() {
-    let rig = Rig::whole();
-    rig.back_up_bob();
-    wait_for_expiry(&rig.request("--reference tea --expires-in-s 1").json());
-    let id = rig.pay_bob(0, 100, "tea");
-    let till = rig.till();
-    rig.assert_paid_back(&[(&id, 100)]);
-    drop(till);
-    rig.restore_bob();
-    assert!(rig.request("--reference tea --expires-in-s 20 --wait").expect(1).stdout.contains("\"expired\""));
-}
-
-#[test]
-fn a_request_cannot_claim_a_payment_that_the_till_had_before_it() {
-    let rig = Rig::whole();
-    rig.pay_bob(0, 100, "tea");
-    for _ in 0..2 {
-        assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
-        assert_eq!(rig.request("--reference tea").json()["state"], "open");
-    }
-}
-
-#[test]
-fn a_payment_that_the_till_had_not_saved_by_the_expiry_is_late() {
-    let rig = Rig::whole();
-    let request = rig.request("--reference tea --expires-in-s 3").json();
-    let id = rig.pay_bob(0, 100, "tea");
-    wait_for_expiry(&request);
-    let mut till = rig.till();
-    assert_eq!(till.events().next().unwrap()["disposition"], "late");
-    rig.assert_paid_back(&[(&id, 100)]);
-}
-
-#[test]
 fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let mut rig = Rig::whole();
     rig.wallet("alice", "balance");
     rig.kill(Role::Archive, 0..2);
     let unpaid = rig.request("--reference cake --expires-in-s 4 --wait").expect(1);
+    let cake = rig.request("--reference cake").json();
     assert!(unpaid.stderr.contains("can reach no archive"), "{}", unpaid.stderr);
     let opened = rig.request("--reference tea");
     assert!(opened.stderr.contains("can reach no archive"), "{}", opened.stderr);
     rig.pay_request(&opened.json(), "--receipt paid").expect(0);
     assert_eq!(rig.wallet("bob", "accept paid --timeout-s 0")[0]["pays_request"], true);
-    rig.run("pay --dir . --from alice --to bob --amount 100 --reference cake --receipt late").expect(0);
+    let late = format!(
+        "pay --dir . --from alice --to bob --amount 100 --reference {} --receipt late",
+        reference(&cake)
+    );
+    rig.run(&late).expect(0);
     assert_eq!(rig.wallet("bob", "accept late --timeout-s 0")[0]["pays_request"], false);
     assert_eq!(rig.request("--reference tea").json()["state"], "paid");
 }
@@ -358,7 +332,7 @@ fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
     let mut rig = Rig::whole();
     let request = rig.request("--reference tea --expires-in-s 10").json();
     rig.back_up_bob();
-    let sale = rig.pay_bob(0, 100, "tea");
+    let sale = rig.pay_bob(0, 100, reference(&request));
     assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
     wait_for_expiry(&request);
     rig.restore_bob();
@@ -367,31 +341,25 @@ fn a_restored_till_ends_no_request_on_the_silence_of_one_archive() {
     assert!(!unsure.stdout.contains("expired"), "{}", unsure.stdout);
     drop(liar);
     rig.restart(Role::Archive, 0..2);
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
-}
-
-/// The customer guessed the reference, and the merchant refunded that payment before the sale.
-#[test]
-fn a_sale_that_a_backup_lacks_is_not_undone_by_an_earlier_payment_that_was_refunded() {
-    let rig = Rig::whole();
-    rig.back_up_bob();
-    let refunded = rig.pay_bob(0, 100, "tea");
-    assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
-    rig.run(&format!("refund --dir . --name bob --payment {refunded}")).expect(0);
-    rig.request("--reference tea").expect(0);
-    let sale = rig.pay_bob(100, 100, "tea");
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
-    rig.restore_bob();
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
+    let found =
+        eventually("it finds the sale", || Some(rig.answer("tea")).filter(|it| it["undecided"] != json!([])));
+    assert_eq!((&found["state"], &found["undecided"]), (&json!("undecided"), &json!([sale])));
 }
 
 #[test]
 fn a_till_opens_no_request_for_an_account_that_its_bank_has_not_opened() {
-    let rig = Rig::whole();
+    let mut rig = Rig::whole();
     rig.wallet("bob", "balance");
     rig.wallet("carol", "create --bank 1");
     let refusal = rig.run("request --dir . --name carol --amount 100 --reference tea").expect(1).stderr;
     assert!(refusal.contains("has not opened"), "{refusal}");
+
+    // Nor while the bank is away, unless it has said so before.
+    rig.request("--reference tea").expect(0);
+    rig.kill(Role::Bank, 1..2);
+    let refusal = rig.run("request --dir . --name carol --amount 100 --reference tea").expect(1).stderr;
+    assert!(refusal.contains("has once said"), "{refusal}");
+    rig.request("--reference cake").expect(0);
 }
 
 /// Archives list an account's payments in the order in which they heard of them.
@@ -424,7 +392,7 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
         .collect();
     std::thread::sleep(Duration::from_secs(31));
     let request = rig.request("--reference tea --expires-in-s 10").json();
-    rig.back_up_bob();
+    rig.snapshot_bob();
     let paid = rig.pay_request(&request, "").json();
     assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
     for (n, receipt) in receipts.iter().enumerate() {
@@ -433,54 +401,200 @@ fn old_receipts_cannot_hide_a_payment_from_a_restored_till() {
     }
     wait_for_expiry(&request);
     rig.restore_bob();
-    assert_eq!(rig.request("--reference tea --wait").json()["id"], paid["id"]);
+    assert_eq!(rig.outcome("tea")["id"], paid["id"]);
 }
 
+/// A customer guesses the merchant's next labels. One payment is refunded, and the till hears of none before the requests.
 #[test]
-fn after_a_restore_a_refunded_sale_is_still_paid_and_a_refunded_late_payment_still_late() {
+fn a_payment_from_before_a_request_neither_pays_it_nor_goes_back() {
     let rig = Rig::whole();
+    let early = [(0, 100, "order-1"), (100, 100, "order-2"), (200, 7, "order-3")]
+        .map(|(at, amount, it)| rig.pay_bob(at, amount, it));
+    rig.run(&format!("refund --dir . --name bob --payment {}", early[0])).expect(0);
+    rig.pay_bob(300, 100, "order-1.aaaaaaaaaaaaa");
     let requests =
-        ["tea", "cake"].map(|name| rig.request(&format!("--reference {name} --expires-in-s 10")).json());
+        ["order-1", "order-2", "order-3"].map(|it| rig.request(&format!("--reference {it}")).json());
+    for _ in 0..2 {
+        rig.back_up_bob();
+        assert!(rig.wallet("bob", "watch --count 4").iter().all(|it| it["disposition"] == "unrequested"));
+        for request in &requests {
+            assert_eq!(&rig.request(&format!("--reference {}", text(&request["label"]))).json(), request);
+        }
+        rig.assert_paid_back(&[(&early[0], 100)]);
+        rig.restore_bob();
+    }
+    let sale = rig.pay_bob(400, 100, reference(&requests[0]));
+    rig.wait_archived(&sale);
+    assert_eq!(rig.outcome("order-1")["id"], sale);
+}
+
+#[test]
+fn a_request_that_a_backup_lacks_is_not_paid_by_what_went_back_when_it_is_opened_again() {
+    let rig = Rig::whole();
     rig.back_up_bob();
-    let sale = rig.pay_bob(0, 100, "tea");
+    let first = rig.request("--reference tea --expires-in-s 0").json();
+    let id = rig.pay_bob(0, 100, reference(&first));
+    let till = rig.till();
+    rig.assert_paid_back(&[(&id, 100)]);
+    drop(till);
+    rig.restore_bob();
+    assert_ne!(reference(&rig.request("--reference tea --expires-in-s 3").json()), reference(&first));
+    assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"expired\""));
+}
+
+#[test]
+fn a_timely_payment_pays_a_request_though_the_till_was_off_and_a_late_one_goes_back() {
+    let rig = Rig::whole();
+    let [tea, cake] = ["tea --expires-in-s 10", "cake --expires-in-s 0"]
+        .map(|it| rig.request(&format!("--reference {it}")).json());
+    let [timely, late] = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+    wait_for_expiry(&tea);
+    assert_eq!(rig.outcome("tea")["id"], timely);
+    assert_eq!(rig.answer("cake")["state"], "expired");
+    let _till = rig.till();
+    rig.assert_paid_back(&[(&late, 100)]);
+}
+
+/// The two requests leave the same backup and the same kind of payments, and were given opposite answers.
+#[test]
+fn a_backup_that_cannot_tell_how_a_request_ended_keeps_the_money_until_it_is_settled() {
+    for is_declared in [false, true] {
+        let rig = Rig::whole();
+        let [tea, cake] =
+            ["tea", "cake"].map(|it| rig.request(&format!("--reference {it} --expires-in-s 10")).json());
+        if is_declared {
+            rig.snapshot_bob()
+        } else {
+            rig.back_up_bob()
+        }
+        let [sale, unwanted] = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+        let tip = rig.pay_bob(200, 7, "a tip");
+        rig.wait_archived(&tip);
+        wait_for_expiry(&cake);
+        rig.restore_bob();
+        is_declared.then(|| rig.wallet("bob", "restore"));
+
+        let mut till = rig.till();
+        let seen: Vec<_> = till.events().take(3).map(|it| it["disposition"].clone()).collect();
+        assert_eq!(seen, ["undecided", "undecided", "unrequested"]);
+        assert_eq!(rig.answer("tea")["undecided"], json!([sale]));
+        assert!(rig.request("--reference tea --wait").expect(1).stdout.contains("\"undecided\""));
+        rig.run(&format!("refund --dir . --name bob --payment {sale}")).expect(1);
+        rig.settle(&format!("--reference tea --paid-by {unwanted}")).expect(1);
+        assert_eq!(rig.settle(&format!("--reference tea --paid-by {sale}")).json()["id"], sale);
+        rig.settle("--reference tea --expired").expect(1);
+        assert_eq!(rig.settle("--reference cake --expired").json()["state"], "expired");
+        rig.assert_paid_back(&[(&unwanted, 100)]);
+    }
+}
+
+#[test]
+fn with_a_mirror_no_outcome_changes_when_a_backup_is_put_back() {
+    let rig = Rig::whole();
+    fs::create_dir(rig.devnet.dir().join("other-disk")).unwrap();
+    let tea = rig.request("--reference tea --expires-in-s 10 --mirror other-disk").json();
+    rig.back_up_bob();
+    let (till, cake) = (rig.till(), rig.request("--reference cake").json());
+    let sales = [(0, &tea), (100, &cake)].map(|(at, it)| rig.pay_bob(at, 100, reference(it)));
+    let outcomes = ["tea", "cake"].map(|it| rig.outcome(it));
+    assert_eq!([text(&outcomes[0]["id"]), text(&outcomes[1]["id"])], sales);
+    drop(till);
+    let second = rig.pay_bob(200, 100, reference(&cake));
+    rig.run(&format!("refund --dir . --name bob --payment {}", sales[0])).expect(0);
+    wait_for_expiry(&tea);
+
+    rig.restore_bob();
+    assert_eq!(["tea", "cake"].map(|it| rig.answer(it)), outcomes);
+    let _till = rig.till();
+    rig.assert_paid_back(&[(&sales[0], 100), (&second, 100)]);
+    rig.assert_audit(5);
+}
+
+#[test]
+fn a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it() {
+    let mut rig = Rig::whole();
+    let request = rig.request("--reference tea --expires-in-s 10").json();
+    rig.snapshot_bob();
+    let sale = rig.pay_bob(0, 100, reference(&request));
     assert_eq!(rig.request("--reference tea --wait").json()["id"], sale);
-    let late = rig.pay_bob(100, 100, "cake");
-    wait_for_expiry(&requests[1]);
-    for id in [&sale, &late] {
-        rig.run(&format!("refund --dir . --name bob --payment {id}")).expect(0);
-    }
-    rig.assert_paid_back(&[(&sale, 100), (&late, 100)]);
+    wait_for_expiry(&request);
     rig.restore_bob();
-    assert_eq!(rig.request("--reference tea").json()["id"], sale);
-    assert_eq!(rig.request("--reference cake").json()["state"], "expired");
-}
+    let liar = rig.leave_only_an_archive_that_lists_nothing();
+    rig.answer("tea");
+    drop(liar);
+    rig.restart(Role::Archive, 0..2);
+    let wrong = rig.pay_bob(100, 99, reference(&request));
 
-/// A customer guesses the merchant's next references. Each earlier payment was a top-up, or was refunded.
-#[test]
-fn a_payment_that_was_dealt_with_before_a_request_was_opened_does_not_pay_it() {
-    let rig = Rig::whole();
-    let refund = |id: &str| rig.run(&format!("refund --dir . --name bob --payment {id}")).expect(0);
-    let [refunded, _top_up] = [(0, "order-18"), (100, "order-19")].map(|(at, it)| rig.pay_bob(at, 100, it));
-    assert!(rig.wallet("bob", "watch --count 2").iter().all(|it| it["disposition"] == "unrequested"));
-    refund(&refunded);
-    for (offset, reference) in [(200, "order-18"), (300, "order-19")] {
-        let new = rig.pay_bob(offset, 100, reference);
-        assert_eq!(rig.request(&format!("--reference {reference} --wait")).json()["id"], new);
-    }
-    refund(&rig.pay_bob(400, 100, "order-20"));
-    assert!(rig.request("--reference order-20 --wait").expect(1).stdout.contains("\"expired\""));
+    let mut till = rig.till();
+    assert_eq!(till.events().find(|it| it["id"] == sale).unwrap()["disposition"], "undecided");
+    rig.assert_paid_back(&[(&wrong, 99)]);
+    assert_eq!(rig.settle(&format!("--reference tea --paid-by {sale}")).json()["id"], sale);
 }
 
 #[test]
-fn a_payment_that_the_till_reported_before_a_request_does_not_pay_it_after_a_restore() {
-    let rig = Rig::whole();
-    rig.pay_bob(0, 100, "order-18");
-    assert_eq!(rig.wallet("bob", "watch --count 1")[0]["disposition"], "unrequested");
-    rig.request("--reference order-18").expect(0);
-    rig.back_up_bob();
+fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_order() {
+    let mut rig = Rig::whole();
+    let request = rig.request("--reference tea").json();
+    rig.snapshot_bob();
+    let (till, first) = (rig.till(), rig.pay_bob(0, 100, reference(&request)));
+    assert_eq!(rig.answer("tea")["id"], first);
+    let second = rig.pay_request(&request, "--receipt second").json();
+    rig.assert_paid_back(&[(text(&second["id"]), 100)]);
+    drop(till);
     rig.restore_bob();
-    let state = || Some(rig.request("--reference order-18")).filter(|it| it.code == Some(0));
-    assert_eq!(eventually("the archives have answered", state).json()["state"], "open");
-    let sale = rig.pay_bob(100, 100, "order-18");
-    assert_eq!(rig.request("--reference order-18 --wait").json()["id"], sale);
+    rig.snapshot_bob();
+    assert_eq!(rig.wallet("bob", "accept second")[0]["pays_request"], false);
+
+    // With no archive to tell it, the till takes the second for the sale. Its wallet then refuses to return the first.
+    rig.restore_bob();
+    rig.kill(Role::Archive, 0..2);
+    assert_eq!(rig.wallet("bob", "accept second --timeout-s 0")[0]["pays_request"], true);
+    rig.restart(Role::Archive, 0..2);
+    let _till = rig.till();
+    eventually("the first is the sale again", || (rig.answer("tea")["id"] == first).then_some(()));
+    rig.assert_paid_back(&[(text(&second["id"]), 100)]);
+}
+
+#[test]
+fn with_one_archive_down_a_till_goes_on_and_its_requests_end() {
+    let mut rig = Rig::whole();
+    rig.kill(Role::Archive, 1..2);
+    rig.pay_bob(0, 100, "tea");
+    let [_tea, cake] =
+        ["tea --expires-in-s 1", "cake"].map(|it| rig.request(&format!("--reference {it}")).json());
+    let sale = rig.pay_bob(100, 100, reference(&cake));
+    let seen: Vec<_> = rig.till().events().take(2).map(|it| it["disposition"].clone()).collect();
+    assert_eq!(seen, ["unrequested", "paid"]);
+    assert_eq!(
+        (rig.answer("tea")["state"].clone(), rig.answer("cake")["id"].clone()),
+        (json!("expired"), json!(sale))
+    );
+}
+
+#[test]
+fn a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_no_pay_back() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    (0..3).for_each(|at| _ = rig.pay_bob(at, 1, "a tip"));
+    let (request, till) = (rig.request("--reference tea").json(), rig.till());
+    let noted = || fs::read_to_string(rig.in_till("paid-back")?).ok().filter(|it| it.starts_with("3 "));
+    eventually("the tips owe nothing", noted);
+    drop(till);
+    let takings = rig.in_till("takings").unwrap();
+    fs::read_dir(takings.join("index")).unwrap().for_each(|it| _ = fs::remove_file(it.unwrap().path()));
+    let refusal = rig.run("wallet watch --dir . --name bob --count 1").expect(1).stderr;
+    assert!(refusal.contains("/takings aside"), "{refusal}");
+    fs::remove_dir_all(takings).unwrap();
+
+    // A wrong payment becomes the first of three takings, before any command that pays back.
+    rig.kill(Role::Archive, 0..2);
+    let ids = [(99, reference(&request)), (1, "a"), (1, "b")].map(|(amount, reference)| {
+        let pay = format!("pay --dir . --from alice --to bob --json --amount {amount} --reference {reference} --receipt paid");
+        let id = rig.run(&pay).json()["id"].clone();
+        rig.wallet("bob", "accept paid --timeout-s 0");
+        id
+    });
+    rig.restart(Role::Archive, 0..2);
+    let _till = rig.till();
+    rig.assert_paid_back(&[(text(&ids[0]), 99)]);
 }

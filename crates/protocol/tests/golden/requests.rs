@@ -1,7 +1,10 @@
 //! Payment requests, pay-backs' references, and amounts as people see them.
 
 use serde_json::json;
-use tallyline_protocol::{Amount, Currency, PayBack, PaymentId, PaymentRequest, Reference, RequestError};
+use tallyline_protocol::{
+    Amount, Currency, PayBack, PaymentId, PaymentRequest, Quorum, Reference, RequestError, Timeliness,
+    Timestamp,
+};
 
 use crate::{SAMPLE, at, code, network, pin};
 
@@ -51,6 +54,51 @@ fn requests() {
             case("another currency", changed("EUR", "SEK"), "wrong_currency"),
         ],
     );
+}
+
+#[test]
+fn references() {
+    let case = |label: &str| {
+        let random = std::array::from_fn(|index| (index * 21) as u8);
+        let reference = PaymentRequest::reference_for(label, random).unwrap();
+        assert_eq!(PaymentRequest::stem(&reference) == Some(label.as_bytes()), label.len() <= 22);
+        json!({"label": label, "random": hex::encode(random), "expect": str::from_utf8(reference.as_bytes()).unwrap()})
+    };
+    let labels = [
+        "tea",
+        "a.b",
+        &"é".repeat(11),
+        &"é".repeat(12),
+        &"x".repeat(23),
+        "123e4567-e89b-12d3-a456-426614174000",
+    ];
+    pin("references.jsonl", &labels.map(case));
+}
+
+#[test]
+fn timeliness() {
+    let case = |(validators, before, intended): (usize, usize, Timeliness)| {
+        let quorum = Quorum::most_tolerant(validators).unwrap();
+        let votes: Vec<_> =
+            (0..quorum.size()).map(|voter| Timestamp(if voter < before { 99 } else { 100 })).collect();
+        assert_eq!(Timeliness::of(quorum, votes.iter().copied(), Timestamp(100)), intended);
+        json!({
+            "validators": validators, "byzantine": quorum.byzantine(), "omission": quorum.omission(),
+            "votes": votes, "expires_at": 100, "expect": intended,
+        })
+    };
+    use Timeliness::{Late, Straddling, Timely};
+    let cases = [
+        (6, 1, Late),
+        (6, 2, Straddling),
+        (6, 3, Straddling),
+        (6, 4, Timely),
+        (150, 29, Late),
+        (150, 30, Straddling),
+        (150, 90, Straddling),
+        (150, 91, Timely),
+    ];
+    pin("timeliness.jsonl", &cases.map(case));
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub enum Declined {
     NotRefundable,
     #[error("only {left} of the payment is left to pay back")]
     TooMuch { left: Amount },
+    #[error("payment {0} pays back the payment that was to be kept")]
+    Returned(PaymentId),
 }
 
 /// Which part of a payment to pay back.
@@ -51,6 +53,8 @@ pub struct Refund {
     pub amount: Option<Amount>,
     /// See [`PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
     pub number: Option<u16>,
+    /// Sign nothing new if this other payment has a pay-back number 0. So a till never returns both of two payments.
+    pub unless_returned: Option<PaymentId>,
 }
 
 impl Declined {
@@ -123,6 +127,15 @@ impl WalletState {
         let amount = refund.amount.unwrap_or(left);
         if left.0 == 0 || amount > left {
             return Err(Declined::TooMuch { left });
+        }
+        if let Some(original) = refund.unless_returned {
+            let reference = PayBack { original, number: PayBack::AUTOMATIC }.reference();
+            let returns = |it: &&OutgoingPayment| {
+                it.payment.terms.reference == reference && it.state != PaymentState::Dead
+            };
+            if let Some(outgoing) = self.outgoing.values().find(returns) {
+                return Err(Declined::Returned(outgoing.id));
+            }
         }
         let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
         let pay_back =

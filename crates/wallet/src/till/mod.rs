@@ -7,6 +7,7 @@
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 mod events;
+mod history;
 mod inbox;
 mod outcome;
 mod pay_backs;
@@ -38,6 +39,9 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::queue::WorkQueue;
 use crate::{Error, Inquirer, Mark, Paid, Wallet};
 
+/// The note of how many takings owe their payers nothing.
+const PAID_BACK: &str = "paid-back";
+
 /// A payment received.
 #[derive(Clone, Debug)]
 pub struct Taking {
@@ -48,7 +52,7 @@ pub struct Taking {
     pub mark: Mark,
     /// The payment and its verified receipt.
     pub paid: Paid,
-    /// Whether it pays a request, or is to be paid back.
+    /// Whether it pays a request, or is to be paid back. If it is undecided, [`Requests::disposition`] tells more later.
     pub disposition: Disposition,
 }
 
@@ -86,8 +90,8 @@ impl Till {
         }
         let home = home(folder.as_ref(), &network, account);
         let store = TillStore::open(&home.join("takings"), network.clone()).map_err(|error| match error {
-            TablesError::InUse => Error::InUse(folder.as_ref().to_owned()),
-            error => error.into(),
+            Error::Till(TablesError::InUse) => Error::InUse(folder.as_ref().to_owned()),
+            error => error,
         })?;
         let (store, from) = (Arc::new(store), from.into());
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
@@ -126,11 +130,12 @@ impl Till {
             arrivals,
             looks,
             counted,
+            _run: requests.files.begin_run().ok(),
         };
         tasks.spawn(recorder.run(failed));
         let (saved, inquirer) = (Arc::downgrade(&store), Arc::new(Inquirer::new(network)));
         let receipt = move |number| read(&saved, number).map(|it| Some((it.paid.receipt, it.source)));
-        let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, receipt);
+        let forwarding = WorkQueue::forwarding(&home, &inquirer, &count, seal(&store), receipt);
         Ok(Self {
             store,
             inbox,
@@ -161,11 +166,15 @@ impl Till {
             wallet: Default::default(),
         });
         let saved = Arc::downgrade(&self.store);
-        self.paying_back =
-            Some(WorkQueue::start(self.home.join("paid-back"), self.count.clone(), move |number| {
+        self.paying_back = Some(WorkQueue::start(
+            self.home.join(PAID_BACK),
+            self.count.clone(),
+            seal(&self.store),
+            move |number| {
                 let (pay_backs, taking) = (pay_backs.clone(), read(&saved, number));
                 async move { pay_backs.settle(taking?).await }
-            }));
+            },
+        ));
     }
 
     /// How many archives the till can reach. With none, it hears of a payment only if its payer hands over the receipt.
@@ -180,7 +189,7 @@ impl Till {
             return Err(self.why_stopped());
         }
         let saved = read(&Arc::downgrade(&self.store), number)?;
-        let disposition = requests::insist(|| self.requests.disposition(&saved)).await?;
+        let disposition = self.requests.disposition(&saved.paid).await?;
         self.mark = self.mark.after(saved.paid.confirmation.id());
         Ok(Taking { number, mark: self.mark, paid: saved.paid, disposition })
     }
@@ -226,8 +235,14 @@ impl Till {
 
 /// A taking that has been counted. Tasks hold the store weakly, so that dropping the till frees its folder.
 fn read(store: &Weak<TillStore>, number: u64) -> Result<Saved, Error> {
-    let taking = store.upgrade().ok_or(Error::TillStopped)?.taking(number)?;
-    taking.ok_or_else(|| Error::DamagedTill(format!("taking {number} is gone")))
+    let store = store.upgrade().ok_or(Error::TillStopped)?;
+    store.taking(number)?.ok_or_else(|| store.damaged(format!("taking {number} is gone")))
+}
+
+/// A queue's note holds a mark, so that it counts for no other run of takings.
+fn seal(store: &Arc<TillStore>) -> impl Fn(u64) -> Option<String> + Clone + use<> {
+    let store = Arc::downgrade(store);
+    move |done| Some(store.upgrade()?.mark(done).ok()??.to_string())
 }
 
 /// One folder may hold the tills of several accounts and networks.

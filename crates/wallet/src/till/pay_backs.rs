@@ -1,7 +1,7 @@
 //! Paying back what comes late, twice or in the wrong amount.
 //!
-//! Nothing here remembers what was paid back. The wallet does, as it does any bill, and learns from the archives what an
-//! old copy of it lacks. So the work can be repeated after any crash or restore.
+//! Nothing here remembers what was paid back. The wallet does, as it does any bill, even
+//! from an old copy. So the work can be repeated after any crash or restore.
 
 use std::sync::{Arc, Weak};
 
@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use super::Requests;
 use super::store::Saved;
 use crate::inquiry::PATIENCE;
-use crate::{Declined, Error, Inquirer, Refund, Wallet};
+use crate::{Declined, Disposition, Error, Inquirer, OutgoingPayment, Paid, Refund, Wallet};
 
 pub(super) struct PayBacks {
     pub requests: Requests,
@@ -25,23 +25,45 @@ pub(super) struct PayBacks {
 impl PayBacks {
     /// Succeeds once nothing of the payment is owed to its payer.
     pub async fn settle(&self, saved: Saved) -> Result<(), Error> {
-        if !self.requests.disposition(&saved).await?.is_paid_back() {
-            return Ok(());
+        let (paid, id) = (&saved.paid, saved.paid.confirmation.id());
+        if self.requests.disposition(paid).await? == Disposition::Undecided {
+            // The archives may have left one answer by now.
+            self.requests.state(paid.receipt.payment().terms.reference).await?;
         }
-        let paid = saved.paid;
+        let Some(refund) = self.requests.pay_back(paid).await? else { return Ok(()) };
         // The wallet checks this too, but need not be opened for it.
-        self.inquirer.credit(&paid).await?;
-        let outcome = async {
-            let wallet = self.wallet().await?;
-            match wallet.begin_refund(&paid, Refund { amount: None, number: Some(PayBack::AUTOMATIC) }).await
-            {
-                // The merchant has refunded all of it already.
-                Err(Error::Declined(Declined::TooMuch { .. })) => Ok(()),
-                id => wallet.receipt_within(id?, PATIENCE).await.map(drop),
-            }
+        self.inquirer.credit(paid).await?;
+        let outcome = self.pay_back(paid, refund).await;
+        outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
+    }
+
+    async fn pay_back(&self, paid: &Paid, refund: Refund) -> Result<(), Error> {
+        let wallet = self.wallet().await?;
+        // A merchant's refund counts against the pay-back, and may yet die.
+        let unfinished = || {
+            let is_for_it = |it: &OutgoingPayment| {
+                PayBack::from_reference(&it.payment.terms.reference)
+                    .is_some_and(|it| it.original == paid.confirmation.id())
+            };
+            wallet.payments().into_iter().find(|it| !it.state.is_settled() && is_for_it(it))
         };
-        let id = paid.confirmation.id();
-        outcome.await.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
+        while let Some(earlier) = unfinished() {
+            wallet.fate_within(earlier.id, PATIENCE).await?;
+        }
+        match (wallet.begin_refund(paid, refund).await, refund.unless_returned) {
+            // The merchant has refunded all of it already.
+            (Err(Error::Declined(Declined::TooMuch { .. })), _) if unfinished().is_none() => Ok(()),
+            (Err(Error::Declined(Declined::Returned(pay_back))), Some(kept)) => {
+                wallet.receipt_within(pay_back, PATIENCE).await?;
+                self.requests.replace(kept, paid).await?;
+                // Another duplicate may have taken its place first.
+                self.requests
+                    .pay_back(paid)
+                    .await?
+                    .map_or(Ok(()), |_| Err(Declined::Returned(pay_back).into()))
+            }
+            (id, _) => wallet.receipt_within(id?, PATIENCE).await.map(drop),
+        }
     }
 
     async fn wallet(&self) -> Result<Arc<Wallet>, Error> {

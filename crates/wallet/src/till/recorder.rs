@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fs::File;
 use std::sync::Weak;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
+use super::request_files::is_damage;
 use super::store::{Saved, TillStore};
 use super::stream::Arrival;
 use super::{Inbox, Requests};
@@ -24,6 +26,8 @@ pub(super) struct Recorder {
     /// Callers who have put a receipt in the inbox, and wait for it to be saved.
     pub looks: mpsc::Receiver<oneshot::Sender<()>>,
     pub counted: watch::Sender<u64>,
+    /// The till's run ends with this task. Without it, no request counts as watched.
+    pub _run: Option<File>,
 }
 
 impl Recorder {
@@ -46,19 +50,20 @@ impl Recorder {
             let (counted, requests) = (self.counted.clone(), self.requests.clone());
             // A crash before the inbox is emptied only offers the same receipts again.
             let save = move |handed: Vec<Paid>| {
-                let payments = handed.into_iter().map(|paid| (paid, Source::Payer)).chain(payments);
-                let payments = payments
-                    .map(|(paid, source)| {
-                        Ok(Saved { is_requested: requests.is_named_by(&paid)?, paid, source })
-                    })
-                    .collect::<Result<Vec<_>, Error>>()?;
-                if !payments.is_empty() {
-                    let store = store.upgrade().ok_or(Error::TillStopped)?;
-                    requests.note_unrequested(&payments)?;
-                    let news = store.save(payments, &cursors)?;
-                    // Whether each is in time is decided now, however late the caller asks. A failure shows when it does.
-                    news.iter().for_each(|saved| _ = requests.decide(saved));
-                    counted.send_modify(|count| *count += news.len() as u64);
+                let handed = handed.into_iter().map(|paid| (paid, Source::Payer));
+                let store = store.upgrade().ok_or(Error::TillStopped)?;
+                let news = store.news(handed.chain(payments).map(|(paid, source)| Saved { paid, source }))?;
+                // The requests hear first, so none can expire beside a taking that was saved in time. One that is
+                // damaged says so when it is used.
+                for Saved { paid, .. } in &news {
+                    requests
+                        .take(paid)
+                        .map(drop)
+                        .or_else(|error| is_damage(&error).then_some(()).ok_or(error))?;
+                }
+                if !news.is_empty() {
+                    let added = store.save(news, &cursors)?.len() as u64;
+                    counted.send_modify(|count| *count += added);
                 }
                 Ok(())
             };

@@ -1,86 +1,137 @@
-//! A till's requests on disk: one small file for each, changed under one lock.
+//! A till's requests on disk: one small file for each label, changed under one lock, and written to the mirror too.
 //!
 //! So any process can open a request or ask for its outcome, and the outcome is whatever is written first. Each file
-//! holds its own fingerprint, which a copy of it does not have. One more file lists the payments that named no request.
+//! holds its own fingerprint, which a copy of it does not have.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use tallyline_protocol::{Account, Amount, PaymentId, PaymentRequest, Reference, Timestamp, wire};
+use tallyline_protocol::wire;
+use tallyline_service::write_atomic;
 use tallyline_store::copy_check::fingerprint;
 use tallyline_store::create_folder_durably;
 use tempfile::NamedTempFile;
 
-use super::outcome::{Opened, RequestState};
+use super::outcome::{Opened, Run};
 use crate::Error;
 
 const EXTENSION: &str = "request";
-const UNREQUESTED: &str = "unrequested";
-
-/// The request, its expiry and opening, its state, any early payment, and the file's fingerprint unless the request is in doubt.
-type Saved =
-    (Reference, Amount, Timestamp, Timestamp, RequestState, Option<(PaymentId, Timestamp)>, Option<u128>);
+/// It is there once the bank has said that the account is open.
+const ACCOUNT_OPEN: &str = "account-open";
+/// It holds the path of the second folder, if there is one.
+const MIRROR: &str = "mirror";
+/// It names the till's run, and is locked for as long as that lasts.
+const RUNNING: &str = "running";
 
 #[derive(Debug)]
 pub(super) struct RequestFiles {
-    pub folder: PathBuf,
-    pub account: Account,
+    /// The till's own folder.
+    pub home: PathBuf,
 }
 
 impl RequestFiles {
-    /// Whether there is such a request. Most payments name none, and then need no lock.
-    pub fn has(&self, reference: Reference) -> Result<bool, Error> {
-        let path = self.path(reference);
-        path.try_exists().map_err(|error| Error::File(path, error))
+    /// Whether there is a request whose reference has this stem. Most payments name none, and then need no lock.
+    pub fn has(&self, stem: &[u8]) -> Result<bool, Error> {
+        let mut found = self.folders()?.into_iter().map(|folder| path(&folder, stem));
+        found.try_fold(false, |has, path| Ok(has || path.try_exists().map_err(at(&path))?))
     }
 
-    /// Lets `change` see and change a request, which is durable when this returns.
+    /// Lets `change` see and change a request, which is durable in every folder when this returns. It is also told the
+    /// till's present run.
     pub fn update<T>(
         &self,
-        reference: Reference,
-        change: impl FnOnce(&mut Option<Opened>) -> T,
+        stem: &[u8],
+        change: impl FnOnce(&mut Option<Opened>, Option<Run>) -> T,
     ) -> Result<T, Error> {
-        let path = self.path(reference);
-        self.update_at(&path, change).map_err(|error| Error::File(path, error))
-    }
-
-    /// Notes, durably, that these payments came while there was no request with their reference.
-    pub fn note_unrequested(&self, ids: &[PaymentId]) -> Result<(), Error> {
-        let path = self.folder.join(UNREQUESTED);
-        let append = || {
-            let (folder, mut file) = (self.lock()?, File::options().append(true).create(true).open(&path)?);
-            let is_new = file.metadata()?.len() == 0;
-            is_new.then(|| folder.sync_all()).transpose()?;
-            file.write_all(&ids.iter().flat_map(|id| id.0).collect::<Vec<_>>())?;
-            file.sync_data()
-        };
-        if ids.is_empty() { Ok(()) } else { append().map_err(|error| Error::File(path, error)) }
-    }
-
-    /// Those of `ids` that were not noted so. A torn write shifts all later ids, so every position is tried.
-    pub fn without_unrequested(&self, mut ids: BTreeSet<PaymentId>) -> Result<BTreeSet<PaymentId>, Error> {
-        let path = self.folder.join(UNREQUESTED);
-        match fs::read(&path) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(Error::File(path, error)),
-            noted => {
-                noted.iter().flat_map(|it| it.array_windows()).for_each(|id| _ = ids.remove(&PaymentId(*id)))
-            }
+        let _lock = self.lock()?;
+        let folders = self.folders()?;
+        let mut records: Vec<_> = folders.iter().map(|it| read(&path(it, stem))).collect();
+        let sound = || records.iter().flatten().flatten();
+        let mut opened = sound().max_by_key(|it| it.progress()).cloned();
+        if let Some(opened) = opened.as_mut().filter(|it| !it.has_ended()) {
+            // One folder that was not put back has every outcome.
+            opened.is_copy = sound().all(|it| it.is_copy) || records.iter().any(Result::is_err);
         }
-        Ok(ids)
+        let is_fatal = |error: &io::Error| opened.is_none() || error.kind() != ErrorKind::InvalidData;
+        if let Some(index) = records.iter().position(|it| it.as_ref().is_err_and(is_fatal)) {
+            return Err(Error::File(path(&folders[index], stem), records.swap_remove(index).unwrap_err()));
+        }
+        let answer = change(&mut opened, self.run().map_err(at(&self.home))?);
+        for (folder, record) in folders.iter().zip(records) {
+            if let Some(opened) = opened.as_ref().filter(|&it| record.ok().flatten().as_ref() != Some(it)) {
+                write(folder, &path(folder, stem), opened).map_err(at(&path(folder, stem)))?;
+            }
+            // Also when nothing changed: the last writer may have been killed just before this.
+            File::open(folder).and_then(|it| it.sync_all()).map_err(at(folder))?;
+        }
+        Ok(answer)
     }
 
-    /// Puts every open request in doubt. A damaged one says so when it is used.
-    pub fn doubt_all(&self) -> Result<(), Error> {
-        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            let path = entry.path();
-            if path.extension().is_some_and(|it| it == EXTENSION) {
-                let doubt = |opened: &mut Opened| opened.is_in_doubt = opened.state == RequestState::Open;
-                match self.update_at(&path, |opened| opened.as_mut().map(doubt)) {
-                    Err(error) if error.kind() != ErrorKind::InvalidData => {
-                        return Err(Error::File(path, error));
-                    }
+    /// Marks every request that has not ended as a copy. A damaged one says so when it is used.
+    pub fn mark_copies(&self) -> Result<(), Error> {
+        self.update_all(|opened| opened.is_copy |= !opened.has_ended())
+    }
+
+    /// From now on, keeps every request under `parent` too. Returns whether that is news.
+    pub fn set_mirror(&self, parent: &Path) -> Result<bool, Error> {
+        let name = self.home.file_name().expect("a till's folder has a name");
+        let (mirror, note) = (parent.canonicalize().map_err(at(parent))?.join(name), self.home.join(MIRROR));
+        if self.folders().is_ok_and(|folders| folders.contains(&mirror)) {
+            return Ok(false);
+        }
+        create_folder_durably(&mirror).map_err(at(&mirror))?;
+        self.lock()
+            .and_then(|_lock| write_atomic(&note, mirror.as_os_str().as_bytes()).map_err(at(&note)))?;
+        self.update_all(|_| {}).map(|()| true)
+    }
+
+    /// Whether the bank has ever said that the account is open.
+    pub fn is_account_open(&self) -> bool {
+        self.home.join(ACCOUNT_OPEN).exists()
+    }
+
+    /// Notes that it has.
+    pub fn set_account_open(&self) -> Result<(), Error> {
+        let note = self.home.join(ACCOUNT_OPEN);
+        self.lock().and_then(|_lock| write_atomic(&note, "").map_err(at(&note)))
+    }
+
+    /// Begins a run, which lasts until the file is closed. Only the process that has the till open may call this.
+    pub fn begin_run(&self) -> io::Result<File> {
+        let mut file = NamedTempFile::new_in(&self.home)?;
+        file.write_all(&rand::random::<Run>().to_be_bytes())?;
+        file.as_file().lock()?;
+        Ok(file.persist(self.home.join(RUNNING))?)
+    }
+
+    fn run(&self) -> io::Result<Option<Run>> {
+        let (mut file, mut run) = match File::open(self.home.join(RUNNING)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => (file?, [0; _]),
+        };
+        match file.try_lock_shared() {
+            Ok(()) => Ok(None),
+            Err(TryLockError::WouldBlock) => {
+                Ok(file.read_exact(&mut run).ok().map(|()| Run::from_be_bytes(run)))
+            }
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn update_all(&self, change: impl Fn(&mut Opened)) -> Result<(), Error> {
+        for folder in self.folders()? {
+            let entries = match fs::read_dir(&folder) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                entries => entries.and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(at(&folder))?,
+            };
+            let paths =
+                entries.iter().map(|it| it.path()).filter(|it| it.extension() == Some(EXTENSION.as_ref()));
+            for stem in paths.filter_map(|path| hex::decode(path.file_stem()?.as_bytes()).ok()) {
+                match self.update(&stem, |opened, _| opened.iter_mut().for_each(&change)) {
+                    Err(error) if !is_damage(&error) => return Err(error),
                     _ => {}
                 }
             }
@@ -88,58 +139,67 @@ impl RequestFiles {
         Ok(())
     }
 
-    fn lock(&self) -> io::Result<File> {
-        if !self.folder.try_exists()? {
-            create_folder_durably(&self.folder)?;
-        }
-        let folder = File::open(&self.folder)?;
-        folder.lock().map(|()| folder)
-    }
-
-    fn update_at<T>(&self, path: &Path, change: impl FnOnce(&mut Option<Opened>) -> T) -> io::Result<T> {
-        let (folder, before) = (self.lock()?, self.read(path)?);
-        let mut after = before;
-        let answer = change(&mut after);
-        if let Some(after) = after.filter(|_| after != before) {
-            self.write(path, after)?;
-        }
-        // Also when nothing changed: the last writer may have been killed just before this.
-        folder.sync_all().map(|()| answer)
-    }
-
-    fn read(&self, path: &Path) -> io::Result<Option<Opened>> {
-        let (mut file, mut bytes) = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => (file?, Vec::new()),
+    /// The till's own, and then the mirror. One that is not there may be a disk that is not mounted.
+    fn folders(&self) -> Result<Vec<PathBuf>, Error> {
+        let (own, note) = (self.home.join("requests"), self.home.join(MIRROR));
+        let mirror = match fs::read(&note) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(vec![own]),
+            path => PathBuf::from(OsStr::from_bytes(&path.map_err(at(&note))?)),
         };
-        file.read_to_end(&mut bytes)?;
-        let checked =
-            bytes.split_last_chunk().filter(|(saved, sum)| crc32fast::hash(saved).to_be_bytes() == **sum);
-        let advice = "the request is damaged; move this file aside, and settle its payments by hand";
-        let (reference, amount, expires_at, opened_at, state, early, original): Saved = checked
-            .and_then(|(saved, _)| wire::decode(saved).ok())
-            .ok_or(io::Error::new(ErrorKind::InvalidData, advice))?;
-        let is_in_doubt = state == RequestState::Open && original != Some(fingerprint(&file.metadata()?));
-        let request = PaymentRequest { payee: self.account, amount, reference, expires_at };
-        Ok(Some(Opened { request, opened_at, state, is_in_doubt, early }))
+        if !mirror.is_dir() {
+            let advice = "the till's mirror is not there; mount it, or give the till a mirror again";
+            return Err(Error::File(mirror, io::Error::new(ErrorKind::NotFound, advice)));
+        }
+        Ok(vec![own, mirror])
     }
 
-    fn write(
-        &self,
-        path: &Path,
-        Opened { request, opened_at, state, is_in_doubt, early }: Opened,
-    ) -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(&self.folder)?;
-        let original = (!is_in_doubt).then_some(fingerprint(&file.as_file().metadata()?));
-        let saved: Saved =
-            (request.reference, request.amount, request.expires_at, opened_at, state, early, original);
-        let saved = wire::encode(&saved);
-        file.write_all(&[&saved[..], &crc32fast::hash(&saved).to_be_bytes()].concat())?;
-        file.as_file().sync_all()?;
-        Ok(file.persist(path).map(drop)?)
+    fn lock(&self) -> Result<File, Error> {
+        let folder = self.home.join("requests");
+        let lock = || {
+            if !folder.try_exists()? {
+                create_folder_durably(&folder)?;
+            }
+            let folder = File::open(&folder)?;
+            folder.lock().map(|()| folder)
+        };
+        lock().map_err(at(&folder))
     }
+}
 
-    fn path(&self, reference: Reference) -> PathBuf {
-        self.folder.join(format!("{}.{EXTENSION}", hex::encode(reference.as_bytes())))
-    }
+/// Whether the error is that of one request's damaged file.
+pub(super) fn is_damage(error: &Error) -> bool {
+    matches!(error, Error::File(_, error) if error.kind() == ErrorKind::InvalidData)
+}
+
+fn read(path: &Path) -> io::Result<Option<Opened>> {
+    let (mut file, mut bytes) = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => (file?, Vec::new()),
+    };
+    file.read_to_end(&mut bytes)?;
+    let checked =
+        bytes.split_last_chunk().filter(|(saved, sum)| crc32fast::hash(saved).to_be_bytes() == **sum);
+    let advice = "the request is damaged; move this file aside, and settle its payments by hand";
+    let (mut opened, original): (Opened, u128) = checked
+        .and_then(|(saved, _)| wire::decode(saved).ok())
+        .ok_or(io::Error::new(ErrorKind::InvalidData, advice))?;
+    opened.is_copy |= !opened.has_ended() && original != fingerprint(&file.metadata()?);
+    Ok(Some(opened))
+}
+
+fn write(folder: &Path, path: &Path, opened: &Opened) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(folder)?;
+    let saved = wire::encode(&(opened, fingerprint(&file.as_file().metadata()?)));
+    file.write_all(&[&saved[..], &crc32fast::hash(&saved).to_be_bytes()].concat())?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(path).map(drop)?)
+}
+
+fn path(folder: &Path, stem: &[u8]) -> PathBuf {
+    folder.join(format!("{}.{EXTENSION}", hex::encode(stem)))
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
+    let path = path.to_owned();
+    |error| Error::File(path, error)
 }

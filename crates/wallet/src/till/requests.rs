@@ -1,211 +1,281 @@
 //! Opening payment requests, and learning how they end.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Amount, MAX_ISSUED_AHEAD, Network, PayBack, Payment, PaymentRequest, Reference, Timestamp,
+    Account, Amount, Network, PayBack, PaymentId, PaymentRequest, Reference, Timestamp,
 };
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
-use super::outcome::{Disposition, Opened, RequestState, Returned};
+use super::history::Archives;
+use super::outcome::{Disposition, Opened, RequestState, Run};
 use super::request_files::RequestFiles;
-use super::store::Saved;
-use crate::inquiry::{PATIENCE, Search};
-use crate::{Error, Inquirer, POLL, Paid};
+use crate::{Error, Inquirer, POLL, Paid, Refund};
 
-/// A till's payment requests. Any number of processes may use them at once, but only an open [`super::Till`] hears of
-/// payments: one that comes while none is open until after the expiry is late.
+/// A till's payment requests. Any number of processes may use them at once.
+///
+/// Open the [`super::Till`] first, and keep it open: then it ends each request alone. Any other request needs the archives.
 #[derive(Clone, Debug)]
 pub struct Requests {
     network: Arc<Network>,
-    files: Arc<RequestFiles>,
-    inquirer: Arc<Inquirer>,
-    /// Whatever a backup lacks happened before this.
+    account: Account,
+    pub(super) files: Arc<RequestFiles>,
+    archives: Arc<Archives>,
+    /// Whatever an old disk lacks happened before this.
     started_at: Timestamp,
 }
 
 impl Requests {
     /// The requests of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
-        let folder = super::home(folder.as_ref(), &network, account).join("requests");
-        let (files, inquirer) =
-            (Arc::new(RequestFiles { folder, account }), Arc::new(Inquirer::new(network.clone())));
-        Self { network, files, inquirer, started_at: SystemClock.now() }
+        let files = Arc::new(RequestFiles { home: super::home(folder.as_ref(), &network, account) });
+        let archives = Arc::new(Archives { network: network.clone(), account, http: Default::default() });
+        Self { network, account, files, archives, started_at: SystemClock.now() }
     }
 
-    /// Opens a request, durably. Its reference must be text that the account has never used, such as a UUID. Opening the
-    /// same request again gives the first. It is refused if the bank says that it has not opened the account.
+    /// From now on, writes each request under `folder` too, which should be on another disk. Then either folder can be
+    /// lost or put back from a backup, and no outcome changes. The till's own folder remembers this. It blocks.
+    pub fn mirror_to(&self, folder: &Path) -> Result<(), Error> {
+        if self.files.set_mirror(folder)? {
+            // Payments that named no request may name one of the mirror's.
+            _ = std::fs::remove_file(self.files.home.join(super::PAID_BACK));
+        }
+        Ok(())
+    }
+
+    /// Opens a request, durably. Opening the same `label` again gives the first. Its reference is the label and a random
+    /// ending, so that no earlier payment can name it. The bank must have said, now or before, that the account is open.
     pub async fn open(
         &self,
         amount: Amount,
-        reference: Reference,
+        label: &str,
         expires_in: Duration,
     ) -> Result<PaymentRequest, Error> {
-        let (account, is_new) = (self.files.account, !self.on_disk(move |files| files.has(reference)).await?);
-        if is_new
-            && let Err(Error::Bank(CallError::Refused(problem))) = self.inquirer.allowance(&account).await
-            && problem.code == "unknown_account"
-        {
-            return Err(Error::NotOpened);
-        }
-        let opened_at = SystemClock.now();
-        let request = PaymentRequest {
-            payee: self.files.account,
-            amount,
-            reference,
-            expires_at: opened_at + expires_in,
+        let reference = PaymentRequest::reference_for(label, rand::random())?;
+        let first = match self.find(label).await {
+            Err(Error::UnknownRequest) => {
+                self.require_open_account().await?;
+                let opened_at = SystemClock.now();
+                let expires_at = opened_at + expires_in;
+                PaymentRequest { payee: self.account, amount, reference, expires_at }.checked()?;
+                let new = move |run| Opened {
+                    reference,
+                    amount,
+                    opened_at,
+                    expires_at,
+                    state: RequestState::Open,
+                    run,
+                    is_copy: false,
+                    has_expired_unwatched: false,
+                    candidates: Vec::new(),
+                    replacements: 0,
+                };
+                let stem = PaymentRequest::stem(&reference).expect("it was just made").to_vec();
+                let insert =
+                    move |opened: &mut Option<Opened>, run| opened.get_or_insert_with(|| new(run)).clone();
+                self.request(&self.on_disk(move |it| it.files.update(&stem, insert)).await?)
+            }
+            first => first?,
         };
-        let new = Opened {
-            request: request.checked()?,
-            opened_at,
-            state: RequestState::Open,
-            is_in_doubt: false,
-            early: None,
-        };
-        let first = self
-            .on_disk(move |files| files.update(reference, |opened| opened.get_or_insert(new).request))
-            .await?;
         if first.amount == amount { Ok(first) } else { Err(Error::RequestTaken(first.amount)) }
     }
 
-    /// Where a request stands now. If it is open in a backup, that takes an answer from every archive.
+    /// The request that has this label, or this very reference.
+    pub async fn find(&self, label: &str) -> Result<PaymentRequest, Error> {
+        let (whole, like) = (Reference::new(label.as_bytes()), PaymentRequest::reference_for(label, [0; _])?);
+        let found = self.on_disk(move |it| {
+            let stem = PaymentRequest::stem(&like).expect("it was just made");
+            match whole
+                .map(|reference| it.change(reference, |opened, _| opened.clone()))
+                .transpose()?
+                .flatten()
+            {
+                None if it.files.has(stem)? => it.files.update(stem, |opened, _| opened.clone()),
+                found => Ok(found),
+            }
+        });
+        Ok(self.request(&found.await?.ok_or(Error::UnknownRequest)?))
+    }
+
+    /// Where a request stands now. Unless the till has run ever since it was opened, this asks the archives.
     pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
-        if !self.on_disk(move |files| files.has(reference)).await? {
-            return Err(Error::UnknownRequest);
-        }
-        loop {
-            let look = |opened: &mut Opened| {
-                opened.handle_time(SystemClock.now());
-                *opened
-            };
-            let opened = self
-                .on_disk(move |files| files.update(reference, |opened| opened.as_mut().map(look)))
-                .await?;
-            match opened.ok_or(Error::UnknownRequest)? {
-                opened if opened.is_in_doubt => self.recover(opened).await?,
-                opened => return Ok(opened.state),
-            }
-        }
+        Ok(self.advance(reference, true).await?.0)
     }
 
-    /// Waits until a request is paid or has expired.
+    /// Waits until a request is no longer open.
     pub async fn outcome(&self, reference: Reference) -> Result<RequestState, Error> {
+        let (mut backoff, mut is_first) = (Backoff::new(), true);
         loop {
-            match insist(|| self.state(reference)).await? {
-                RequestState::Open => tokio::time::sleep(POLL).await,
-                outcome => return Ok(outcome),
+            match self.advance(reference, std::mem::take(&mut is_first)).await? {
+                (RequestState::Open, true) => backoff.wait().await,
+                (RequestState::Open, false) => tokio::time::sleep(POLL).await,
+                (outcome, _) => return Ok(outcome),
             }
         }
     }
 
-    /// What a saved payment to the account is, which never changes.
-    pub(super) async fn disposition(&self, saved: &Saved) -> Result<Disposition, Error> {
-        loop {
-            let (requests, owned) = (self.clone(), saved.clone());
-            if let Some(disposition) = self.on_disk(move |_| requests.decide(&owned)).await? {
-                return Ok(disposition);
-            }
-            if self.state(saved.paid.receipt.payment().terms.reference).await? == RequestState::Open {
-                tokio::time::sleep(POLL).await;
-            }
-        }
+    /// The payments that may have paid a request, and wait for it to be [settled](Self::settle).
+    pub async fn undecided_payments(&self, reference: Reference) -> Result<Vec<PaymentId>, Error> {
+        let opened = self.with(reference, |opened, _| opened.clone()).await?;
+        let waits = !opened.has_ended() || opened.has_expired_unwatched;
+        Ok(opened.kept().iter().filter(|_| waits).map(|it| it.id).collect())
     }
 
-    /// As [`Self::disposition`], unless that would take an archive. It blocks.
-    pub(super) fn decide(
+    /// Ends what is undecided, on the merchant's word: the sale was made for the payment `paid_by`, or there was none.
+    /// The till then pays back the request's other payments.
+    pub async fn settle(
         &self,
-        Saved { paid, is_requested, .. }: &Saved,
-    ) -> Result<Option<Disposition>, Error> {
-        if !is_requested || !self.is_named_by(paid)? {
-            return Ok(Some(Disposition::Unrequested));
-        }
-        let reference = paid.receipt.payment().terms.reference;
-        self.files.update(reference, |opened| opened.as_mut()?.handle_payment(SystemClock.now(), paid))
-    }
-
-    /// Whether there is a request with the payment's reference. It blocks.
-    pub(super) fn is_named_by(&self, paid: &Paid) -> Result<bool, Error> {
-        self.files.has(paid.receipt.payment().terms.reference)
-    }
-
-    /// Keeps those of these payments that name no request from paying one that is opened later, even after a restore. It blocks.
-    pub(super) fn note_unrequested(&self, payments: &[Saved]) -> Result<(), Error> {
-        let could_name_one = |paid: &&Paid| paid.receipt.payment().terms.reference != Reference::EMPTY;
-        let unrequested =
-            payments.iter().filter(|it| !it.is_requested).map(|it| &it.paid).filter(could_name_one);
-        self.files.note_unrequested(&unrequested.map(|paid| paid.confirmation.id()).collect::<Vec<_>>())
-    }
-
-    /// Says that the till's folder is from a backup, so that no open request ends before the archives have shown what became
-    /// of it. A till notices copied files by itself, but not a snapshot of a whole disk. It blocks.
-    pub fn mark_restored(&self) -> Result<(), Error> {
-        self.files.doubt_all()
-    }
-
-    /// Learns from the archives what happened to a request after the backup was made.
-    async fn recover(&self, opened: Opened) -> Result<(), Error> {
-        let PaymentRequest { payee: account, amount, reference, .. } = opened.request;
-        let (named, answered) =
-            self.inquirer.history(Search::Named(reference), self.started_at, PATIENCE).await;
-        answered?;
-        let fits = |it: &&Payment| {
-            (it.terms.payee, it.terms.amount) == (account, amount) && !it.terms.is_self_payment()
+        reference: Reference,
+        paid_by: Option<PaymentId>,
+    ) -> Result<RequestState, Error> {
+        let opened = self.with(reference, |opened, _| opened.clone()).await?;
+        let ((findings, _), quorum) =
+            (self.archives.ask(&opened, Timestamp::ZERO).await, self.network.quorum());
+        let settle = move |opened: &mut Opened, run| {
+            opened.handle_time(SystemClock.now(), run);
+            opened.handle_findings(quorum, &findings);
+            opened
+                .handle_settlement(SystemClock.now(), paid_by)
+                .then_some(opened.state)
+                .ok_or(Error::CannotSettle)
         };
-        let candidates = || named.payments.iter().filter(fits);
-        let ids: BTreeSet<_> = candidates().map(|it| it.id(&self.network)).collect();
-        let ids = self.on_disk(move |files| files.without_unrequested(ids)).await?;
-        // A pay-back comes after its original, give or take two clocks.
-        let first = candidates().map(|it| it.terms.issued_at).fold(opened.opened_at, Timestamp::min);
-        let since = Timestamp(first.0.saturating_sub(2 * MAX_ISSUED_AHEAD.as_micros() as u64));
-        let (outgoing, answered) =
-            self.inquirer.history(Search::Since(account, since), self.started_at, PATIENCE).await;
-        answered?;
-        let mut returned = BTreeMap::new();
-        for Payment { terms, .. } in &outgoing.payments {
-            match PayBack::from_reference(&terms.reference).filter(|it| ids.contains(&it.original)) {
-                Some(PayBack { original, number: PayBack::AUTOMATIC }) => {
-                    returned.insert(original, Returned::Unwanted);
-                }
-                Some(PayBack { original, .. }) if terms.issued_at < opened.opened_at => {
-                    returned.entry(original).or_insert(Returned::Refunded);
-                }
-                _ => {}
+        self.with(reference, settle).await?
+    }
+
+    /// What a payment is to the till. It asks the archives only if its request is open and has to.
+    pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
+        let look = async || {
+            let paid = paid.clone();
+            self.on_disk(move |it| it.take(&paid)).await
+        };
+        match look().await? {
+            (Disposition::Undecided, Some(RequestState::Open)) => {
+                self.state(paid.receipt.payment().terms.reference).await?;
+                Ok(look().await?.0)
             }
+            (disposition, _) => Ok(disposition),
         }
-        let mut kept = Vec::new();
-        for id in ids.into_iter().filter(|id| !returned.contains_key(id)) {
-            kept.extend(self.inquirer.receipt(id).await?);
-        }
-        let end_doubt = move |opened: &mut Option<Opened>| {
-            opened.iter_mut().for_each(|it| it.handle_history(&kept, &returned))
+    }
+
+    /// The pay-back that a payment is owed, if any. It fails while that is undecided.
+    pub async fn pay_back(&self, paid: &Paid) -> Result<Option<Refund>, Error> {
+        let (id, paid) = (paid.confirmation.id(), paid.clone());
+        let unless_returned = match self.on_disk(move |it| it.take(&paid)).await? {
+            (Disposition::Undecided, _) => return Err(Error::Undecided(id)),
+            (Disposition::Duplicate, Some(RequestState::Paid(kept))) => Some(kept),
+            (disposition, _) if disposition.is_paid_back() => None,
+            _ => return Ok(None),
         };
-        self.on_disk(move |files| files.update(reference, end_doubt)).await
+        Ok(Some(Refund { amount: None, number: Some(PayBack::AUTOMATIC), unless_returned }))
+    }
+
+    /// Says that the till's folder is from a backup. A till notices copied files by itself, but not a snapshot of a whole
+    /// disk. It blocks.
+    pub fn mark_restored(&self) -> Result<(), Error> {
+        self.files.mark_copies()
+    }
+
+    /// Shows a payment to the request that it names, if any, and gives that request's state too. It blocks.
+    pub(super) fn take(&self, paid: &Paid) -> Result<(Disposition, Option<RequestState>), Error> {
+        let terms = paid.receipt.payment().terms;
+        let take = |opened: &mut Opened, run| {
+            (opened.handle_payment(self.network.quorum(), SystemClock.now(), run, paid), Some(opened.state))
+        };
+        let is_ours = terms.payee == self.account && !terms.is_self_payment();
+        let taken = if is_ours { self.change(terms.reference, take)? } else { None };
+        Ok(taken.unwrap_or((Disposition::Unrequested, None)))
+    }
+
+    /// The wallet has paid back `kept`, so an earlier run of the till had kept another payment. `paid` takes its place.
+    pub(super) async fn replace(&self, kept: PaymentId, paid: &Paid) -> Result<(), Error> {
+        let id = paid.confirmation.id();
+        let replace = move |opened: &mut Opened, _| {
+            if opened.state == RequestState::Paid(kept) {
+                opened.state = RequestState::Paid(id);
+                opened.replacements += 1;
+            }
+        };
+        self.with(paid.receipt.payment().terms.reference, replace).await
+    }
+
+    /// Also says whether it asked the archives. Before the expiry it asks about an unpaid request only if `is_curious`.
+    async fn advance(&self, reference: Reference, is_curious: bool) -> Result<(RequestState, bool), Error> {
+        let look = |opened: &mut Opened, run| {
+            let now = SystemClock.now();
+            opened.handle_time(now, run);
+            (opened.clone(), opened.is_watched(run), now)
+        };
+        let (opened, is_watched, asked_at) = self.with(reference, look).await?;
+        let (started_at, is_over) = (self.started_at, asked_at >= opened.expires_at);
+        let may_have_news = is_curious && opened.opened_at < started_at;
+        if opened.has_ended() || is_watched || !(is_over || may_have_news || !opened.kept().is_empty()) {
+            return Ok((opened.state, false));
+        }
+        let up_to = match (opened.is_copy || !opened.cannot_have_expired(asked_at), is_over) {
+            (false, _) => Timestamp::ZERO,
+            (true, false) => started_at,
+            (true, true) => started_at.max(opened.expires_at),
+        };
+        let ((findings, asked), quorum) = (self.archives.ask(&opened, up_to).await, self.network.quorum());
+        let decide = move |opened: &mut Opened, _| {
+            opened.handle_findings(quorum, &findings);
+            opened.decide(started_at, asked_at, &asked, &findings.caught_up_to);
+            (opened.state, true)
+        };
+        self.with(reference, decide).await
+    }
+
+    /// A bank pays back whatever comes to an account that it has not opened.
+    async fn require_open_account(&self) -> Result<(), Error> {
+        if self.on_disk(|it| Ok(it.files.is_account_open())).await? {
+            return Ok(());
+        }
+        match Inquirer::new(self.network.clone()).allowance(&self.account).await {
+            Ok(_) => self.on_disk(|it| it.files.set_account_open()).await,
+            Err(Error::Bank(CallError::Refused(problem))) if problem.code == "unknown_account" => {
+                Err(Error::NotOpened)
+            }
+            Err(Error::Bank(error)) => Err(Error::NotKnownOpen(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn request(&self, &Opened { amount, reference, expires_at, .. }: &Opened) -> PaymentRequest {
+        PaymentRequest { payee: self.account, amount, reference, expires_at }
+    }
+
+    /// Changes the request with just this reference, if there is one. It blocks.
+    fn change<T>(
+        &self,
+        reference: Reference,
+        change: impl FnOnce(&mut Opened, Option<Run>) -> T,
+    ) -> Result<Option<T>, Error> {
+        match PaymentRequest::stem(&reference) {
+            Some(stem) if self.files.has(stem)? => self.files.update(stem, |opened, run| {
+                opened.as_mut().filter(|it| it.reference == reference).map(|it| change(it, run))
+            }),
+            _ => Ok(None),
+        }
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        reference: Reference,
+        change: impl FnOnce(&mut Opened, Option<Run>) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.on_disk(move |it| it.change(reference, change)).await?.ok_or(Error::UnknownRequest)
     }
 
     async fn on_disk<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&RequestFiles) -> Result<T, Error> + Send + 'static,
+        work: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let files = self.files.clone();
-        spawn_blocking(move || work(&files)).await.map_err(|_| Error::TillStopped)?
-    }
-}
-
-/// Tries again for as long as an archive does not answer.
-pub(super) async fn insist<T, F: Future<Output = Result<T, Error>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T, Error> {
-    let mut backoff = Backoff::new();
-    loop {
-        match attempt().await {
-            Err(Error::Archive(_)) => backoff.wait().await,
-            ending => return ending,
-        }
+        let requests = self.clone();
+        spawn_blocking(move || work(&requests)).await.map_err(|_| Error::TillStopped)?
     }
 }

@@ -2,19 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Bundle, PaymentId, PaymentRequest, ProofFile, Receipt};
+use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt};
 use tallyline_store::drill::{SmallDisk, Snapshot, scratch};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::outcome::Opened;
 use super::recorder::Recorder;
 use super::store::{Saved, TillStore};
 use super::stream::Arrival;
 use crate::queue::Source::Network;
-use crate::{Disposition, Fate, Inbox, Paid, RequestState, Requests};
+use crate::{Fate, Inbox, Paid, Requests};
 
 const TAKINGS: u64 = 3;
 
@@ -26,7 +24,7 @@ fn paid(sample: &Sample, offset: u64) -> Paid {
 }
 
 fn saved(paid: Paid) -> Saved {
-    Saved { paid, source: Network, is_requested: false }
+    Saved { paid, source: Network }
 }
 
 fn cursors(cursor: &str) -> BTreeMap<String, String> {
@@ -84,6 +82,7 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
         arrivals,
         looks: mpsc::channel(1).1,
         counted,
+        _run: None,
     };
     let recording = tokio::spawn(recorder.run(failed));
     disk.fill(0);
@@ -93,24 +92,6 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     _ = arrived.send(arrival(&paid(&sample, 2))).await;
     recording.await.unwrap();
     assert!(store.cursor("archive").unwrap() == Some(cursor));
-}
-
-#[test]
-fn a_till_whose_clock_is_an_hour_ahead_is_paid_all_the_same() {
-    let sample = Sample::new(1, 1);
-    let (paid, hour) = (paid(&sample, 0), Duration::from_secs(3600));
-    let (terms, opened_at) = (paid.receipt.payment().terms, paid.confirmation.timestamp() + hour);
-    let request = PaymentRequest {
-        payee: terms.payee,
-        amount: terms.amount,
-        reference: terms.reference,
-        expires_at: opened_at + hour,
-    };
-    let mut opened =
-        Opened { request, opened_at, state: RequestState::Open, is_in_doubt: false, early: None };
-    assert_eq!(opened.handle_payment(opened_at, &paid), None);
-    opened.handle_history(std::slice::from_ref(&paid), &Default::default());
-    assert_eq!(opened.handle_payment(opened_at, &paid), Some(Disposition::Paid));
 }
 
 #[test]

@@ -111,7 +111,13 @@ impl Wallet {
             let (log, network) = (log.reader(), shared.network.clone());
             let receipt =
                 move |number| Ok(storage::receipt(&log, &network, number)?.map(|it| (it, Source::Network)));
-            WorkQueue::forwarding(&shared.folder, &shared.inquirer, &saved, receipt)
+            WorkQueue::forwarding(
+                &shared.folder,
+                &shared.inquirer,
+                &saved,
+                |done| Some(done.to_string()),
+                receipt,
+            )
         });
         Ok(Self {
             _forwarding: Arc::new(forwarding.unwrap_or_default()),

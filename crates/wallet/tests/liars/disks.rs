@@ -293,7 +293,7 @@ async fn a_till_on_a_full_disk_shows_only_what_it_has_saved_and_then_misses_noth
     assert!(error.to_string().contains("the disk is full"), "{error}");
     full.close().await;
     let reopened = till(&sample, disk.path(), &offsets, 0).await;
-    assert!(!matches!(reopened, Err(Error::DamagedTill(_))));
+    assert!(!matches!(reopened, Err(Error::DamagedTill(..))));
     drop(reopened);
 
     disk.make_room();

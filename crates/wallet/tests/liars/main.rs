@@ -2,6 +2,7 @@
 
 mod disks;
 mod forwarding;
+mod requests;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,16 +16,16 @@ use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{
     Amount, BatchEntry, BatchPlace, Bundle, Certificate, Network, NetworkFile, Payment, ProofFile, Receipt,
-    ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms, Timestamp,
+    ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms,
 };
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{CursorQuery, History, Incoming};
+use tallyline_service::api::archive::{CursorQuery, Incoming};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::text::Base64;
 use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
-    Courier, CourierOptions, Error, Full, Mark, Outcome, RequestState, Requests, Route, Submission, Taking,
-    Till, Wallet, WalletOptions,
+    Courier, CourierOptions, Error, Full, Mark, Outcome, Route, Submission, Taking, Till, Wallet,
+    WalletOptions,
 };
 use tokio::time::timeout;
 
@@ -202,22 +203,6 @@ async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
 }
 
 #[tokio::test]
-async fn a_restored_till_lets_no_request_expire_on_the_word_of_an_archive_that_is_behind() {
-    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-    let requests = async |caught_up_to| {
-        let history = History { payments: Vec::new(), next: None, caught_up_to, horizon: None };
-        let mut file = sample.network.file().clone();
-        file.archives.push(archive_at(serve(serde_json::to_string(&history).unwrap()).await));
-        Requests::new(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1))
-    };
-    let (behind, tea) = (requests(Timestamp::ZERO).await, Reference::new(b"tea").unwrap());
-    behind.open(Amount(5), tea, Duration::ZERO).await.unwrap();
-    behind.mark_restored().unwrap();
-    assert!(matches!(behind.state(tea).await, Err(Error::Archive(_))));
-    assert_eq!(requests(Timestamp(u64::MAX)).await.state(tea).await.unwrap(), RequestState::Expired);
-}
-
-#[tokio::test]
 async fn a_damaged_wallet_does_not_have_its_owner_delete_the_key() {
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
@@ -244,7 +229,7 @@ async fn a_till_that_has_lost_its_ids_does_not_take_its_payments_again() {
     let manifest = std::fs::read_dir(store.join("takings/index")).unwrap().next().unwrap().unwrap();
     std::fs::remove_file(manifest.path()).unwrap();
     let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
-    assert!(matches!(&refusal, Error::DamagedTill(how) if how.contains("manifest is gone")), "{refusal}");
+    assert!(matches!(&refusal, Error::DamagedTill(_, how) if how.contains("manifest is gone")), "{refusal}");
 }
 
 #[tokio::test]

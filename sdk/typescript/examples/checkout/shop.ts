@@ -17,9 +17,14 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     onCutOff: (isCutOff) => element("cut-off").toggleAttribute("hidden", !isCutOff),
   });
 
+  const order = `${wallet.account}/order`;
+
   /** Opening a request again gives the first, so this also takes up an order after a reload. */
   async function sell(reference: string) {
+    // Another order may begin while this one waits, and the screen is then that one's.
+    const isShown = () => localStorage[order] === reference;
     const { uri, expiresAt } = await till.request({ amount: PRICE, reference, expiresInMs: EXPIRES_IN_MS });
+    if (!isShown()) return;
     element("code").innerHTML = qrCode(uri);
     element("code").dataset.uri = uri;
     element("shop").dataset.stage = "open";
@@ -30,14 +35,17 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
     );
 
     const outcome = await till.outcome(reference);
+    if (!isShown()) return;
     element("shop").dataset.stage = outcome.state;
     if (outcome.state === "expired")
-      return show("shop-status", "bad", "Expired. Whatever still comes is paid back.");
+      return show("shop-status", "bad", "Expired. What comes late is paid back.");
+    if (outcome.state === "undecided")
+      return show("shop-status", "wait", "Undecided. Reload once every archive is up.");
 
     // Each button has a number of its own, so pressing it twice refunds once.
     const refund = (number: number, amount?: bigint) => async () => {
       await wallet.refund(outcome.id, { number, amount });
-      showSale(outcome.id);
+      if (isShown()) showSale(outcome.id);
     };
     onClick("refund-part", "shop-status", refund(1, PART));
     onClick("refund-rest", "shop-status", refund(2));
@@ -54,9 +62,10 @@ export async function runShop(network: Network, wallet: Wallet): Promise<void> {
 
   element("price").textContent = network.format(PRICE);
   element("refund-part").textContent = `Refund ${network.format(PART)}`;
-  const order = `${wallet.account}/order`;
   onClick("new-order", "shop-status", () => {
     localStorage[order] = crypto.randomUUID();
+    element("shop").dataset.stage = "";
+    show("shop-status", "wait", "Opening the order");
     return sell(localStorage[order]);
   });
   await Promise.all([wallet.resume(), localStorage[order] && sell(localStorage[order])]);

@@ -127,7 +127,7 @@ export class Courier {
       return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
-      if (error.code === "dead") return fromBase64(error.members.proof);
+      if (error.members.code === "dead") return fromBase64(error.members.proof);
       if (error.code === "overlaps") onOverlap?.();
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];

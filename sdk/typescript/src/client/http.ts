@@ -11,6 +11,15 @@ const ANSWER_WITHIN_MS = 10_000;
 const STREAM_SILENCE_MS = 20_000;
 const MAX_ANSWER_LENGTH = 4 << 20;
 const BINARY = "application/octet-stream";
+/**
+ * The codes that a server may give its refusal. Any other becomes `refused`, so that no server can pass for the SDK and
+ * say `dead`, `expired` or `too_much`. Its own word is in the error's `members`.
+ */
+const SERVERS_CODES = new Set(
+  `bank_refused busy catching_up deposit_conflict deposit_too_large early invalid_amendment invalid_payment
+  malformed malformed_payment no_quorum not_amended not_confirmed not_credited not_dead overlaps rate_limited too_many_holes
+  unauthorized unknown_account unknown_bank unknown_payment`.split(/\s+/),
+);
 
 export interface Request {
   method?: "GET" | "POST" | "PUT";
@@ -53,7 +62,8 @@ async function exchange<T>(
     const answer = await whole(response);
     if (response.ok) return read(answer);
     const problem = parse(answer);
-    throw new TallylineError(String(problem.code), String(problem.detail), problem.retry === true, problem);
+    const code = SERVERS_CODES.has(problem.code) ? problem.code : "refused";
+    throw new TallylineError(code, String(problem.detail), problem.retry === true, problem);
   } catch (error) {
     if (error instanceof TallylineError) throw error;
     // A browser does not say whether the request left.

@@ -1,200 +1,264 @@
 // A till's payment requests. Each gets one lasting outcome: paid by one payment, or expired.
 //
-// An outcome is whatever is written first, and is durable before anyone hears of it. A journal that was put back from a
-// backup may have lost one, so its open requests are in doubt until every archive has shown what happened since.
+// A change takes effect before anything is awaited, so no other call can decide otherwise, and is durable, in the mirror
+// too, before anyone hears of it.
 
-import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { hex } from "@scure/base";
-import { ensure } from "../error.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { ensure, TallylineError } from "../error.js";
+import type { JournalWriter } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
-import type { Network } from "../protocol/network.js";
-import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
-import { type Account, isCancel, type Payment } from "../protocol/payment.js";
+import { AUTOMATIC } from "../protocol/payback.js";
 import type { Paid } from "../protocol/proof.js";
-import { least } from "../protocol/range.js";
-import { type PaymentRequest, parseRequest, requestUri } from "../protocol/request.js";
-import { fetchReceipt, history, noArchive, PATIENCE_MS } from "./archives.js";
+import {
+  NONCE,
+  type PaymentRequest,
+  parseRequest,
+  referenceFor,
+  requestUri,
+  stemOf,
+} from "../protocol/request.js";
+import { PATIENCE_MS } from "./archives.js";
 import { fetchAllowance } from "./bank.js";
-
-/** A pay-back comes after its original, give or take two clocks that may each be 30 s out. */
-const CLOCK_SLACK_US = 60_000_000n;
-
-export type Outcome = { state: "paid"; id: Hex } | { state: "expired" };
-
-/** What a payment is to a till. The last three are paid back. */
-export type Disposition = "unrequested" | "paid" | "late" | "duplicate" | "wrong_amount";
+import { type Archives, ask } from "./findings.js";
+import {
+  cannotHaveExpired,
+  type Disposition,
+  decide,
+  handleFindings,
+  handlePayment,
+  handleSettlement,
+  handleTime,
+  hasEnded,
+  isFurther,
+  kept,
+  type Opened,
+  type Outcome,
+  outcomeOf,
+} from "./outcome.js";
+import type { Refund } from "./state.js";
 
 export interface Order {
   /** In minor units. */
   amount: bigint;
-  /** Text of 1 to 36 bytes that this account has never used, such as a UUID. */
+  /** Your label for the sale, such as an order's number. The request's reference is this with a random ending. */
   reference: string;
   /** Five minutes unless told. */
   expiresInMs?: number;
 }
 
-export type RequestEntry =
-  | { opened: string; atMs: number }
-  /** With no outcome, the request is still open, and no longer in doubt. */
-  | { decided: string; outcome?: Outcome }
-  | { restored: true };
+export type RequestEntry = { request: Opened } | { isAccountOpen: true };
 
-interface Opened extends PaymentRequest {
-  openedAt: bigint;
-  outcome?: Outcome;
-  inDoubt?: boolean;
-  /** The payment from before the request was opened, if one is what raised that doubt. */
-  early?: Paid;
+/** What one of the till's journals has. */
+export interface Recorded {
+  entries: RequestEntry[];
+  /** Whether the journal is known to have been put back from a backup. */
+  isCopy: boolean;
 }
 
-export interface Surroundings {
-  network: Network;
-  account: Account;
-  archives: readonly string[];
-  write: (entry: RequestEntry) => Promise<void>;
-  /** Resolves once all that has been written is durable. */
-  saved: () => Promise<void>;
-  /** Whether the till has this payment, and it named no request when it came. */
-  isUnrequested: (id: Hex) => boolean;
+export interface Surroundings extends Archives {
+  /** The till's journal, and then its mirror. */
+  writers: Pick<JournalWriter<RequestEntry>, "write" | "saved">[];
+  onChange: () => void;
 }
 
 export class Requests {
-  /** By the reference in hex. */
-  readonly #opened = new Map<Hex, Opened>();
-  /** Whatever a backup lacks happened before this. */
-  readonly #startedAt = BigInt(Date.now()) * 1000n;
+  /** By the stem of the reference. */
+  readonly #opened = new Map<string, Opened>();
+  /** Those that were opened in this run of the till. */
+  readonly #watched = new Set<Opened>();
+  readonly #asking = new Map<Opened, Promise<void>>();
+  /** Whatever an old journal lacks happened before this. */
+  readonly #startedAt = now();
+  #isAccountOpen = false;
 
   constructor(private readonly till: Surroundings) {}
 
-  apply(entry: RequestEntry): void {
-    if ("opened" in entry) {
-      const request = parseRequest(this.till.network, entry.opened);
-      const openedAt = BigInt(entry.atMs) * 1000n;
-      this.#opened.set(keyOf(request.reference), { ...request, openedAt });
-    } else if ("decided" in entry) {
-      Object.assign(this.get(entry.decided), { outcome: entry.outcome, inDoubt: false, early: undefined });
-    } else {
-      for (const request of this.#opened.values()) request.inDoubt = !request.outcome;
+  /** Takes the further record of each request, and gives it to any journal that lacks it. Returns whether the first lacked one. */
+  async load(journals: Recorded[]): Promise<boolean> {
+    const held = journals.map(({ entries }) => {
+      this.#isAccountOpen ||= entries.some((entry) => "isAccountOpen" in entry);
+      const requests = entries.flatMap((entry) => ("request" in entry ? [entry.request] : []));
+      return new Map(requests.map((request) => [stemOf(request.reference), request]));
+    });
+    for (const stem of new Set(held.flatMap((requests) => [...requests.keys()]))) {
+      const records = held.flatMap((requests) => requests.get(stem) ?? []);
+      const request = structuredClone(records.reduce((best, next) => (isFurther(next, best) ? next : best)));
+      // One journal that was not put back has every outcome.
+      const isCopy = held.every(
+        (requests, index) => (requests.get(stem)?.isCopy ?? true) || journals[index]?.isCopy,
+      );
+      if (!hasEnded(request)) request.isCopy = isCopy;
+      this.#opened.set(stem, request);
+      for (const [index, writer] of this.till.writers.entries()) {
+        if (JSON.stringify(held[index]?.get(stem)) !== JSON.stringify(request))
+          await writer.write({ request });
+      }
     }
+    return this.#opened.size > (held[0]?.size ?? 0);
   }
 
-  get(reference: string): Opened {
-    const request = this.#opened.get(keyOf(reference));
-    ensure(request, "unknown_request", `the till has no request ${reference}`);
+  /** The request that has this label, or this very reference. */
+  get(label: string): Opened {
+    const request = this.#find(label);
+    ensure(request, "unknown_request", `the till has no request ${label}`);
     return request;
   }
 
-  /** The reference of the request that a payment names, if there is one so far. */
-  namedBy({ payment }: Paid): string | undefined {
-    return this.#opened.get(hex.encode(payment.terms.reference))?.reference;
-  }
-
-  /** Opening the same request again gives the first. */
-  async open({ amount, reference, expiresInMs = 300_000 }: Order): Promise<PaymentRequest & { uri: string }> {
+  /** Opening the same label again gives the first. */
+  async open({
+    amount,
+    reference: label,
+    expiresInMs = 300_000,
+  }: Order): Promise<PaymentRequest & { uri: string }> {
     const { network, account: payee } = this.till;
-    if (!this.#opened.has(keyOf(reference))) {
+    if (!this.#find(label) && !this.#isAccountOpen) {
       // A bank pays back whatever comes to an account that it has not opened.
-      await fetchAllowance(network, payee, AbortSignal.timeout(PATIENCE_MS)).catch((error) => {
-        if (error.code === "unknown_account") throw error;
-      });
+      await fetchAllowance(network, payee, AbortSignal.timeout(PATIENCE_MS));
+      this.#isAccountOpen = true;
+      this.#write({ isAccountOpen: true });
     }
-    const atMs = Date.now();
-    if (!this.#opened.has(keyOf(reference))) {
-      const expiresAt = BigInt(atMs + Math.round(expiresInMs)) * 1000n;
-      await this.#record({ opened: requestUri(network, { payee, amount, reference, expiresAt }), atMs });
+    if (!this.#find(label)) {
+      const [reference, openedAt] = [referenceFor(label, randomBytes(NONCE)), now()];
+      const expiresAt = openedAt + Math.round(expiresInMs) * 1000;
+      parseRequest(network, requestUri(network, { payee, amount, reference, expiresAt: BigInt(expiresAt) }));
+      const terms = { reference, amount: String(amount), openedAt, expiresAt };
+      const request: Opened = {
+        ...terms,
+        state: "open",
+        isCopy: false,
+        hasExpiredUnwatched: false,
+        candidates: [],
+        replacements: 0,
+      };
+      this.#opened.set(stemOf(reference), request);
+      this.#watched.add(request);
+      this.#write({ request });
     }
-    await this.till.saved();
-    const first = this.get(reference);
-    ensure(first.amount === amount, "reference_taken", `request ${reference} is for another amount`);
-    return { payee, amount, reference, expiresAt: first.expiresAt, uri: requestUri(network, first) };
+    await this.saved();
+    const { reference, amount: asked, expiresAt } = this.get(label);
+    ensure(asked === String(amount), "reference_taken", `request ${label} is for another amount`);
+    const request = { payee, amount, reference, expiresAt: BigInt(expiresAt) };
+    return { ...request, uri: requestUri(network, request) };
   }
 
-  /** The request's outcome, if it has one by now. A payment that is given is its first, if that is in time. */
-  async settle(reference: string, paidBy?: Hex, signal?: AbortSignal): Promise<Outcome | undefined> {
-    const request = this.get(reference);
-    if (request.inDoubt) {
-      const outcome = await this.#recover(request, signal);
-      if (request.inDoubt) await this.#record({ decided: reference, outcome });
+  /** The request's outcome, if it has one by now. Unless the till has run ever since it was opened, this asks the archives. */
+  async outcome(request: Opened): Promise<Outcome | undefined> {
+    this.#change(request, () => handleTime(request, now(), this.#watched.has(request)));
+    if (!hasEnded(request) && !this.#watched.has(request)) {
+      const asking =
+        this.#asking.get(request) ?? this.#ask(request).finally(() => this.#asking.delete(request));
+      this.#asking.set(request, asking);
+      await asking;
     }
-    if (!request.outcome && isOver(request)) {
-      await this.#record({ decided: reference, outcome: { state: "expired" } });
-    } else if (!request.outcome && paidBy) {
-      await this.#record({ decided: reference, outcome: { state: "paid", id: paidBy } });
-    }
-    const { outcome } = request;
-    await this.till.saved();
-    return outcome;
+    return this.#durable(outcomeOf(request));
   }
 
-  /** What a payment is, which named this request when it came. The answer never changes. */
-  async dispose(reference: string, paid: Paid, signal?: AbortSignal): Promise<Disposition> {
-    const { id, payment, sway } = paid;
-    const request = this.get(reference);
-    const latest = sway.max ?? request.openedAt;
-    if (payment.terms.amount !== request.amount) return "wrong_amount";
-    // Either the till's clock is ahead, or the request was lost with a backup and has been opened again.
-    if (!request.outcome && !request.inDoubt && latest < request.openedAt && !isOver(request)) {
-      Object.assign(request, { inDoubt: true, early: paid });
-    }
-    const outcome = await this.settle(request.reference, id, signal);
-    if (outcome?.state !== "paid") return "late";
-    return outcome.id === id ? "paid" : "duplicate";
+  /** Whether `outcome` could say something new if it were called again. */
+  isDue(request: Opened): boolean {
+    return hasEnded(request) || now() >= request.expiresAt || kept(request).length > 0;
   }
 
-  /**
-   * The till may have called the request paid. If so, it was by the first payment in time that it did not pay back.
-   * If it has paid one back and kept none, it had called the request expired.
-   *
-   * A customer can guess a reference and use it beforehand for something else. So an early payment that raised the doubt
-   * pays the request itself, unless it has gone back. If it was refunded, only a later one can. Otherwise early ones come last.
-   */
-  async #recover(request: Opened, signal?: AbortSignal): Promise<Outcome | undefined> {
-    const { network, account, archives } = this.till;
-    const [candidates, unwanted, refunded] = [new Set<Hex>(), new Set<Hex>(), new Set<Hex>()];
-    const fits = ({ terms }: Payment) =>
-      !isCancel(terms) && terms.payee === account && terms.amount === request.amount;
-    const search = { network, upTo: this.#startedAt, signal };
-    const attempts = archives.map(async (archive) => {
-      let first = request.openedAt;
-      for await (const [id, payment] of history(archive, {
-        ...search,
-        of: { reference: keyOf(request.reference) },
-      })) {
-        if (!fits(payment) || this.till.isUnrequested(id)) continue;
-        candidates.add(id);
-        first = least(first, payment.terms.issuedAt);
-      }
-      const since = first - CLOCK_SLACK_US;
-      for await (const [, { terms }] of history(archive, { ...search, of: { payer: account }, since })) {
-        const payBack = payBackOf(terms);
-        if (payBack?.number === AUTOMATIC) unwanted.add(payBack.original);
-        else if (payBack && terms.issuedAt < request.openedAt) refunded.add(payBack.original);
-      }
+  /** Ends what is undecided, on the merchant's word. */
+  async settle(request: Opened, paidBy?: Hex): Promise<void> {
+    const findings = await ask(this.till, request, 0);
+    const isSettled = this.#change(request, () => {
+      handleTime(request, now(), this.#watched.has(request));
+      handleFindings(request, this.till.network.quorum, findings);
+      return handleSettlement(request, now(), paidBy);
     });
-    if ((await Promise.allSettled(attempts)).some(({ status }) => status === "rejected")) throw noArchive();
-    const { early, openedAt } = request;
-    const returned = new Set([...unwanted, ...refunded]);
-    if (early && !returned.has(early.id)) return { state: "paid", id: early.id };
-    const from = early && !unwanted.has(early.id) ? early.timestamp : 0n;
-    const isEarly = ({ sway }: Paid) => (sway.max ?? openedAt) < openedAt;
-    const precedes = (a: Paid, b: Paid) =>
-      isEarly(a) === isEarly(b) ? a.timestamp < b.timestamp : isEarly(b);
-    let first: Paid | undefined;
-    for (const id of [...candidates].filter((id) => !returned.has(id))) {
-      const paid = await fetchReceipt(network, archives, id, signal);
-      const isInTime = paid && from <= paid.timestamp && paid.sway.min < request.expiresAt;
-      if (isInTime && (!first || precedes(paid, first))) first = paid;
-    }
-    if (first) return { state: "paid", id: first.id };
-    return [...candidates].some((id) => returned.has(id)) ? { state: "expired" } : undefined;
+    const why =
+      "has yet to reach its expiry, or has ended otherwise, or that payment is late, has gone back, or is not one of its own";
+    ensure(await this.#durable(isSettled), "cannot_settle", `request ${request.reference} ${why}`);
   }
 
-  /** It takes effect before anything is awaited, so no other call can decide otherwise. */
-  #record(entry: RequestEntry): Promise<void> {
-    this.apply(entry);
-    return this.till.write(entry);
+  /** Shows a payment to the request that it names, if any. The answer may not be durable yet. */
+  take(paid: Paid): Disposition {
+    const request = this.#namedBy(paid);
+    if (!request) return "unrequested";
+    const isWatched = this.#watched.has(request);
+    return this.#change(request, () =>
+      handlePayment(request, this.till.network.quorum, now(), isWatched, paid),
+    );
+  }
+
+  /** What a payment is to the till. It asks the archives only if its request is open and has to. */
+  async dispose(paid: Paid): Promise<Disposition> {
+    const request = this.#namedBy(paid);
+    const mustAsk = () => this.take(paid) === "undecided" && request?.state === "open";
+    // A question that was under way may not have been about this payment.
+    if (request && mustAsk()) await this.#asking.get(request);
+    if (request && mustAsk()) await this.outcome(request);
+    return this.#durable(this.take(paid));
+  }
+
+  /** The pay-back that a payment is owed, if any. It throws while that is undecided, and meanwhile asks the archives again. */
+  async payBack(paid: Paid): Promise<Refund | undefined> {
+    const [request, disposition] = [this.#namedBy(paid), this.take(paid)];
+    const unlessReturned = disposition === "duplicate" ? request?.paidBy : undefined;
+    await this.saved();
+    if (!request || disposition === "paid") return undefined;
+    if (disposition !== "undecided") return { number: AUTOMATIC, unlessReturned };
+    this.outcome(request).catch(() => {});
+    throw new TallylineError("undecided", `payment ${paid.id} is kept until its request is settled`, true);
+  }
+
+  /** The wallet has paid back `returned`, so an earlier run of the till had kept another payment. `paid` takes its place. */
+  replace(returned: Hex, paid: Paid): void {
+    const request = this.#namedBy(paid);
+    if (request?.paidBy !== returned) return;
+    this.#change(request, () =>
+      Object.assign(request, { paidBy: paid.id, replacements: request.replacements + 1 }),
+    );
+  }
+
+  /** Resolves once all that has been written is durable. */
+  async saved(): Promise<void> {
+    await Promise.all(this.till.writers.map((writer) => writer.saved()));
+  }
+
+  async #ask(request: Opened): Promise<void> {
+    const [askedAt, startedAt] = [now(), this.#startedAt];
+    const needsAll = request.isCopy || !cannotHaveExpired(request, askedAt);
+    const upTo = askedAt >= request.expiresAt ? Math.max(startedAt, request.expiresAt) : startedAt;
+    const findings = await ask(this.till, request, needsAll ? upTo : 0);
+    this.#change(request, () => {
+      handleFindings(request, this.till.network.quorum, findings);
+      decide(request, startedAt, askedAt, findings);
+    });
+  }
+
+  #find(label: string): Opened | undefined {
+    return this.#withReference(label) ?? this.#opened.get(stemOf(referenceFor(label, new Uint8Array(NONCE))));
+  }
+
+  #namedBy({ payment }: Paid): Opened | undefined {
+    return this.#withReference(new TextDecoder("utf-8", { ignoreBOM: true }).decode(payment.terms.reference));
+  }
+
+  #withReference(reference: string): Opened | undefined {
+    const request = this.#opened.get(stemOf(reference));
+    return request?.reference === reference ? request : undefined;
+  }
+
+  #change<T>(request: Opened, change: () => T): T {
+    ensure(!this.till.signal.aborted, "closed", "the till is closed");
+    const [before, answer] = [JSON.stringify(request), change()];
+    if (JSON.stringify(request) !== before) {
+      this.#write({ request });
+      this.till.onChange();
+    }
+    return answer;
+  }
+
+  /** A failure shows in `saved`. */
+  #write(entry: RequestEntry): void {
+    for (const writer of this.till.writers) writer.write(structuredClone(entry)).catch(() => {});
+  }
+
+  async #durable<T>(answer: T): Promise<T> {
+    await this.saved();
+    return answer;
   }
 }
 
-const isOver = ({ expiresAt }: PaymentRequest) => BigInt(Date.now()) * 1000n >= expiresAt;
-const keyOf = (reference: string) => hex.encode(utf8ToBytes(reference));
+const now = () => Date.now() * 1000;

@@ -52,6 +52,8 @@ export interface Refund {
    * amount, or else the next.
    */
   number?: number;
+  /** Sign nothing new if this other payment has a pay-back number 0. So a till never returns both of two payments. */
+  unlessReturned?: Hex;
 }
 
 const bytesOf = (reference: string | Uint8Array) =>
@@ -120,7 +122,7 @@ export class WalletState {
   }
 
   /** As `pay`, for a pay-back of the payment `id` to this account. Together, those of one payment never exceed it. */
-  payBack(nowMs: number, id: Hex, original: Terms, { amount, number }: Refund): Payment {
+  payBack(nowMs: number, id: Hex, original: Terms, { amount, number, unlessReturned }: Refund): Payment {
     ensure(original.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     ensure(canBePaidBack(original), "not_refundable", `payment ${id} is itself a pay-back, or a cancel`);
     const earlier = this.payBacks(id);
@@ -144,6 +146,9 @@ export class WalletState {
       "too_much",
       `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`,
     );
+    const isReturned =
+      unlessReturned && this.payBacks(unlessReturned).some((it) => numberOf(it) === AUTOMATIC);
+    ensure(!isReturned, "returned", `payment ${unlessReturned}, which was to be kept, is paid back`);
     const reference = payBackReference({
       original: id,
       number: number ?? 1 + Math.max(0, ...earlier.map(numberOf)),

@@ -10,14 +10,15 @@ import { ensure, TallylineError } from "../error.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { AUTOMATIC } from "../protocol/payback.js";
+import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { type Account, isCancel, parseAccount } from "../protocol/payment.js";
 import { type Paid, verifyProof } from "../protocol/proof.js";
 import type { PaymentRequest } from "../protocol/request.js";
 import { forward, PATIENCE_MS, type SavedReceipt } from "./archives.js";
 import { events, fromBase64 } from "./http.js";
+import type { Disposition, Outcome } from "./outcome.js";
 import { type Progress, WorkQueue } from "./queue.js";
-import { type Disposition, type Order, type Outcome, type RequestEntry, Requests } from "./requests.js";
+import { type Order, type Recorded, type RequestEntry, Requests } from "./requests.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "./time.js";
 import type { Wallet } from "./wallet.js";
 
@@ -26,6 +27,11 @@ export interface TillOptions {
   account: Account;
   /** The till closes it. */
   journal: Journal;
+  /**
+   * A second journal for the requests alone, best on another disk. Then either can be lost or put back from a backup, and
+   * no outcome changes. Give it every time. The till closes it.
+   */
+  mirror?: Journal;
   /**
    * The `mark` of the last taking that was acted on. A journal that does not lead to it is refused with `other_till`.
    * It may be just the number of the first taking to report, but then only a journal with too few is refused.
@@ -54,32 +60,35 @@ export interface Taking extends Paid {
    * crashes too, and an old copy of the journal is refused.
    */
   mark: string;
+  /** If it is `undecided`, the request's `outcome` tells more later. */
   disposition: Disposition;
 }
 
-/** A receipt, and the request that it named when it came. One that is opened later cannot claim it. */
-type Named = SavedReceipt & { request?: string };
-
-/** With where each archive's stream had got to by then. */
-type Received = Named & { cursors: Record<string, string> };
+/** A receipt, with where each archive's stream had got to by then. */
+type Received = SavedReceipt & { cursors: Record<string, string> };
 
 type Entry = Received | Progress | RequestEntry | { identity: string };
 
 /** A receipt that is durable. It is verified again when it is first needed. */
-type Saved = Named & { mark: string; paid?: Paid };
+type Saved = SavedReceipt & { mark: string; paid?: Paid };
 
+type Incoming = { id: Hex; cursor: string; proof: string };
+
+const PAY_BACKS = "pay-backs";
 const MAX_CURSOR_CHARACTERS = 256;
 const START = `0-${"0".repeat(32)}`;
 
 export class Till {
   readonly #options: TillOptions;
   readonly #writer: JournalWriter<Entry>;
+  readonly #mirror: JournalWriter<Entry> | undefined;
   readonly #archives: readonly string[];
   readonly #requests: Requests;
   readonly #forwarding: WorkQueue<Saved>[];
   readonly #queues: WorkQueue<Saved>[];
   readonly #scope = new Scope();
   readonly #takings: Saved[] = [];
+  /** Those of the takings, and of the account's own cancels that have been verified. */
   readonly #ids = new Set<Hex>();
   readonly #cursors: Record<string, string> = {};
   readonly #unreachable = new Set<string>();
@@ -98,16 +107,17 @@ export class Till {
     const writer = new JournalWriter<Entry>(options.journal);
     const write = (entry: Entry) => writer.write(entry);
     [this.#options, this.#archives, this.#writer] = [options, archives, writer];
-    const saved = () => writer.saved();
-    const isUnrequested = (id: Hex) => this.#takings.some((taking) => taking.id === id && !taking.request);
-    this.#requests = new Requests({ network, account, archives, write, saved, isUnrequested });
+    this.#mirror = options.mirror && new JournalWriter<Entry>(options.mirror);
+    const writers = this.#mirror ? [writer, this.#mirror] : [writer];
+    const [{ signal }, onChange] = [this.#scope, () => this.#announce()];
+    this.#requests = new Requests({ network, account, archives, writers, signal, onChange });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({ name, work, items: this.#takings, save: write, onSetback });
     this.#forwarding = archives.map((archive) =>
       queue(archive, (saved, signal) => forward(archive, saved, signal)),
     );
     const payingBack = wallet
-      ? [queue("pay-backs", (saved, signal) => this.#payBack(wallet, saved, signal))]
+      ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
       : [];
     this.#queues = [...this.#forwarding, ...payingBack];
     this.#announce();
@@ -120,7 +130,7 @@ export class Till {
       await till.#start();
       return till;
     } catch (error) {
-      await options.journal.close();
+      await Promise.all([options.journal.close(), options.mirror?.close()]);
       throw error;
     }
   }
@@ -130,29 +140,49 @@ export class Till {
     return this.#archives.every((archive) => this.#unreachable.has(archive));
   }
 
-  /** Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Opening it again gives the first. */
+  /**
+   * Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Its `reference` is the order's with a
+   * random ending, and opening the same order again gives the first. The bank must have said, now or before, that the
+   * account is open.
+   */
   async request(order: Order): Promise<PaymentRequest & { uri: string }> {
     this.#ensureOpen();
     return this.#requests.open(order);
   }
 
-  /** Waits for a request's outcome, which never changes: paid if the till saved a right payment before the expiry. */
+  /**
+   * Waits until a request is no longer open. It is named by its order's reference or its own. `paid` and `expired` are for
+   * good. A till that has run ever since the request was opened ends it alone. Any other asks the archives, and says
+   * `undecided` if it may have given another answer from a journal that is lost.
+   */
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
-    for (;;) {
-      const changed = this.#changed;
-      const outcome = await this.#insist(async (signal) => {
-        // A crash may have come between saving a payment and deciding its request.
-        const payments = this.#takings.filter(({ request }) => request === reference);
-        for (const saved of payments) await this.#dispose(saved, signal);
-        return this.#requests.settle(reference, undefined, signal);
-      }, signal);
+    const request = this.#requests.get(reference);
+    for (let attempts = 0; ; ) {
+      const outcome = await until(this.#requests.outcome(request), signal);
       if (outcome) return outcome;
-      const leftMs = Number(this.#requests.get(reference).expiresAt / 1000n) - Date.now();
-      const scope = new Scope();
-      await until(Promise.race([changed, pause(Math.min(leftMs, 2 ** 30), scope.signal)]), signal).finally(
-        scope.end,
-      );
+      do {
+        const isDue = this.#requests.isDue(request);
+        const waitMs = isDue
+          ? backoffMs(attempts++)
+          : Math.min(request.expiresAt / 1000 - Date.now(), 2 ** 30);
+        const scope = new Scope(this.#scope.signal);
+        await until(Promise.race([this.#changed, pause(waitMs, scope.signal)]), signal).finally(scope.end);
+        this.#ensureOpen();
+      } while (!this.#requests.isDue(request));
     }
+  }
+
+  /**
+   * Ends what is `undecided`, on the merchant's word: the sale was made for this payment, or there was none. The till then
+   * pays back the request's other payments.
+   */
+  async settle(reference: string, outcome: Exclude<Outcome, { state: "undecided" }>): Promise<void> {
+    ensure(
+      outcome.state === "expired" || outcome.id,
+      "malformed",
+      "a request is settled as expired, or as paid by an id",
+    );
+    await this.#requests.settle(this.#requests.get(reference), "id" in outcome ? outcome.id : undefined);
   }
 
   /** The next payment from someone else: first those in the journal, then those it missed, then each as it comes. */
@@ -161,10 +191,10 @@ export class Till {
       const [changed, number, saved] = [this.#changed, this.#next, this.#takings[this.#next]];
       if (saved) {
         const paid = this.#paid(saved);
-        const disposition = await this.#insist((signal) => this.#dispose(saved, signal), signal);
+        const disposition = await until(this.#requests.dispose(paid), signal);
         if (number === this.#next) return { ...paid, number: this.#next++, mark: saved.mark, disposition };
       } else {
-        await this.#writer.saved();
+        await this.#requests.saved();
         this.#ensureOpen();
         await until(changed, signal);
       }
@@ -194,27 +224,46 @@ export class Till {
     this.#scope.end();
     this.#announce();
     await Promise.all(this.#queues.map((queue) => queue.close()));
-    await this.#writer.close();
+    await Promise.all([this.#writer.close(), this.#mirror?.close()]);
   }
 
   async #start(): Promise<void> {
-    const { account, wallet, journal, restored, from = 0 } = this.#options;
+    const { account, wallet, journal, mirror, restored = false, from = 0 } = this.#options;
     parseAccount(account);
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
     ensure(this.#archives.length > 0, "no_archive", "there is no archive to watch");
-    let identity: string | undefined;
-    for (const entry of await this.#writer.read()) {
-      if ("identity" in entry) identity = entry.identity;
-      else if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
+    const entries = await this.#writer.read();
+    for (const entry of entries) {
+      if ("queue" in entry) for (const queue of this.#queues) queue.apply(entry);
       else if ("proof" in entry) this.#apply(entry);
-      else this.#requests.apply(entry);
       if ("cursors" in entry) Object.assign(this.#cursors, entry.cursors);
     }
     this.#next = [START, ...this.#takings.map(({ mark }) => mark)].findIndex((mark) => isAt(mark, from));
-    if (restored || this.#next < 0 || identity !== journal.identity) {
-      this.#requests.apply({ restored: true });
-      await this.#writer.write({ restored: true });
-      if (journal.identity) await this.#writer.write({ identity: journal.identity });
+    const journals = [
+      { writer: this.#writer, entries, identity: journal.identity, isOld: restored || this.#next < 0 },
+    ];
+    if (this.#mirror) {
+      journals.push({
+        writer: this.#mirror,
+        entries: await this.#mirror.read(),
+        identity: mirror?.identity,
+        isOld: restored,
+      });
+    }
+    const recorded = journals.map(
+      ({ entries, identity, isOld }): Recorded => ({
+        entries: entries.filter((entry) => "request" in entry || "isAccountOpen" in entry),
+        isCopy: isOld || identity !== identityOf(entries),
+      }),
+    );
+    if (await this.#requests.load(recorded)) {
+      // Payments that named no request may name one of the mirror's.
+      const note = { queue: PAY_BACKS, done: 0 };
+      for (const queue of this.#queues) queue.apply(note);
+      await this.#writer.write(note);
+    }
+    for (const { writer, entries, identity } of journals) {
+      if (identity && identity !== identityOf(entries)) await writer.write({ identity });
     }
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     ensure(this.#next >= 0, "other_till", `the journal does not lead to ${from}: ${advice}`);
@@ -229,11 +278,14 @@ export class Till {
       try {
         const query = new URLSearchParams({ cursor: this.#cursors[archive] ?? "" });
         const path = `/v1/accounts/${account}/incoming?${query}`;
-        for await (const event of events<{ cursor: string; proof: string }>(archive, path, signal, onOpen)) {
-          const paid = this.#verify(fromBase64(event.proof));
+        for await (const event of events<Incoming>(archive, path, signal, onOpen)) {
+          // A repeat is not verified again, or else is waited out, so an archive cannot keep the till busy with one.
+          const paid = this.#ids.has(event.id) ? undefined : this.#verify(fromBase64(event.proof));
+          if (paid && this.#ids.has(paid.id)) await pause(backoffMs(failures++), signal);
           // It is saved with the next payment that is news, so an archive that repeats itself costs no writes.
           this.#cursors[archive] = String(event.cursor).slice(0, MAX_CURSOR_CHARACTERS);
-          if (!isCancel(paid.payment.terms)) await this.#take(paid, false);
+          if (paid && isCancel(paid.payment.terms)) this.#ids.add(paid.id);
+          else if (paid) await this.#take(paid, false);
           failures = 0;
         }
       } catch (error) {
@@ -257,56 +309,58 @@ export class Till {
     this.#ensureOpen();
     if (this.#ids.has(paid.id)) return this.#writer.saved();
     this.#ids.add(paid.id);
-    const [request, cursors] = [this.#requests.namedBy(paid), { ...this.#cursors }];
-    const entry = { id: paid.id, proof: base64.encode(paid.proof), handed, request, cursors };
+    const entry = { id: paid.id, proof: base64.encode(paid.proof), handed, cursors: { ...this.#cursors } };
     try {
+      // Its request hears first, so it cannot expire beside a taking that was saved in time.
+      this.#requests.take(paid);
       await this.#writer.write(entry);
-      const saved = this.#apply(entry, paid);
-      // Whether it is in time is decided now, however late the caller asks. Any failure shows when it does.
-      this.#dispose(saved, this.#scope.signal).catch(() => {});
+      this.#apply(entry, paid);
       for (const queue of this.#queues) void queue.run();
-      await this.#writer.saved();
+      await this.#requests.saved();
     } finally {
       this.#announce();
     }
   }
 
-  async #dispose(saved: Saved, signal: AbortSignal): Promise<Disposition> {
-    return saved.request ? this.#requests.dispose(saved.request, this.#paid(saved), signal) : "unrequested";
-  }
-
+  /** Resolves once nothing of the payment is owed to its payer. That is read from the wallet, and never from an error. */
   async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
-    if (["paid", "unrequested"].includes(await this.#dispose(saved, signal))) return;
+    const paid = this.#paid(saved);
+    const refund = await this.#requests.payBack(paid);
+    if (!refund) return;
+    const payBacks = (original: Hex | undefined, state: string) =>
+      wallet.payments.filter(
+        (it) => it.state === state && original && payBackOf(it.payment.terms)?.original === original,
+      );
     // One that has no receipt by then goes on by itself, and is asked after again.
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
     try {
-      await wallet.refund(this.#paid(saved), { number: AUTOMATIC }, { signal: scope.signal });
+      // A merchant's refund counts against the pay-back, and may yet die. So may a pay-back of the payment that was kept.
+      for (const { id } of [paid.id, refund.unlessReturned].flatMap((id) => payBacks(id, "pending"))) {
+        await wallet.fate(id, { signal: scope.signal });
+      }
+      await wallet.refund(paid, refund, { signal: scope.signal });
     } catch (error) {
-      // The merchant has refunded all of it already.
-      if (!(error instanceof TallylineError && error.code === "too_much")) throw error;
+      const returned = payBacks(paid.id, "confirmed").reduce(
+        (sum, { payment }) => sum + payment.terms.amount,
+        0n,
+      );
+      if (returned >= paid.payment.terms.amount) return;
+      const kept = refund.unlessReturned;
+      const isBack = payBacks(kept, "confirmed").some(
+        (it) => payBackOf(it.payment.terms)?.number === AUTOMATIC,
+      );
+      if (kept && isBack && returned === 0n) this.#requests.replace(kept, paid);
+      throw error;
     } finally {
       scope.end();
     }
   }
 
-  /** Tries again for as long as the work needs an archive and none answers. */
-  async #insist<T>(work: (signal: AbortSignal) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    for (let failures = 0; ; await until(pause(backoffMs(failures++), this.#scope.signal), signal)) {
-      this.#ensureOpen();
-      try {
-        return await until(work(this.#scope.signal), signal);
-      } catch (error) {
-        if (!(error instanceof TallylineError && error.code === "no_archive")) throw error;
-      }
-    }
-  }
-
-  #apply({ id, proof, handed, request }: Received, paid?: Paid): Saved {
+  #apply({ id, proof, handed }: Received, paid?: Paid): Saved {
     const saved = {
       id,
       proof,
       handed,
-      request,
       paid,
       mark: markAfter(this.#takings.at(-1)?.mark ?? START, id),
     };
@@ -354,6 +408,10 @@ export async function* watchIncoming(options: TillOptions & Waiting): AsyncGener
 function markAfter(mark: string, id: Hex): string {
   const [next, digest] = mark.split("-");
   return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
+}
+
+function identityOf(entries: Entry[]): string | undefined {
+  return entries.filter((entry) => "identity" in entry).at(-1)?.identity;
 }
 
 function isAt(mark: string, from: string | number): boolean {

@@ -1,8 +1,10 @@
 // Payment requests (protocol §9): what a till shows a payer, as a URI or its QR code. The network never sees one.
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import encodeQR from "qr";
 import { ensure } from "../error.js";
+import type { Quorum, Votes } from "./bounds.js";
 import { U64_MAX } from "./codec.js";
 import type { Network } from "./network.js";
 import { type Account, parseAccount } from "./payment.js";
@@ -15,6 +17,36 @@ export interface PaymentRequest {
   reference: string;
   /** Microseconds since the Unix epoch. From then on a wallet refuses it, and the till pays back what still comes. */
   expiresAt: bigint;
+}
+
+/** How many random characters end a request's reference. They are 65 bits. */
+export const NONCE = 13;
+/** The bytes that a reference has left for the label, beside those and a dot. */
+const STEM = 22;
+
+/** The reference of a new request: the merchant's label, or its hash if it is long, then a dot and a nonce. */
+export function referenceFor(label: string, random: Uint8Array): string {
+  ensure(/^[^\ufffd\p{Surrogate}]+$/u.test(label), "malformed", "a request's label is text, and not empty");
+  const letters = (bytes: Uint8Array) =>
+    Array.from(bytes, (byte) => "abcdefghijklmnopqrstuvwxyz234567"[byte % 32]).join("");
+  const bytes = utf8ToBytes(label);
+  return `${bytes.length <= STEM ? label : letters(sha256(bytes).subarray(0, STEM))}.${letters(random)}`;
+}
+
+/** What comes before the dot of such a reference. */
+export function stemOf(reference: string): string {
+  return reference.slice(0, -NONCE - 1);
+}
+
+/** How a receipt's votes stand to a request's expiry. No payment has both a timely receipt and a late one. */
+export function timeliness(
+  quorum: Quorum,
+  votes: Votes,
+  expiresAt: bigint,
+): "timely" | "straddling" | "late" {
+  const before = votes.filter((vote) => vote !== null && vote < expiresAt).length;
+  if (before >= quorum.size - quorum.byzantine) return "timely";
+  return before > quorum.byzantine ? "straddling" : "late";
 }
 
 export function requestUri(

@@ -26,7 +26,7 @@ pub const EXAMPLES: &str = "Examples:
   tallyline wallet cancel --network network.toml --wallet mine 5f1c…
 
 A wallet is a folder. Back up its key.toml: alone in an empty folder, that file restores the rest.
-Only the till's requests need a backup of the whole folder. After putting back a snapshot of the disk, run `restore` first.";
+Only the till's requests need more: give `tallyline request` a --mirror. After putting back a snapshot of the disk, run `restore` first.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -65,7 +65,7 @@ pub enum Args {
     },
     /// Get back the money that dead or lost payments left behind
     Reclaim(SendArgs),
-    /// After putting back a backup: learn from the archives what this key has paid, and how the till's requests ended
+    /// After putting back a backup: learn from the archives what this key has paid, and tell the till that its folder is old
     Restore(SendArgs),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::json;
 use tallyline_protocol::{Currency, Terms};
-use tallyline_wallet::{Disposition, Error, Inbox, Mark, POLL, RequestState, Till, Wallet};
+use tallyline_wallet::{Disposition, Error, Inbox, Mark, Till, Wallet};
 
 use super::common::{CommonArgs, describe, purpose};
 use crate::exit::Usage;
@@ -34,11 +34,9 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     };
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
-    // A till that is running elsewhere looks in its inbox many times in this while.
-    let _still_open = tokio::time::timeout(10 * POLL, requests.outcome(terms.reference)).await;
-    let (pays_request, remark) = match requests.state(terms.reference).await {
-        Err(Error::UnknownRequest) => (None, ""),
-        Ok(RequestState::Paid(by)) if by == id => (Some(true), "\n  It pays that request."),
+    let (pays_request, remark) = match requests.disposition(&paid).await? {
+        Disposition::Unrequested => (None, ""),
+        Disposition::Paid => (Some(true), "\n  It pays that request."),
         _ => (
             Some(false),
             "\n  It has not paid that request. `tallyline wallet watch` says why, and pays back what it must.",
@@ -69,6 +67,9 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
         let remark = match taking.disposition {
             Disposition::Unrequested => "",
             Disposition::Paid => "\n  It pays that request.",
+            Disposition::Undecided => {
+                "\n  The till cannot tell yet whether it pays that request, and keeps it: see `tallyline request settle --help`."
+            }
             Disposition::Late => "\n  That request had expired, so the till pays it back.",
             Disposition::Duplicate => "\n  That request was paid already, so the till pays it back.",
             Disposition::WrongAmount => "\n  That request is for another amount, so the till pays it back.",

@@ -1,0 +1,231 @@
+//! Payment requests, against archives that lag or hide, and receipts whose votes lie around the expiry.
+
+use axum::Json;
+use parking_lot::Mutex;
+use tallyline_protocol::{Endorsement, Part, PayBack, PaymentRequest, Stamp, Timestamp};
+use tallyline_service::api::archive::{History, Proof};
+use tallyline_wallet::{Disposition, Paid, RequestState, Requests};
+
+use super::*;
+
+const PRICE: Amount = Amount(5);
+const FOREVER: Timestamp = Timestamp(u64::MAX >> 12);
+
+/// What one archive says. With no `caught_up_to` it is down.
+#[derive(Default)]
+struct Shown {
+    receipts: Vec<Receipt>,
+    caught_up_to: Option<Timestamp>,
+    horizon: Option<Timestamp>,
+}
+
+/// Wallet 0's till, with two archives that are down until they are told otherwise.
+struct Shop {
+    sample: Sample,
+    network: Arc<Network>,
+    folder: tempfile::TempDir,
+    archives: [Arc<Mutex<Shown>>; 2],
+}
+
+impl Shop {
+    async fn new() -> Self {
+        let (sample, archives) = (Sample::new(1, 6), <[Arc<Mutex<Shown>>; 2]>::default());
+        let mut file = with_bank(&sample, 0).await;
+        for shown in &archives {
+            let (own, listed) = (sample.clone(), shown.clone());
+            let list = async move |Query(query): Query<std::collections::HashMap<String, String>>| {
+                let shown = listed.lock();
+                let named = |it: &&Payment| hex::encode(it.terms.reference.as_bytes()) == query["reference"];
+                let payments = shown.receipts.iter().map(Receipt::payment).filter(named);
+                let payments = payments.map(|it| disks::status(&own, it)).collect();
+                let page = |caught_up_to| {
+                    Json(History { payments, next: None, caught_up_to, horizon: shown.horizon })
+                };
+                shown.caught_up_to.map(page).ok_or(Problem::unavailable("catching_up", "later"))
+            };
+            let (network, shown) = (sample.network.clone(), shown.clone());
+            let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
+                let shown = shown.lock();
+                let receipt = shown.receipts.iter().find(|it| it.payment().id(&network).to_string() == id);
+                Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
+            };
+            let routes = Router::new()
+                .route("/v1/payments", axum::routing::get(list))
+                .route("/v1/payments/{id}/receipt", axum::routing::get(receipt));
+            file.archives.push(archive_at(serve_routes(routes).await));
+        }
+        Self {
+            sample,
+            network: Arc::new(Network::new(file).unwrap()),
+            folder: tempfile::tempdir().unwrap(),
+            archives,
+        }
+    }
+
+    fn requests(&self) -> Requests {
+        Requests::new(&self.folder, self.network.clone(), self.sample.account(0))
+    }
+
+    fn till(&self) -> Till {
+        Till::open(&self.folder, self.network.clone(), self.sample.account(0), 0).unwrap()
+    }
+
+    async fn open(&self, expires_in: Duration) -> PaymentRequest {
+        self.requests().open(PRICE, "tea", expires_in).await.unwrap()
+    }
+
+    async fn state(&self, request: &PaymentRequest) -> RequestState {
+        self.requests().state(request.reference).await.unwrap()
+    }
+
+    /// The right payment, with so many of its five votes an hour before the expiry, and the rest at it.
+    fn pay(&self, request: &PaymentRequest, before: u16) -> Paid {
+        let terms = Terms { reference: request.reference, ..self.sample.terms(1, 0, 0, PRICE.0) };
+        let bundle = Bundle::new(&self.network, vec![terms.sign(&self.network, &self.sample.wallet(1))]);
+        let stamp = Stamp { bundle: bundle.root(), exclusions: Default::default() };
+        let at = |voter| Timestamp(request.expires_at.0 - if voter < before { 3_600_000_000 } else { 0 });
+        let votes = (0..QUORUM).map(|voter| self.sample.vote(voter, 0, at(voter), &stamp)).collect();
+        let parts = vec![Part { place: bundle.place(0), votes }];
+        let receipt = Receipt(Endorsement { payment: bundle.payments()[0], parts });
+        Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
+    }
+
+    fn pay_back(&self, paid: &Paid, payer: u64) -> Receipt {
+        let reference = PayBack { original: paid.confirmation.id(), number: PayBack::AUTOMATIC }.reference();
+        let terms = Terms { reference, ..self.sample.terms(payer, 1, 0, PRICE.0) };
+        receipt(&self.sample, terms.sign(&self.network, &self.sample.wallet(payer)), QUORUM)
+    }
+
+    fn show(&self, archive: usize, receipts: &[&Receipt]) {
+        let receipts = receipts.iter().copied().cloned().collect();
+        *self.archives[archive].lock() = Shown { receipts, caught_up_to: Some(FOREVER), horizon: None };
+    }
+
+    fn file(&self, paid: &Paid) -> Vec<u8> {
+        ProofFile::Receipt(paid.receipt.clone()).encode(&self.network).to_vec()
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_was_not_watched_expires_only_once_an_archive_has_all_of_its_time() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.archives[0].lock().caught_up_to = Some(Timestamp(request.expires_at.0 - 1));
+    shop.show(1, &[]);
+    shop.archives[1].lock().horizon = Some(request.expires_at);
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    shop.show(0, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+}
+
+#[tokio::test]
+async fn a_restored_till_lets_no_request_expire_on_the_word_of_an_archive_that_is_behind() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    shop.requests().mark_restored().unwrap();
+    shop.show(0, &[]);
+    shop.archives[1].lock().caught_up_to = Some(Timestamp(1));
+    assert_eq!(shop.state(&request).await, RequestState::Undecided);
+    shop.show(1, &[]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+}
+
+/// An earlier run heard of the payment after the expiry, and returned it. Then a snapshot was put back.
+#[tokio::test]
+async fn money_that_has_gone_back_pays_no_request_though_one_archive_hides_that() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let paid = shop.pay(&request, QUORUM);
+    shop.show(0, &[&paid.receipt]);
+    assert_eq!(shop.state(&request).await, RequestState::Undecided);
+    shop.show(1, &[&paid.receipt, &shop.pay_back(&paid, 0)]);
+    assert_eq!(shop.state(&request).await, RequestState::Expired);
+    assert_eq!(shop.requests().disposition(&paid).await.unwrap(), Disposition::Late);
+}
+
+#[tokio::test]
+async fn a_strangers_pay_back_does_not_undo_a_sale() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let paid = shop.pay(&request, QUORUM);
+    (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt, &shop.pay_back(&paid, 2)]));
+    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+}
+
+#[tokio::test]
+async fn a_payment_whose_votes_straddle_the_expiry_goes_back_only_if_the_till_has_watched() {
+    for (is_watched, disposition) in [(true, Disposition::Late), (false, Disposition::Undecided)] {
+        let shop = Shop::new().await;
+        let _till = is_watched.then(|| shop.till());
+        let paid = shop.pay(&shop.open(Duration::ZERO).await, 3);
+        (0..2).for_each(|archive| shop.show(archive, &[&paid.receipt]));
+        assert_eq!(shop.requests().disposition(&paid).await.unwrap(), disposition);
+    }
+}
+
+/// So neither a wrong clock at the till nor one at a validator decides.
+#[tokio::test]
+async fn only_a_timely_receipt_pays_a_request() {
+    use Disposition::{Late, Paid, Undecided};
+    for (before, disposition) in [(0, Late), (1, Late), (2, Undecided), (3, Undecided), (4, Paid), (5, Paid)]
+    {
+        let shop = Shop::new().await;
+        let mut till = shop.till();
+        let request = shop.open(PATIENCE).await;
+        till.accept(&shop.file(&shop.pay(&request, before))).await.unwrap();
+        assert_eq!(till.next().await.unwrap().disposition, disposition);
+        assert_eq!(shop.state(&request).await == RequestState::Open, disposition != Paid);
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_was_saved_in_time_pays_its_request_however_late_that_is_asked() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::from_secs(3)).await;
+    let (paid, mut till) = (shop.pay(&request, QUORUM), shop.till());
+    till.accept(&shop.file(&paid)).await.unwrap();
+    till.close().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(shop.state(&request).await, RequestState::Paid(paid.confirmation.id()));
+}
+
+#[tokio::test]
+async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its_run() {
+    let (shop, other_disk) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let (mounted, away) = (other_disk.path().join("mounted"), other_disk.path().join("away"));
+    std::fs::create_dir(&mounted).unwrap();
+    shop.requests().mirror_to(&mounted).unwrap();
+    let mut till = shop.till();
+    let request = shop.open(Duration::ZERO).await;
+    std::fs::rename(&mounted, &away).unwrap();
+    assert!(till.accept(&shop.file(&shop.pay(&request, QUORUM))).await.is_err());
+    assert!(matches!(till.next().await, Err(Error::TillStopped)));
+    std::fs::rename(&away, &mounted).unwrap();
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+}
+
+#[tokio::test]
+async fn an_archive_that_repeats_a_receipt_adds_nothing_to_a_tills_folder() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let terms = Terms { reference: Reference::new(b"gift").unwrap(), ..sample.terms(0, 1, 0, 1) };
+    let events = [
+        vec![(terms.sign(&sample.network, &sample.wallet(0)), QUORUM); 300],
+        vec![(sample.payment(0, 1, 1, 1), QUORUM)],
+    ];
+    let mut file = sample.network.file().clone();
+    file.archives.push(archive(&sample, &events.concat()).await);
+    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    for _ in 0..2 {
+        timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+    }
+    till.close().await;
+    fn bytes(path: &Path) -> u64 {
+        match std::fs::read_dir(path) {
+            Ok(_) if path.ends_with("takings") => 0,
+            Ok(entries) => entries.map(|it| bytes(&it.unwrap().path())).sum(),
+            Err(_) => path.metadata().map_or(0, |it| it.len()),
+        }
+    }
+    assert!(bytes(folder.path()) < 200);
+}

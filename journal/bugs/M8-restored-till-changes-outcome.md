@@ -1,0 +1,35 @@
+# M8. A restored till changed outcomes, and paid back a sale
+
+Status: partly fixed
+
+**How it showed.** After a backup was put back, an expired request became paid. With a slow clock, a paid one became expired and its sale went back.
+
+**Cause.** The till decided by its own clock, and after a restore guessed from the archives what it had decided. A till that saw a payment in time and
+one that missed it can leave the same backup and the same log.
+
+**Fix.** Whether a payment is in time is now read from its votes, by two thresholds of which no payment can meet both. Only a till that has run ever
+since a request was opened ends it by its clock. Any other ends it only where the payments leave one answer, and otherwise says `undecided` and keeps
+the money until the merchant settles it. A duplicate goes back only if the wallet, as it signs, has not returned the payment that was kept. An
+optional mirror holds every request a second time. [The protocol](../../docs/protocol.md#requests-and-pay-backs) has the rules.
+
+The first design let any timely payment pay such a request on the word of the archives that answered. That is unsafe after the expiry: an earlier run
+may have returned the payment, and one archive can hide that, which gives "paid" with no money. So every archive must answer then, unless the till had
+saved the payment before the expiry. Two smaller changes: a payment with a late receipt goes back at once, since it can pay nothing in any run, and a
+duplicate that the wallet refuses to return becomes the sale, so that a third payment still goes back.
+
+**Tests.** `cli: a_backup_that_cannot_tell_how_a_request_ended_keeps_the_money_until_it_is_settled`,
+`with_a_mirror_no_outcome_changes_when_a_backup_is_put_back`, `a_sale_is_not_paid_back_when_a_snapshot_and_the_archives_hide_it`,
+`of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_order`, the same cases in the SDK, `wallet:
+money_that_has_gone_back_pays_no_request_though_one_archive_hides_that`, and `vectors/timeliness.jsonl`. The black box's exemption for a restored till
+is deleted. `wallet/restored-till-changes-outcome` said BUG before, and says ok. Its third case, a backup that lacks the request, now gives the till a
+mirror.
+
+**Cost.** A request that was opened while no till ran, or that outlives a restart, needs an archive to expire, and every archive to be paid after its
+expiry. A frozen archive delays each such answer by 3 s. Without a mirror, a sale that was open in a backup needs the merchant's word. A till whose
+clock is slow by more than a request's life returns every payment.
+
+**What remains.** Without a mirror, an answer can still change, though the money is kept: `reproductions/wallet/snapshot-changes-outcome.py` shows
+both ways. After a snapshot that nobody declares, a paid request expires if the only archive that answers hides its payment, and with none it may name
+a duplicate for a while. A request that the backup lacks is opened anew, and its old payment shows as unrequested. Nothing but a second record can
+tell these from a till that never made the sale. By reasoning only: after such a snapshot, a request can also be paid by a payment whose pay-back was
+signed but is still held on its way.
