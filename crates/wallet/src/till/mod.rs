@@ -201,7 +201,8 @@ impl Till {
         let (inbox, file) = (self.inbox.clone(), file.to_vec());
         let paid = spawn_blocking(move || inbox.put(&file)).await.map_err(|_| Error::TillStopped)??;
         let (done, saved) = oneshot::channel();
-        let _seen_below = self.look.send(done).await;
+        // A failure must not be kept: it holds `done`, whose dropping ends the wait below.
+        drop(self.look.send(done).await);
         saved.await.map(|()| paid).map_err(|_| self.why_stopped())
     }
 

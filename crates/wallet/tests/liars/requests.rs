@@ -199,7 +199,11 @@ async fn a_till_that_cannot_write_a_request_takes_no_payment_for_it_and_ends_its
     let mut till = shop.till();
     let request = shop.open(Duration::ZERO).await;
     std::fs::rename(&mounted, &away).unwrap();
-    assert!(till.accept(&shop.file(&shop.pay(&request, QUORUM))).await.is_err());
+    // The second time, the till has stopped already.
+    for _ in 0..2 {
+        let file = shop.file(&shop.pay(&request, QUORUM));
+        assert!(timeout(PATIENCE, till.accept(&file)).await.unwrap().is_err());
+    }
     assert!(matches!(till.next().await, Err(Error::TillStopped)));
     std::fs::rename(&away, &mounted).unwrap();
     assert_eq!(shop.state(&request).await, RequestState::Open);
