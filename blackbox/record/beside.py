@@ -63,7 +63,9 @@ class LargeSession(Session):
 
     async def deliver(self, payment: Payment, gateway: int | None = None) -> None:
         gateway = self.random.randrange(len(self.network.gateways)) if gateway is None else gateway
-        began, copies, failures, broken, busy, first = now(), [], 0, False, False, gateway
+        began, copies, broken, busy, first = now(), [], False, False, gateway
+
+        unanswered = 0
 
         async def send(gateway: int, attempt: str):
             answer = await self.submit(payment, gateway, attempt)
@@ -79,6 +81,8 @@ class LargeSession(Session):
         try:
             while not done.is_set():
                 attempt = "first" if not copies else "retry" if broken or age_s() < 1 else "backlog"
+                if age_s() < 1 and unanswered == len(copies) < len(self.network.gateways):
+                    attempt = "first"
                 if busy and attempt == "backlog":
                     gateway = first + now() // (BACKLOG_MOVES_S * SECOND)
                 copies.append(newest := asyncio.create_task(send(gateway, attempt)))
@@ -86,12 +90,13 @@ class LargeSession(Session):
                 wait_s = min(max(age_s(), FIRST_WAIT_S), LONGEST_WAIT_S)
                 await asyncio.wait([newest, finished], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if newest.done() and not done.is_set():
-                    answer, failures = newest.result(), failures + 1
+                    answer = newest.result()
+                    unanswered += not answer.status
                     broken, busy = broken or not answer.status, answer.body.get("code") == "busy"
                     asked_s, age = answer.body.get("retry_after_ms", 0) / 1000, max(age_s(), LEAST_AGE_S)
                     pause_s = min(max(asked_s, min(age / 8, LONGEST_WAIT_S)), age, LONGEST_PAUSE_S)
                     pause_s *= self.random.uniform(0.5, 1)
-                    await asyncio.wait([finished], timeout=pause_s if failures > 1 else 0)
+                    await asyncio.wait([finished], timeout=0 if attempt == "first" else pause_s)
         finally:
             for task in [*copies, finished]:
                 task.cancel()

@@ -71,8 +71,10 @@ pub(crate) enum Outcome {
 
 #[derive(Debug)]
 pub(crate) struct Packed {
-    /// The valid payments, if any, and the frame that submits them to every validator.
-    pub bundle: Option<(Arc<Bundle>, Bytes)>,
+    /// The valid payments, each bundle with the frame that submits it to every validator. Those that validators should refuse
+    /// for their banks have a bundle to themselves. Anyone can sign such payments, and a bundle is kept whole and for ever if
+    /// a single payment of it is stamped.
+    pub bundles: Vec<(Arc<Bundle>, Bytes)>,
     pub failed: Vec<(Key, Failure)>,
     /// How many of each origin's payments were valid, and how many forged.
     pub conduct: BTreeMap<Origin, (usize, usize)>,
@@ -109,9 +111,11 @@ impl Job {
 fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
     let payments: Vec<_> = batch.iter().map(|waiting| waiting.payment).collect();
     let oldest = batch.iter().map(|waiting| waiting.since).fold(cut_at, Timestamp::min);
-    let mut packed = Packed { bundle: None, failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
+    let mut packed =
+        Packed { bundles: Vec::new(), failed: Vec::new(), conduct: BTreeMap::new(), oldest, cut_at };
     let mut seen = HashSet::with_capacity_and_hasher(batch.len(), Default::default());
-    let mut valid = Vec::with_capacity(batch.len());
+    let (mut cleared, mut doubtful) = (Vec::with_capacity(batch.len()), Vec::new());
+    let mut is_doubtful = vec![false; batch.len()];
     let mut verdicts: Vec<_> =
         Payment::verify_each(network, &payments).into_iter().map(|it| it.map_err(Failure::Invalid)).collect();
     // Other refusals are left to the validators, which may know a later amendment, or have voted already.
@@ -120,17 +124,20 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             BankRefusal::ForgedAllowance => Failure::Invalid(Invalid::ForgedAllowance),
             // A suspended bank's wallets retry until it is resumed, and must not keep every validator busy meanwhile.
             BankRefusal::Suspended if batch[position].attempt == Attempt::Backlog => Failure::Bank(refusal),
-            BankRefusal::Suspended | BankRefusal::UnknownBank => continue,
+            BankRefusal::Suspended | BankRefusal::UnknownBank => {
+                is_doubtful[position] = true;
+                continue;
+            }
         };
         verdicts[position] = verdicts[position].clone().and(Err(failure));
     }
-    for (waiting, verdict) in batch.iter().zip(verdicts) {
+    for ((waiting, verdict), is_doubtful) in batch.iter().zip(verdicts).zip(is_doubtful) {
         let conduct = packed.conduct.entry(waiting.origin).or_default();
         let key = (waiting.id, waiting.payment.signature);
         match verdict {
             Ok(id) if seen.insert(id) => {
                 conduct.0 += 1;
-                valid.push(waiting.payment);
+                if is_doubtful { &mut doubtful } else { &mut cleared }.push(waiting.payment);
             }
             // Its payer has signed it in two ways, and a bundle holds an id once. The retry will find its votes.
             Ok(_) => packed.failed.push((key, Failure::Busy { retry_after_ms: 0 })),
@@ -143,10 +150,10 @@ fn pack(network: &Network, batch: &[Waiting], cut_at: Timestamp) -> Packed {
             }
         }
     }
-    if !valid.is_empty() {
-        let bundle = Bundle::new(network, valid);
+    for payments in [cleared, doubtful].into_iter().filter(|payments| !payments.is_empty()) {
+        let bundle = Bundle::new(network, payments);
         let frame = wire::encode(&ToValidator::Submit(bundle.root(), bundle.body().clone()));
-        packed.bundle = Some((Arc::new(bundle), frame));
+        packed.bundles.push((Arc::new(bundle), frame));
     }
     packed
 }
@@ -179,7 +186,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators() {
+    fn of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators_and_doubtful_ones_go_apart()
+     {
         let (sample, [suspended, other]) = (Sample::new(1, 6), [0, 1].map(BankIndex));
         let mut network = sample.network.clone();
         network.amend(&sample.signed(sample.amendment(suspended, 1, true))).unwrap();
@@ -199,6 +207,9 @@ mod tests {
         let packed = pack(&network, &batch, Sample::EPOCH);
         let refused = (batch[0].id, batch[0].payment.signature);
         assert_eq!(packed.failed, [(refused, Failure::Bank(BankRefusal::Suspended))]);
-        assert_eq!(packed.bundle.unwrap().0.payments().len(), cases.len() - 1);
+        let bundles: Vec<_> = packed.bundles.iter().map(|(bundle, _)| bundle.ids().to_vec()).collect();
+        let ids =
+            |positions: &[usize]| positions.iter().map(|&position| batch[position].id).collect::<Vec<_>>();
+        assert_eq!(bundles, [ids(&[3, 4]), ids(&[1, 2, 5])]);
     }
 }

@@ -1,6 +1,6 @@
 //! The courier's decisions, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,7 +88,11 @@ impl Bench {
                 places: vec![BatchPlace { certificate: 0, place: part.place }],
             }],
         };
-        self.dispatcher.handle_receipts(route, &Arc::new(batch.verify(&self.sample.network).unwrap()));
+        self.dispatcher.handle_receipts(
+            self.now,
+            route,
+            &Arc::new(batch.verify(&self.sample.network).unwrap()),
+        );
     }
 
     fn fail(&mut self, route: usize, payments: &[Payment], failure: Failure) {
@@ -226,7 +230,67 @@ fn a_payment_whose_copy_was_lost_never_joins_the_backlog() {
     bench.dispatcher.handle_disconnected(bench.now, 0);
     let busy = |bench: &mut Bench, route| bench.fail(route, &[payment], Failure::Busy { retry_after_ms: 0 });
     let copies = bench.watch(5000, busy);
-    assert!(copies.iter().all(|copy| copy.2 == Attempt::Retry) && copies.last().unwrap().0 > 4000);
+    assert_eq!(copies[0], (0, 1, Attempt::First), "nobody has refused it yet");
+    assert!(copies[1..].iter().all(|copy| copy.2 == Attempt::Retry) && copies.last().unwrap().0 > 4000);
+}
+
+#[test]
+fn a_lost_copy_is_replaced_as_a_first_attempt_only_if_it_was_one_and_its_second_is_not_over() {
+    let attempts =
+        |bench: &mut Bench| Vec::from_iter(bench.watch(50, |_, _| {}).into_iter().map(|copy| copy.2));
+    let mut bench = Bench::new(3);
+    let refused = bench.pay(0);
+    bench.fail(0, &[refused], Failure::Busy { retry_after_ms: 0 });
+    bench.sent();
+    bench.dispatcher.handle_disconnected(bench.now, 1);
+    assert_eq!(attempts(&mut bench), [Attempt::Retry]);
+
+    let mut bench = Bench::new(1);
+    bench.pay(0);
+    bench.dispatcher.handle_disconnected(bench.now, 0);
+    bench.pass(1000);
+    bench.dispatcher.handle_connected(bench.now, 0);
+    assert_eq!(attempts(&mut bench), [Attempt::Retry]);
+}
+
+/// So many payments that an earlier process sent long ago.
+fn with_backlog(payments: u64) -> Bench {
+    let mut bench = Bench::new(1);
+    let model = bench.sample.payment(0, 1, 0, 1);
+    for offset in 0..payments {
+        let mut payment = model;
+        payment.terms.offset.0 = offset;
+        let submission = Submission { age: Duration::from_secs(9), ..payment.into() };
+        bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), submission);
+    }
+    bench
+}
+
+#[test]
+fn a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_wait_for_it() {
+    let mut bench = with_backlog(5000);
+    let first = bench.sent().remove(&0).unwrap();
+    assert_eq!(first.len(), 512);
+    bench.dispatcher.handle_alive(0);
+    bench.pass(100);
+    let new = bench.sample.payment(7, 1, 0, 1);
+    bench.submit(new, 0, 0);
+    assert_eq!(bench.sent(), [(0, vec![new])].into());
+
+    bench.fail(0, &first[..100], Failure::Busy { retry_after_ms: 0 });
+    bench.pass(1);
+    assert_eq!(bench.sent()[&0].len(), 100);
+}
+
+#[test]
+fn a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest() {
+    let (mut bench, mut sent) = (with_backlog(1500), BTreeSet::new());
+    for _ in 0..25 {
+        sent.extend(bench.sent().into_values().flatten().map(|payment| payment.terms.offset));
+        bench.dispatcher.handle_alive(0);
+        bench.pass(100);
+    }
+    assert_eq!(sent.len(), 1500);
 }
 
 #[test]

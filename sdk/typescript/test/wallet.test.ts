@@ -1,6 +1,7 @@
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
+import type { ServerResponse } from "node:http";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
@@ -275,6 +276,21 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       [],
       "none was merely waited out",
     );
+  });
+
+  test("calls a copy a first attempt until some gateway has refused one", async (t) => {
+    const attempts: unknown[] = [];
+    const noting = (answer: (response: ServerResponse) => unknown) =>
+      liar(t, (response) => {
+        attempts.push(response.req.url?.split("=")[1]);
+        answer(response);
+      });
+    const [breaks, busy] = [(response: ServerResponse) => response.destroy(), says(503, { code: "busy" })];
+    const liars = await Promise.all([breaks, busy, breaks, busy].map(noting));
+    const gateways = ["http://127.0.0.1:1", ...liars, gateway(0)];
+    t.mock.method(performance, "now", () => 0);
+    await (await devnet.wallet(await devnet.customer(), { gateways })).pay(bill(5n));
+    deepEqual(attempts.slice(0, 4), ["first", "first", "retry", "retry"]);
   });
 
   test("gets the receipt from an archive when a gateway keeps it", async (t) => {

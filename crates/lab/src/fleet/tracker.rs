@@ -61,7 +61,8 @@ pub struct Tracker {
     turn: usize,
     fleet_options: FleetOptions,
     standalone_owed: f64,
-    pending: HashMap<PaymentId, Pending>,
+    /// Boxed, since every payment is late while the table grows.
+    pending: HashMap<PaymentId, Box<Pending>>,
     /// Copies to send later, in time order, with their gateways.
     later: VecDeque<(Timestamp, PaymentId, usize)>,
     /// The second payments of double spends that are held back. Nobody waits for them.
@@ -132,7 +133,7 @@ impl Tracker {
             _ => {}
         }
         let copies = 1 + u8::from(matches!(kind, Kind::Hedge | Kind::Resend));
-        self.pending.insert(id, Pending { signed: *signed, copies, confirmed: false, standalone });
+        self.pending.insert(id, Box::new(Pending { signed: *signed, copies, confirmed: false, standalone }));
         if kind.is_honest() && !standalone {
             self.inquiries.handle_sent(now, id);
         }
@@ -183,7 +184,7 @@ impl Tracker {
 
     /// The archives have answered. A receipt ends the payment, whatever copies of it are still on their way.
     fn handle_finding(&mut self, News { id, at, confirmation, .. }: News) {
-        let owed = self.pending.get(&id).filter(|entry| !entry.confirmed);
+        let owed = self.pending.get(&id).map(Box::as_ref).filter(|entry| !entry.confirmed);
         let again = owed.map(|entry| at + inquiries::pause(at.since(entry.signed.due())));
         self.inquiries.handle_answered(id, again.filter(|_| confirmation.is_none()));
         let Some((&Pending { signed, standalone, .. }, confirmation)) = owed.zip(confirmation) else {
@@ -251,7 +252,8 @@ impl Tracker {
 
     pub fn finish(mut self, start: Timestamp) -> Paid {
         let unanswered_copy = |entry: &&Pending| entry.confirmed && entry.signed.kind.is_honest();
-        self.paid.tally.copies_unanswered = self.pending.values().filter(unanswered_copy).count() as u64;
+        self.paid.tally.copies_unanswered =
+            self.pending.values().map(Box::as_ref).filter(unanswered_copy).count() as u64;
         Paid { start, end: self.paid.end.max(self.last_sent).max(start), ..self.paid }
     }
 

@@ -1,14 +1,33 @@
 //! Keeping one link to one validator for ever.
+//!
+//! All links share a thread, and a liar may send whatever it likes. So each link is read at a bounded rate, such that all the
+//! liars together take only a part of the thread. That never holds back an honest validator: a quorum has over four times as many
+//! links, and at that rate they would be more than the thread can read.
 
 use std::sync::Arc;
 
-use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
-use tallyline_protocol::wire::{FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{BundleRoot, MAX_PAYMENT_BYTES, Network, SecretKey, ValidatorIndex, Vote};
+use tallyline_link::{Backoff, Error, Outbox, Receiver, SharedRate, connect, outbox};
+use tallyline_protocol::wire::{self, FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{
+    BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, SecretKey, ValidatorIndex, Vote,
+};
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
 const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
+
+/// What all the liars together may send. The dearest bytes take about 10 ns each to decode.
+const LIARS_BYTES_PER_S: u32 = 40_000_000;
+/// What a frame costs besides its bytes.
+const BYTES_PER_FRAME: usize = 256;
+/// And what a connection does. It is within what the rate lets through at once.
+const BYTES_PER_HANDSHAKE: usize = 25_000;
+/// A body is only copied, so its bytes cost this many times less.
+const BODY_DISCOUNT: usize = 8;
+/// A larger frame is decoded on another thread. An answer is usually some 150 bytes.
+const LARGE_FRAME_BYTES: usize = 16 << 10;
 
 pub(super) enum Event {
     Up(Outbox),
@@ -23,6 +42,8 @@ pub(super) struct ValidatorLink {
     events: mpsc::Sender<(ValidatorIndex, Event)>,
     /// Shown in each greeting, so that a validator whose disks have both gone back finds out.
     newest_vote: Option<(BundleRoot, Vote)>,
+    /// In bytes. It outlasts each connection.
+    rate: SharedRate,
 }
 
 impl ValidatorLink {
@@ -32,7 +53,8 @@ impl ValidatorLink {
         identity: Option<SecretKey>,
         events: mpsc::Sender<(ValidatorIndex, Event)>,
     ) -> Self {
-        Self { network, validator, identity, events, newest_vote: None }
+        let rate = SharedRate::new(LIARS_BYTES_PER_S / network.quorum().byzantine().max(1) as u32);
+        Self { network, validator, identity, events, newest_vote: None, rate }
     }
 
     pub async fn run(mut self) {
@@ -41,7 +63,8 @@ impl ValidatorLink {
             if let Err(error) = self.connect_and_serve(&mut backoff).await {
                 tracing::debug!(validator = %self.validator, %error, "cannot reach a validator");
             }
-            backoff.wait().await;
+            // Half the usual wait: new payments are waiting at the door when an outage ends, and not for long.
+            sleep(backoff.next_delay() / 2).await;
         }
     }
 
@@ -49,11 +72,12 @@ impl ValidatorLink {
         let info =
             self.network.validator(self.validator).expect("links are made for the network's validators");
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
+        self.rate.spend(BYTES_PER_HANDSHAKE).await;
         let (mut receiver, mut sender) = link.split();
         let newest_vote = self.newest_vote.clone();
         let greeting = Greeting { network: self.network.id(), newest_seal: None, newest_vote, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
-        if !matches!(receiver.next().await?, FromValidator::Welcome { .. }) {
+        if !matches!(self.next(&mut receiver).await?, FromValidator::Welcome { .. }) {
             return Err(Error::Malformed("a validator must begin with its welcome".to_owned()));
         }
 
@@ -70,7 +94,7 @@ impl ValidatorLink {
 
     async fn read(&mut self, mut receiver: Receiver, backoff: &mut Backoff) -> Error {
         loop {
-            let message = match receiver.next().await {
+            let message = match self.next(&mut receiver).await {
                 Ok(message) => message,
                 Err(error) => return error,
             };
@@ -85,7 +109,36 @@ impl ValidatorLink {
         }
     }
 
+    /// The next message, once it has been paid for.
+    async fn next(&self, receiver: &mut Receiver) -> Result<FromValidator, Error> {
+        let frame = receiver.frame().await?;
+        let bytes = frame.len();
+        let message = match bytes {
+            ..LARGE_FRAME_BYTES => decode(&frame),
+            _ => spawn_blocking(move || decode(&frame)).await.map_err(|_| Error::Closed)?,
+        };
+        let discount = if matches!(message, Ok(FromValidator::Body(..))) { BODY_DISCOUNT } else { 1 };
+        self.rate.spend(BYTES_PER_FRAME + bytes / discount).await;
+        message
+    }
+
     async fn report(&self, event: Event) {
         let _relay_has_stopped = self.events.send((self.validator, event)).await;
     }
 }
+
+/// Refuses what no honest validator sends to a relay, since even dropping it could take the relay's thread milliseconds.
+fn decode(frame: &[u8]) -> Result<FromValidator, Error> {
+    match wire::decode(frame).map_err(|error| Error::Malformed(error.to_string()))? {
+        FromValidator::Answer(answer)
+            if answer.earlier.len().max(answer.refusals.len()) > MAX_BUNDLE_PAYMENTS =>
+        {
+            Err(Error::Malformed("an answer is for more payments than a bundle holds".to_owned()))
+        }
+        FromValidator::Record(_) => Err(Error::Malformed("a relay follows no log".to_owned())),
+        message => Ok(message),
+    }
+}
+
+#[cfg(test)]
+mod tests;

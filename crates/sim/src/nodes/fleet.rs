@@ -133,7 +133,7 @@ impl Fleet {
             }
             FromGateway::Alive => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
-                Ok(batch) => self.courier.handle_receipts(route, &Arc::new(batch)),
+                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),
             },
         }

@@ -402,7 +402,8 @@ impl Validator {
         while let Some(link) = self.witness.link(0)
             && let Some(mut entry) = self.stamper().poll_witness()
         {
-            let payment_bytes = entry.payload.len();
+            let payment_bytes =
+                entry.payload.len() + entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
             if context.is_under_load() {
                 drop_payments(&mut entry);
             }

@@ -53,7 +53,7 @@ impl Wallet {
             FromGateway::Failed(failures) => self.courier.handle_failures(context.steady(), route, failures),
             FromGateway::Alive => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.verify(&context.scenario.network) {
-                Ok(batch) => self.courier.handle_receipts(route, &Arc::new(batch)),
+                Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 Err(error) => {
                     let is_rogue = route == context.scenario.setting.gateways;
                     let detail = || format!("honest gateway {route} sent a bad receipt: {error}");

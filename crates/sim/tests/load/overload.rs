@@ -56,6 +56,31 @@ fn a_gateway_s_false_signs_of_life_cost_no_payment_its_second() {
     }
 }
 
+/// One validator of six is frozen, and the network is nearly idle.
+#[test]
+fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {
+    for late_ms in [300, 400, 500] {
+        let slow = Trouble::Lie(vec![0], Conduct::Late(ms(late_ms)));
+        let figures = run(small(6, 2, 1, 1000, 5000).with(ms(1000)..ms(9000), slow));
+        assert!(figures.latency_ms(100, ..) < 1000, "{late_ms} ms late");
+    }
+}
+
+/// The load is half of the capacity. As the quorum returns it rises by half, and one gateway of four dies.
+#[test]
+fn a_rebound_within_capacity_costs_no_new_payment_its_second() {
+    for outage in [Trouble::Frozen, Trouble::Killed] {
+        let waiting = Phase { twice_percent: 80, ..Phase::new(ms(3000), PEAK) };
+        let phases = vec![Phase::new(ms(1000), PEAK), waiting, Phase::new(ms(3000), PEAK * 3 / 2)];
+        let load = Load { phases, ..small(6, 4, 20, 0, 7000) };
+        let load = load.with(ms(1000)..ms(4000), outage(vec![0, 1]));
+        let figures = load.with(ms(4000)..ms(9000), Trouble::GatewaysKilled(vec![1])).run().unwrap();
+        println!("{figures}");
+        assert_eq!(figures.unconfirmed(), 0);
+        assert!(figures.latency_ms(100, 4000..) < 1000);
+    }
+}
+
 /// The window is cut to nothing by the stall, and must grow back although no bundle is much quicker than a cut aims for.
 #[test]
 fn the_delay_ends_with_a_stall_on_a_slow_path() {

@@ -64,14 +64,16 @@ fn a_longer_pause_of_a_needed_validator_or_its_witness_is_soon_made_up() {
     }
 }
 
+/// A known miss: payments are shed and sent again meanwhile, so the pause costs more than its length.
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.5 s and one of 2 s costs 3.7 s, and payments are shed and sent again meanwhile"]
+#[should_panic(expected = "u64::from(for_ms) + 300")]
 fn a_needed_validator_that_pauses_costs_the_length_of_its_pause() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::Frozen, for_ms));
 }
 
+/// A known miss: for the same reason.
 #[test]
-#[ignore = "missed: a pause of 1 s costs 1.5 s and one of 2 s costs 3.4 s, and payments are shed and sent again meanwhile"]
+#[should_panic(expected = "u64::from(for_ms) + 300")]
 fn so_does_its_witness() {
     [1000, 2000].into_iter().for_each(|for_ms| costs_its_own_length(Trouble::WitnessesFrozen, for_ms));
 }
@@ -92,8 +94,9 @@ fn a_gateway_that_is_cut_off_from_its_quorum_costs_no_payment_its_second() {
     is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 1000, 1000);
 }
 
+/// A known miss: the gateway still gives signs of life, so payers wait out their 600 ms.
 #[test]
-#[ignore = "missed: p99 is 707 ms and the slowest 719, since the gateway still gives signs of life"]
+#[should_panic(expected = "< p99_ms")]
 fn a_gateway_that_is_cut_off_from_its_quorum_is_soon_passed_by() {
     is_passed_by(Trouble::Cut { validators: vec![0], gateways: vec![0] }, 300, 400);
 }
@@ -183,8 +186,9 @@ fn a_dead_gateway_s_payments_get_a_quorum_even_if_their_first_votes_are_forgotte
     assert_eq!(figures.unconfirmed(), 0);
 }
 
+/// A known miss: new payments alone fill the network, so some receipts have to come from an archive.
 #[test]
-#[ignore = "missed: new payments alone fill the network, so some 0.3% of the receipts have to come from an archive"]
+#[should_panic(expected = "left: (0, ")]
 fn a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten() {
     assert!(run(with_a_dead_gateway()).work(..).busy > 0);
 }

@@ -4,6 +4,7 @@
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
 
+mod backlog;
 mod delivery;
 mod dispatcher;
 mod route;
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 
 pub use delivery::{Confirmed, Counts, CourierOptions, Delivery, Outcome, Submission};
 pub use dispatcher::Dispatcher;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 pub use route::Route;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
@@ -158,7 +159,7 @@ impl Shared {
             }
         }
         let news = dispatcher.poll_deliveries();
-        MutexGuard::unlock_fair(dispatcher);
+        drop(dispatcher);
         if was_idle {
             self.has_timers.notify_one();
         }

@@ -145,7 +145,7 @@ fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), P
     match reply {
         FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);
-            shared.decide(|dispatcher, _| dispatcher.handle_receipts(index, &batch));
+            shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
         }
         FromGateway::Receipts(_) | FromGateway::Alive => {
             shared.decide(|dispatcher, _| dispatcher.handle_alive(index))

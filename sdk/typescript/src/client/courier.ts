@@ -88,7 +88,7 @@ export class Courier {
     const [gateways, started] = [this.#gateways, performance.now()];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    let [turn, wasBusy, wasLost] = [-1, false, false];
+    let [turn, cutOff, wasBusy, wasLost] = [-1, 0, false, false];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -98,7 +98,9 @@ export class Courier {
       const send = async () => {
         schedule(patienceMs(age()));
         if (delivery.withheld?.()) return;
-        const [copy, attempt] = [copies, copies++ === 0 ? "first" : attemptAt(age(), wasLost)] as const;
+        const copy = copies++;
+        const isAsNew = cutOff === copy && copy < gateways.length;
+        const attempt = copy === 0 ? "first" : attemptAt(age(), wasLost, isAsNew);
         [turn, wasBusy] = [attempt === "backlog" && wasBusy ? backlogGateway() : turn + 1, false];
         const gateway = gateways[turn % gateways.length] ?? "";
         try {
@@ -106,8 +108,10 @@ export class Courier {
           this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
         } catch (error) {
           this.#setback(delivery, gateway, error);
-          wasLost ||=
-            error instanceof TallylineError && error.code === "unreachable" && !error.members.unsent;
+          if (error instanceof TallylineError && error.code === "unreachable") {
+            cutOff++;
+            wasLost ||= !error.members.unsent;
+          }
           const askedMs = error instanceof TallylineError ? error.members.retry_after_ms : undefined;
           if (copy !== copies - 1) return;
           wasBusy = error instanceof TallylineError && error.code === "busy";

@@ -9,9 +9,13 @@ const LONGEST_RETRY_AFTER_MS = 30_000;
 
 const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
 
-/** What to tell a gateway about a payment that has been sent before. A lost copy may have votes, which do not keep. */
-export function attemptAt(ageMs: number, wasLost: boolean): Attempt {
-  return ageMs < PROMISED_MS || wasLost ? "retry" : "backlog";
+/**
+ * What to tell a gateway about a payment that has been sent before. A lost copy may have votes, which do not keep. It
+ * `isAsNew` if every copy so far had no connection or lost it, and some gateway is still untried.
+ */
+export function attemptAt(ageMs: number, wasLost: boolean, isAsNew: boolean): Attempt {
+  if (ageMs < PROMISED_MS) return isAsNew ? "first" : "retry";
+  return wasLost ? "retry" : "backlog";
 }
 
 /** How long to wait for the answer to a copy that leaves now, before trying another gateway as well. */

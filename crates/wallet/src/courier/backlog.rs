@@ -1,0 +1,69 @@
+//! How many copies of the backlog may be under way at once.
+//!
+//! A gateway serves new payments first, but they share the link with the backlog, and then the courier's own processors, which
+//! the gateway cannot see. So the backlog has a congestion window, timed from a copy's departure to its verified receipt.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tallyline_protocol::{PaymentId, Timestamp};
+
+use crate::retry::PROMISED;
+
+/// The window never closes further than this, so the backlog drains on any path.
+const NARROWEST: f64 = 512.0;
+/// It grows while receipts come within this, and otherwise shrinks. A new payment then has half its deadline to spare.
+const PROMPT: Duration = Duration::from_millis(300);
+
+#[derive(Debug)]
+pub(super) struct BacklogWindow {
+    size: f64,
+    /// When each copy that counts left.
+    open: HashMap<PaymentId, Timestamp>,
+    /// The same, oldest first, among some that no longer count.
+    departures: VecDeque<(Timestamp, PaymentId)>,
+}
+
+impl BacklogWindow {
+    pub fn new() -> Self {
+        Self { size: NARROWEST, open: HashMap::default(), departures: VecDeque::new() }
+    }
+
+    /// When there will be room, if there is none now. A copy counts for a second at most, since a liar may keep it for ever.
+    pub fn full_until(&self) -> Option<Timestamp> {
+        self.departures
+            .front()
+            .filter(|_| self.open.len() >= self.size as usize)
+            .map(|&(at, _)| at + PROMISED)
+    }
+
+    pub fn handle_sent(&mut self, now: Timestamp, id: PaymentId) {
+        self.open.insert(id, now);
+        self.departures.push_back((now, id));
+    }
+
+    /// The copy was refused, lost or withdrawn.
+    pub fn handle_closed(&mut self, id: PaymentId) {
+        self.open.remove(&id);
+    }
+
+    /// In a round trip the window grows by a quarter, if it is in use, or shrinks by half.
+    pub fn handle_receipt(&mut self, now: Timestamp, id: PaymentId) {
+        let Some(sent) = self.open.remove(&id) else { return };
+        if now.since(sent) > PROMPT {
+            self.size = NARROWEST.max(self.size - 0.5);
+        } else if self.open.len() as f64 >= self.size / 2.0 {
+            self.size += 0.25;
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        while let Some((at, id)) = self.departures.pop_front_if(|(at, _)| *at + PROMISED <= now) {
+            if self.open.get(&id) == Some(&at) {
+                self.open.remove(&id);
+                self.size = NARROWEST.max(self.size - 0.5);
+            }
+        }
+    }
+}

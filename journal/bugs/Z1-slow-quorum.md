@@ -1,0 +1,19 @@
+# Z1. An idle network collapsed once the quorum took over 350 ms
+
+Status: fixed
+
+**How it showed.** With f validators down and one more 400 ms late, or with a slow disk, payments took up to 8 s at 3% of capacity.
+
+**Cause.** A gateway took any bundle over 350 ms for a queue, and shrank its one window on every round trip, whatever the load. A first
+attempt had 125 ms at the door, and once refused it sank behind the copies.
+
+**Fix.** First attempts have a window of their own, which is what the quorum delivers in 700 ms, and they wait 325 ms at the door. Copies keep
+the old window. Only when first attempts are shed all the same is there an overload, and then the old rules apply to all.
+
+**Tests.** `sim: a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second`. RESULTS1
+
+**Cost.** At the start of a true overload the queue reaches 700 ms and not 350, and the first `busy` comes later.
+
+**What remains.** A quorum that suddenly takes 600 ms more cost the slowest payment 1,013 ms in the simulator, since those that are due while it
+looks like a stall wait at the door. Above 700 ms the window shrinks as it used to above 350. Whoever can get first attempts shed, with a flood
+of valid payments, brings back the old window at that gateway for as long as the flood lasts.

@@ -1,0 +1,23 @@
+# Z2. New payments took 6 s after an outage
+
+Status: fixed
+
+**How it showed.** With every validator back and a quarter of the capacity spare, new payments took 6 s, and at the peak up to 19.
+
+**Cause.** There were four. After a stall the window was only what the path had been offered before it, and the held bundles filled that, so new
+payments were shed and then sank into the backlog. A dead gateway's new payments were sent again as retries, among the outage's. Copies were slipped
+into bundles while the stall's queue was still draining. And a courier sent its whole backlog at once, so that new payments queued behind it in the
+courier itself.
+
+**Fix.** First attempts have their own window, as in [Z1](Z1-slow-quorum.md), with no limit for 700 ms after a stall. No copies top up a bundle until that
+queue has drained. A first copy that is lost with its connection is replaced by a first attempt, in the courier, the SDK, the lab and the black box. The
+courier paces its backlog ([Z7](Z7-courier-backlog.md)). A gateway dials a validator that is down at least every 250 ms, not 500, so that it is back
+before the door's patience ends.
+
+**Tests.** `sim: a_rebound_within_capacity_costs_no_new_payment_its_second`; `wallet: a_payment_whose_copy_was_lost_never_joins_the_backlog`; the SDK's
+"calls a copy a first attempt until some gateway has refused one". RESULTS2
+
+**Cost.** The retry rule has one more case. No format changed.
+
+**What remains.** The margin is thin in the first second after the return, when what the stall held is served first: at three quarters of capacity the slowest
+payment takes about 0.9 s. Stand-alone wallets are [Z6](Z6-stand-alone-rebound.md).
