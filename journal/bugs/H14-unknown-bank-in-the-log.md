@@ -10,7 +10,8 @@ Status: fixed
 so it is not kept. Refusing them at the gateway was rejected: a gateway learns of a new bank from the archives and keeps that only in memory, so silent
 archives would stop that bank's payments. So would a direct payer's old network file.
 
-**Tests.** `relay: of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators_and_doubtful_ones_go_apart`. RESULTS14
+**Tests.** `relay: of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators_and_doubtful_ones_go_apart`. It has not been run without the fix.
+`bank/junk-is-archived` and `security/unknown-bank-fills-archives` showed the bug, and now find none of 1,481 and 4,345 in an archive.
 
 **Cost.** A flood of such payments can double the number of a gateway's bundles.
 

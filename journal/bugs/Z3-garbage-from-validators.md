@@ -11,6 +11,7 @@ and connections are charged too, and the budget outlasts a connection. Hanging u
 honest answer every time. Frames over 16 kB are decoded on another thread, and an answer for more payments than a bundle holds ends the link.
 
 **Tests.** `relay: a_liar_is_read_no_faster_than_its_share_however_it_cuts_its_frames` and
-`an_answer_for_more_payments_than_a_bundle_holds_ends_the_link_and_never_reaches_the_relay`. RESULTS3
+`an_answer_for_more_payments_than_a_bundle_holds_ends_the_link_and_never_reaches_the_relay`. They have not been run without the fix. The slowest payment of
+`overload/garbage-from-validators` took 4 to 7.5 s before, and 268 ms after.
 
 **Cost.** With 150 validators, a gateway takes at most 1.4 MB of answers or 11 MB of bodies a second from each. At the peak it needs some 50 kB.

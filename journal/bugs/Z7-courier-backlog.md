@@ -1,6 +1,6 @@
 # Z7. A courier's backlog waited with room to spare
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** After an outage, gateways refused nothing while 140,000 payments sat in the courier, whose timers ran up to 11 s late.
 
@@ -11,7 +11,9 @@ release of its lock also handed that to a sleeping thread, which on a busy machi
 and cost nothing. The lock is released in the ordinary way, and the table of payments holds pointers, so that growing it is quick.
 
 **Tests.** `wallet: a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_wait_for_it` and
-`a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. RESULTS7
+`a_gateway_that_keeps_the_backlog_s_copies_does_not_stop_the_rest`. They have not been run without the fix.
 
 **Cost.** On a path that takes over 300 ms when it is empty, a courier's backlog drains at only 512 payments a round trip. A payment whose votes were cast
 just before an outage can wait until validators have forgotten them, and its receipt then comes from an archive.
+
+**What remains.** `overload/courier-timers-starve` has not been seen to pass: the machine was too busy for its control.
