@@ -10,7 +10,7 @@ attempt had 125 ms at the door, and once refused it sank behind the copies.
 **Fix.** First attempts have a window of their own, which is what the quorum delivers in 700 ms, and they wait 325 ms at the door. Copies keep
 the old window. Only when first attempts are shed all the same is there an overload, and then the old rules apply to all.
 
-**Tests.** `sim: a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second`. It has not been run without the fix. The slowest payment of `overload/slow-quorum` took 8.5 s
+**Tests.** `sim: a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second`. On the old relay it fails, with 8,014 ms. The slowest payment of `overload/slow-quorum` took 8.5 s
 before and 0.7 s after, and `promises/slow-validator` now passes with 0.6 s. With 150 simulated validators 300 ms further away, the slowest took 547 ms.
 
 **Cost.** At the start of a true overload the queue reaches 700 ms and not 350, and the first `busy` comes later.

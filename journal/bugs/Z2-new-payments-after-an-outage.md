@@ -15,7 +15,7 @@ courier paces its backlog ([Z7](Z7-courier-backlog.md)). A gateway dials a valid
 before the door's patience ends.
 
 **Tests.** `sim: a_rebound_within_capacity_costs_no_new_payment_its_second`; `wallet: a_payment_whose_copy_was_lost_never_joins_the_backlog`; the SDK's
-"calls a copy a first attempt until some gateway has refused one". They have not been run without the fix.
+"calls a copy a first attempt until some gateway has refused one". The first fails on the old relay. The others have not been run without the fix.
 
 The scripts could not be judged, since the machine lost up to 45% of its time to others, and their controls with no fault mostly failed. On drafts of the fix,
 `overload/outage-rebound` gave 949 and 1,015 ms, where it had given 6 s. A copy of `promises/rebound` with no control, at 10,000 to 14,000 a second, passed once
