@@ -51,8 +51,9 @@ def an_amendment_is_published_with_a_quorum_and_not_without(h: History):
     for event in h.events["published"]:
         if (event["code"] == 0) if event["copies"] < h.quorum.alpha else (event["code"] and event in _in_effect(h)):
             yield f"publishing {event['copies']} signatures of {event['amendment']} exited with {event['code']}"
-    if h.has("newcomer") and [event["amendment"]["suspended"] for event in _in_effect(h)] != [False, True, False]:
-        yield "the bank was not added, suspended and resumed"
+    suspended = [event["amendment"]["suspended"] for event in _in_effect(h)]
+    if h.has("newcomer") and suspended != [True, False, True, False]:
+        yield "the bank was not added as suspended, admitted, suspended and resumed"
 
 
 @check("amendments")

@@ -27,7 +27,9 @@ def payments_for(h: History, order: str) -> list[Payment]:
 
 
 def publication(h: History, suspended: bool) -> dict:
-    return next(e for e in h.events["published"] if e["code"] == 0 and e["amendment"]["suspended"] == suspended)
+    """The first that suspends or resumes the newcomer once it has joined."""
+    later = (e for e in h.events["published"] if e["code"] == 0 and e["amendment"]["version"] > 1)
+    return next(e for e in later if e["amendment"]["suspended"] == suspended)
 
 
 def a_returned_stray(h: History) -> Payment:
