@@ -115,7 +115,8 @@ is history: its figures, names and paths are those of its day. [docs/](../docs) 
 
 - [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
 - [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement.
-- [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember.
+- [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
+- [Markers](banks/markers.md): how a bank on an old disk learns from the validators what it has decided.
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from ..protocol.bounds import Timing
 from ..protocol.proof import Endorsement
-from . import liveness, paybacks, wallets
+from . import liveness, wallets
 from .history import History
 
 EXEMPTIONS: dict[str, Callable[[History], Iterator[str]]] = {}
@@ -108,8 +108,3 @@ def a_source_had_the_other_side_of_a_fork(h: History):
     for command in h.commands("same cut"):
         if command["code"] and any(f"validator {v}" in command["error"] for v in h.validators_in("equivocate")):
             yield f"{' '.join(command['arguments'])} was refused"
-
-
-@exemption("bank")
-def a_new_or_restored_bank_credited_an_account_that_was_not_open(h: History):
-    yield from (id for id, is_excused in paybacks.strays_kept(h) if is_excused)

@@ -3,14 +3,10 @@
 import re
 from collections import Counter, defaultdict
 
-from ..journal import SECOND
 from ..protocol.payment import Payment
 from .clocks import TOLERANCE
 from .history import History
 from .registry import STUCK, check
-
-# What a bank had not dealt with when it lost a copy of its journal may be credited instead.
-UNDECIDED_FOR = 2 * SECOND
 
 
 def _requests(h: History) -> dict[tuple[str, bytes], list[dict]]:
@@ -107,20 +103,11 @@ def a_refund_that_succeeds_is_confirmed_and_some_are_refused(h: History):
         yield "no refund was made, or none refused"
 
 
-def strays_kept(h: History) -> list[tuple[str, bool]]:
-    """Each, and whether the documents excuse it, since the bank's journal was made or restored afterwards."""
-    banks = {f"bank-{event['bank']}" for event in h.events["newcomer"]}
-    own = [fault for fault in h.faults if banks & set(fault.nodes) and fault.kind != "kill"]
-    excused = [(0 if fault.kind == "first start" else fault.start - UNDECIDED_FOR, fault.end) for fault in own]
-    kept = [id for id in (event["id"] for event in h.events["stray"]) if not h.pay_backs[id]]
-    return [(id, any(start <= h.timings[id][0][1].timestamp <= end for start, end in excused)) for id in kept]
-
-
 @check("bank", STUCK)
 def a_payment_to_an_account_that_is_not_open_goes_back(h: History):
     """That none is both paid back and credited, or neither, is for the checks of what banks credit."""
-    yield from (f"{id} was not paid back" for id, is_excused in strays_kept(h) if not is_excused)
+    yield from (f"{event['id']} was not paid back" for event in h.events["stray"] if not h.pay_backs[event["id"]])
     for id in (event["id"] for event in h.events["stray"]):
         yield from (f"{id} went back in part" for back in h.pay_backs[id] if back.amount < h.confirmed[id].amount)
-    if h.has("newcomer") and len(strays_kept(h)) == len(h.events["stray"]):
+    if h.has("newcomer") and not h.events["stray"]:
         yield "nothing was paid back"

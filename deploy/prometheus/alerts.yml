@@ -109,6 +109,15 @@ groups:
         expr: tallyline_bank_lost_files > 0
         labels: { severity: page }
         annotations: { summary: "Part of the journal of {{ $labels.instance }} is damaged in both copies" }
+      - alert: BankIncomplete
+        expr: tallyline_bank_incomplete > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} was restored, and waits for its accounts and deposits to be repeated" }
+      - alert: BankMarkerUndecided
+        expr: tallyline_bank_undecided_markers > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot tell yet whether a payment goes back" }
       - alert: Evidence
         expr: tallyline_archive_accused_validators > 0
         labels: { severity: page }

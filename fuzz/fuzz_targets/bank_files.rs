@@ -5,13 +5,15 @@ use std::sync::LazyLock;
 
 use tallyline_bank::Config;
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
-use tallyline_fuzz::nodes::{RUNTIME, get, lay_out};
+use tallyline_fuzz::nodes::{RUNTIME, get, lay_out, start};
 use tallyline_service::api::bank::AccountState;
 use tallyline_service::{NodeConfig, Shutdown};
 use tallyline_store::drill::{Damage, Snapshot};
 
 static BANK: LazyLock<(Devnet, Config, [Snapshot; 2])> = LazyLock::new(|| {
-    let devnet = lay_out(0);
+    let devnet = lay_out(1);
+    // A bank starts only on a marker's receipt, and an old disk learns the earlier ones from an archive.
+    devnet.nodes().iter().filter(|node| node.id.role != Role::Bank).for_each(start);
     let file = &devnet.node(Role::Bank.node(0)).unwrap().config;
     let mut config = Config::load(file).unwrap();
     assert!(check(&devnet, &config));

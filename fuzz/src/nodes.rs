@@ -51,7 +51,8 @@ pub fn node(role: Role) -> &'static Node {
     DEVNET.node(role.node(0)).unwrap()
 }
 
-fn start(node: &Node) {
+/// Runs a node for as long as the process lasts.
+pub fn start(node: &Node) {
     macro_rules! run {
         ($role:ident $(, $create:ident)?) => {{
             let config = $role::Config::load(&node.config).unwrap();

@@ -154,7 +154,7 @@ def a_restored_till_changes_its_mind(h):
     h.events["command"].append({"action": "request", "at": at + 1, "lines": [line | {"state": "expired", "id": None}]})
 
 
-@caught_by("bank a_new_or_restored_bank_credited_an_account_that_was_not_open", "amendments")
+@caught_by("a_payment_to_an_account_that_is_not_open_goes_back", "amendments")
 def a_restored_bank_keeps_a_stray_payment(h):
     a_bank_keeps_a_stray_payment(h)
     h.events["fault"].append({"kind": "empty disk", "nodes": ["bank-2"], "start": 0, "end": None})

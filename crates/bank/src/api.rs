@@ -1,29 +1,35 @@
 //! The bank's HTTP API. An allowance is no secret, since every payment carries one; orders need the token.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Json, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Amount, PaymentId, PublicKey, Retry};
-use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit, Recovery};
 use tallyline_service::{Problem, http};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 
 use crate::Error;
 use crate::bank::Bank;
 use crate::feed::Follower;
-use crate::ledger::{Order, Refused};
+use crate::ledger::{Order, Progress, Refused};
 
 const MAX_NAME_BYTES: usize = 64;
 /// How many requests may be at the disk at once, each on a thread.
 const MAX_AT_DISK: usize = 8;
+/// How many orders may wait for a marker. Each new one rewrites the list.
+const MAX_WAITING_ORDERS: usize = 1024;
+/// How long an answer waits for its order's marker: for the one in flight, and then its own, with time to spare.
+const ORDER_PATIENCE: Duration = Duration::from_secs(3);
 
 struct Api {
     bank: Arc<Bank>,
@@ -37,7 +43,7 @@ struct Api {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline bank", description = "Accounts, deposits and allowances."),
-    paths(state, credit, open, deposit),
+    paths(state, credit, open, deposit, complete, skip),
     modifiers(&OperatorToken)
 )]
 struct Document;
@@ -59,7 +65,9 @@ pub fn router(bank: Arc<Bank>, follower: Follower, token: &str, failures: mpsc::
     Router::new()
         .route("/v1/accounts/{account}", put(open).route_layer(authorize.clone()).merge(get(state)))
         .route("/v1/accounts/{account}/credits/{id}", get(credit))
-        .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize))
+        .route("/v1/accounts/{account}/deposits/{name}", put(deposit).route_layer(authorize.clone()))
+        .route("/v1/recovery/complete", post(complete).route_layer(authorize.clone()))
+        .route("/v1/recovery/skip", post(skip).route_layer(authorize))
         .with_state(api)
         .merge(http::openapi(Document::openapi()))
 }
@@ -106,14 +114,18 @@ async fn credit(
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
+    let absent = api.check_complete();
     if !api.at_disk(move |bank| bank.is_credited(key, &(issued_at, id))).await? {
+        absent?;
         let detail = "that payment has not been credited to this account";
         return Err(Problem::new(StatusCode::NOT_FOUND, "not_credited", Retry::Later, detail));
     }
     api.state(key).await
 }
 
-/// Opens an account, with whatever has been paid to it so far. Opening it again changes nothing.
+/// Opens an account, with whatever has been paid to it and has not gone back. Opening it again changes nothing.
+///
+/// After a 503 the order may be saved, and take effect later. Repeat it until the answer is another.
 #[utoipa::path(
     put,
     path = "/v1/accounts/{account}",
@@ -134,6 +146,8 @@ async fn open(
 }
 
 /// Takes a deposit, once for each name. It is durable before the answer.
+///
+/// After a 503 the order may be saved, and take effect later. Repeat it, under the same name, until the answer is another.
 #[utoipa::path(
     put,
     path = "/v1/accounts/{account}/deposits/{name}",
@@ -164,6 +178,44 @@ async fn deposit(
     api.order(key, Order::Deposit(key, name, Amount(amount))).await
 }
 
+/// Says, after a restore, that every account has been opened again and every deposit repeated.
+///
+/// The bank then pays back whatever was paid to any other account. If it had once credited that, money is made.
+#[utoipa::path(
+    post,
+    path = "/v1/recovery/complete",
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The accounts count as complete", body = Recovery),
+        (status = "default", description = "`unauthorized` or `catching_up`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn complete(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem> {
+    let too_early =
+        || Problem::unavailable("catching_up", "it is still learning what it did before it started");
+    api.at_disk(Bank::complete).await?.then(|| api.recovery()).ok_or_else(too_early)
+}
+
+/// Lets a bank start whose earlier markers no archive has any more.
+///
+/// Any payment up to now may have gone back under one of them. So each that the bank has yet to credit is held instead.
+#[utoipa::path(
+    post,
+    path = "/v1/recovery/skip",
+    security(("operator" = [])),
+    responses(
+        (status = 200, description = "The bank goes on once the validators have confirmed that", body = Recovery),
+        (status = "default", description = "`unauthorized` or `already_started`",
+            body = Problem, content_type = "application/problem+json"),
+    )
+)]
+async fn skip(State(api): State<Arc<Api>>) -> Result<Json<Recovery>, Problem> {
+    let detail = "the bank knows all its markers, so there is nothing to skip";
+    let needless = || Problem::new(StatusCode::CONFLICT, "already_started", Retry::No, detail);
+    api.at_disk(Bank::skip_markers).await?.then(|| api.recovery()).ok_or_else(needless)
+}
+
 async fn authorize(State(api): State<Arc<Api>>, request: Request) -> Result<Request, Response> {
     let token =
         request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
@@ -190,11 +242,48 @@ impl Api {
         self.follower.check_caught_up().map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
+    fn recovery(&self) -> Json<Recovery> {
+        Json(Recovery { waiting_orders: self.bank.status.borrow().waiting_orders })
+    }
+
+    /// What the books lack, the operator may not have repeated yet.
+    fn check_complete(&self) -> Result<(), Problem> {
+        let detail = "it was restored, and its operator has not yet said that its accounts are complete";
+        self.bank
+            .status
+            .borrow()
+            .incomplete_until
+            .map_or(Ok(()), |_| Err(Problem::unavailable("catching_up", detail)))
+    }
+
+    /// An order is saved even while the bank catches up, so that a restore has its accounts back as soon as it can.
     async fn order(&self, key: PublicKey, order: Order) -> Result<Json<AccountState>, Problem> {
-        self.check_caught_up()?;
-        match self.at_disk(move |bank| bank.order(&order)).await? {
-            Ok(()) => self.state(key).await,
-            Err(refused @ Refused::NotOpen) => Err(Problem::not_found("unknown_account", refused)),
+        let (mut status, deadline) = (self.bank.status.subscribe(), Instant::now() + ORDER_PATIENCE);
+        if status.borrow().waiting_orders >= MAX_WAITING_ORDERS {
+            return Err(Problem::unavailable(
+                "catching_up",
+                "too many orders wait for the validators; repeat it later",
+            ));
+        }
+        let (outcome, is_current, is_complete) = loop {
+            let (order, next) = (order.clone(), status.borrow().next);
+            let (is_current, is_complete) = (self.check_caught_up(), self.check_complete());
+            match self.at_disk(move |bank| bank.order(&order)).await? {
+                Ok(Progress::Waiting) => {}
+                outcome => break (outcome, is_current, is_complete),
+            }
+            let moved = status.wait_for(|it| it.next != next || it.waiting_orders == 0);
+            if Instant::now() >= deadline || timeout_at(deadline, moved).await.is_err() {
+                let detail = "the order is saved, and takes effect once the validators confirm its marker; repeat it to learn when";
+                return Err(Problem::unavailable("catching_up", detail));
+            }
+        };
+        is_current?;
+        match outcome {
+            Ok(_) => self.state(key).await,
+            Err(refused @ Refused::NotOpen) => {
+                is_complete.and(Err(Problem::not_found("unknown_account", refused)))
+            }
             Err(refused @ Refused::Conflict(_)) => {
                 Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, refused))
             }
@@ -206,9 +295,12 @@ impl Api {
 
     async fn state(&self, key: PublicKey) -> Result<Json<AccountState>, Problem> {
         // Read first, since the books can only gain on it.
-        let horizon = self.follower.horizon();
+        let (horizon, absent) = (self.follower.horizon(), self.check_complete());
+        let horizon = horizon.max(self.bank.status.borrow().incomplete_until);
         let state = self.at_disk(move |bank| bank.state(key, horizon)).await?;
-        state.map(Json).ok_or_else(|| Problem::not_found("unknown_account", Refused::NotOpen))
+        state
+            .map(Json)
+            .ok_or_else(|| absent.err().unwrap_or(Problem::not_found("unknown_account", Refused::NotOpen)))
     }
 
     async fn at_disk<T: Send + 'static>(

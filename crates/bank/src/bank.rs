@@ -1,23 +1,28 @@
 //! The ledger joined to its disk. Every call blocks, and writes take turns.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, Allowance, BankIndex, Network, Payment, PublicKey, SecretKey, Timestamp};
+use tallyline_protocol::{
+    Account, Allowance, BankIndex, Network, Offset, Payment, PublicKey, SecretKey, Timestamp,
+};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::AccountState;
-use tallyline_service::{Clock, ConfigError, NodeKeys, SystemClock, load_network};
+use tallyline_service::{ConfigError, NodeKeys, load_network};
 use tallyline_store::MirrorError;
+use tokio::sync::{Notify, watch};
 
 use crate::database::{Database, Position};
-use crate::journal::{Entry, Journal};
-use crate::ledger::{Books, Changes, Credit, Ledger, Misdirected, Order, Posting, Refused, Totals};
+use crate::journal::Journal;
+use crate::ledger::{
+    AnchorKey, Books, Credit, Finding, Ledger, Marker, Misdirected, News, Order, Posting, Progress, Refused,
+    Signer, Totals,
+};
 use crate::{Config, Error, OpeningDeposit};
 
 /// The name under which a deposit from the config file is made.
 const OPENING: &str = "opening";
-/// About how many orders or pieces of news go into one write while the books are being rebuilt.
+/// About how many pieces of news go into one write while the books are being rebuilt.
 const REPLAY_BATCH: usize = 10_000;
 
 /// What a scrub made of a pair of the journal's files.
@@ -28,14 +33,31 @@ pub enum Condition {
     Lost(u64),
 }
 
+/// What the markers have shown this process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// Whether it knows all that the bank did before it started.
+    pub has_started: bool,
+    /// Accounts and deposits from before this time may be missing, until the operator says that they are complete.
+    pub incomplete_until: Option<Timestamp>,
+    /// How many orders wait for a marker.
+    pub waiting_orders: usize,
+    /// The offset of the next marker.
+    pub next: Offset,
+}
+
 pub struct Bank {
     pub network: Arc<Network>,
     pub index: BankIndex,
     key: SecretKey,
     database: Database,
-    /// The time since which the journal has lost nothing.
-    pub whole_since: Timestamp,
-    pays_back: bool,
+    anchor: AnchorKey,
+    /// Used only in turn.
+    signer: Mutex<Signer>,
+    /// It shows only what is durable.
+    pub status: watch::Sender<Status>,
+    /// Something new waits for a marker.
+    pub has_work: Notify,
     /// Its lock is the turn to write, for the database too. It is `None` after a write has failed, when the
     /// journal and the books may disagree until the next start.
     journal: Mutex<Option<Journal>>,
@@ -53,65 +75,67 @@ impl Bank {
         let folders = [config.mirror.clone(), config.data.join("orders")];
         let journal = Journal::open(folders, (network.id(), index))?;
         let database = Database::open(&config.data.join("books"), (network.id(), index))?;
-        let (may_be_behind, journal) = (journal.may_be_behind(), Mutex::new(Some(journal)));
-        let (whole_since, pays_back) = (Timestamp::ZERO, config.pay_back);
-        let mut bank = Self { network, index, key, database, whole_since, pays_back, journal };
+        let (anchor, signer) = (AnchorKey::new(index, &key), Mutex::new(Signer::new(config.pay_back)));
+        let (journal, (status, has_work)) = (Mutex::new(Some(journal)), Default::default());
+        let bank = Self { network, index, key, database, anchor, signer, status, has_work, journal };
         bank.in_turn(|journal| bank.replay(journal))?;
-        if may_be_behind || bank.database.whole_since()?.is_none() {
-            tracing::info!("the journal is new or a copy, so it may not know all that was done until now");
-            _ = bank.order(&Order::Resume(SystemClock.now()))?;
-        }
-        bank.in_turn(|journal| Ok(journal.note_files()?))?;
-        bank.whole_since = bank.database.whole_since()?.expect("it was noted above, if not before");
-        config.opening_deposits.iter().try_for_each(|deposit| bank.make_opening(deposit))?;
+        bank.write(None, |ledger| {
+            config.opening_deposits.iter().try_for_each(|deposit| make_opening(ledger, index, deposit))
+        })?;
         Ok(bank)
     }
 
-    /// Carries out an order, durably.
-    pub fn order(&self, order: &Order) -> Result<Result<(), Refused>, Error> {
-        self.in_turn(|journal| {
-            let mut ledger = self.ledger();
-            let outcome = ledger.handle_order(order)?;
-            let changes = ledger.into_changes();
-            if changes != Changes::default() {
-                // A crash here or in the write leaves an order that the next start carries out.
-                journal.append_order(order)?;
-                self.database.write(&changes, Position { entries: journal.count(), feed: None })?;
-            }
-            Ok(outcome)
-        })
+    /// Saves an order, unless it is saved already. It takes effect under the next marker.
+    pub fn order(&self, order: &Order) -> Result<Result<Progress, Refused>, Error> {
+        let (progress, _) = self.write(None, |ledger| ledger.handle_order(order))?;
+        if progress == Ok(Progress::Waiting) {
+            self.has_work.notify_one();
+        }
+        Ok(progress)
     }
 
-    /// See [`Ledger::in_doubt`]. Each comes with the pay-back that the bank would have made.
-    pub fn in_doubt(&self, feed: &Feed) -> Result<Vec<(Credit, Payment)>, Error> {
-        let sign = |it: Misdirected| (it.credit, it.pay_back(&self.network, self.index, &self.key));
-        Ok(self.ledger().in_doubt(feed, self.whole_since)?.into_iter().map(sign).collect())
+    /// Takes the operator's word that no account or deposit is missing, unless the bank may yet learn of more. Says which.
+    pub fn complete(&self) -> Result<bool, Error> {
+        let complete = |ledger: &mut Ledger<Database>| {
+            let has_started = self.signer.lock().has_started();
+            has_started.then(|| ledger.handle_news(News::Complete)).transpose().map(|_| has_started)
+        };
+        Ok(self.write(None, complete)?.0)
+    }
+
+    /// See [`Signer::skip`].
+    pub fn skip_markers(&self) -> Result<bool, Error> {
+        Ok(self.write(None, |ledger| self.signer.lock().skip(ledger, rand::random()))?.0)
+    }
+
+    /// Takes what has been learned of a marker, and returns the one to learn about next, which is safe to send.
+    pub fn next_marker(&self, finding: Option<Finding>) -> Result<Option<Marker>, Error> {
+        let poll = |ledger: &mut Ledger<Database>| {
+            finding.map(|finding| ledger.handle_news(News::Found(finding))).transpose()?;
+            self.signer.lock().poll(ledger, rand::random())
+        };
+        Ok(self.write(None, poll)?.0)
+    }
+
+    /// The markers that would send a payment back, and are neither confirmed nor dead.
+    pub fn undecided_markers(&self) -> Result<Vec<Marker>, Error> {
+        Ok(self.database.pending()?.anchor.undecided.into_iter().map(|(marker, _)| marker).collect())
+    }
+
+    /// Takes what has been learned of one of those.
+    pub fn take_finding(&self, finding: Finding) -> Result<(), Error> {
+        self.write(None, |ledger| ledger.handle_news(News::Found(finding))).map(drop)
+    }
+
+    /// The bytes of a marker that the journal has.
+    pub fn sign(&self, marker: &Marker) -> Payment {
+        self.anchor.sign(&self.network, marker)
     }
 
     /// Takes what a page of an archive's feed proves, durably, and returns how many payments it newly credited.
     /// `resume` is the feed's name and its next cursor, if that is to be saved.
-    pub fn take_feed(
-        &self,
-        feed: &Feed,
-        paid_back: &BTreeSet<Credit>,
-        resume: Option<(&str, &str)>,
-    ) -> Result<usize, Error> {
-        self.in_turn(|journal| {
-            let mut ledger = self.ledger().knowing_paid_back(paid_back.clone());
-            let news = ledger.handle_feed(feed)?;
-            let changes = ledger.into_changes();
-            let saved = resume.map(|(name, _)| self.cursor(name)).transpose()?.flatten();
-            if !news.is_empty() || saved.as_deref() != resume.map(|(_, cursor)| cursor) {
-                // A crash here leaves the cursor where it was, and news that the next start takes from the journal.
-                journal.append_news(&news)?;
-                self.database.write(&changes, Position { entries: journal.count(), feed: resume })?;
-            }
-            let held = changes.credits.iter().filter(|(_, (_, posting))| *posting == Posting::Held);
-            let held = held.inspect(|((_, id), (payee, _))| {
-                tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line");
-            });
-            Ok(changes.credits.len() - changes.misdirected.len() - held.count())
-        })
+    pub fn take_feed(&self, feed: &Feed, resume: Option<(&str, &str)>) -> Result<usize, Error> {
+        Ok(self.write(resume, |ledger| ledger.handle_feed(feed))?.1)
     }
 
     /// Up to `most` payments that are still to be paid back, of the payers after this one, each with its pay-back.
@@ -156,10 +180,7 @@ impl Bank {
         let Some(pair) = self.in_turn(|journal| Ok(journal.pair_at(number)))? else { return Ok(None) };
         let repair = |journal: &mut Journal| match journal.repair(&pair) {
             Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
-            repaired => {
-                repaired?;
-                Ok(journal.note_files().map(|()| Condition::Repaired)?)
-            }
+            repaired => Ok(repaired.map(|()| Condition::Repaired)?),
         };
         let condition = if pair.is_whole()? { Condition::Whole } else { self.in_turn(repair)? };
         Ok(Some((condition, pair.end())))
@@ -173,22 +194,49 @@ impl Bank {
         while entries < journal.count() {
             let (mut ledger, mut taken) = (self.ledger(), 0);
             while entries < journal.count() && taken < REPLAY_BATCH {
-                taken += replay_entry(&mut ledger, journal.read(entries)?)?;
+                for news in journal.read(entries)? {
+                    ledger.handle_news(news)?;
+                    taken += 1;
+                }
                 entries += 1;
             }
-            self.database.write(&ledger.into_changes(), Position { entries, feed: None })?;
+            self.database.write(&ledger.into_changes().1, Position { entries, feed: None })?;
         }
         Ok(())
     }
 
-    fn make_opening(&self, &OpeningDeposit { account, amount }: &OpeningDeposit) -> Result<(), Error> {
-        if account.bank != self.index {
-            return Err(Error::OpeningDeposit(account, "the account is at another bank".to_owned()));
-        }
-        for order in [Order::Open(account.key), Order::Deposit(account.key, OPENING.to_owned(), amount)] {
-            self.order(&order)?.map_err(|refused| Error::OpeningDeposit(account, refused.to_string()))?;
-        }
-        Ok(())
+    /// Makes whatever `decide` does to the ledger durable. Returns its outcome, and how many payments were credited.
+    fn write<T>(
+        &self,
+        resume: Option<(&str, &str)>,
+        decide: impl FnOnce(&mut Ledger<Database>) -> Result<T, Error>,
+    ) -> Result<(T, usize), Error> {
+        self.in_turn(|journal| {
+            let mut ledger = self.ledger();
+            let (outcome, pending) = (decide(&mut ledger)?, ledger.pending()?);
+            let status = Status {
+                has_started: self.signer.lock().has_started(),
+                incomplete_until: pending.anchor.is_incomplete.then(|| pending.anchor.time()),
+                waiting_orders: pending.orders.len(),
+                next: pending.anchor.next(),
+            };
+            let (news, changes) = ledger.into_changes();
+            let saved = resume.map(|(name, _)| self.cursor(name)).transpose()?.flatten();
+            if !news.is_empty() || saved.as_deref() != resume.map(|(_, cursor)| cursor) {
+                // A crash here leaves the cursor where it was, and news that the next start takes from the journal.
+                journal.append(&news)?;
+                self.database.write(&changes, Position { entries: journal.count(), feed: resume })?;
+            }
+            self.status.send_if_modified(|shown| std::mem::replace(shown, status) != status);
+            let mut credited = 0;
+            for ((_, id), (payee, posting)) in &changes.credits {
+                credited += usize::from(*posting == Posting::Credited);
+                if *posting == Posting::Held {
+                    tracing::error!(%id, %payee, "holding a payment that is too large for its payee's line, or older than markers that were skipped");
+                }
+            }
+            Ok((outcome, credited))
+        })
     }
 
     fn in_turn<T>(&self, write: impl FnOnce(&mut Journal) -> Result<T, Error>) -> Result<T, Error> {
@@ -198,18 +246,23 @@ impl Bank {
     }
 
     fn ledger(&self) -> Ledger<'_, Database> {
-        let pay_back_from = self.pays_back.then_some(self.whole_since);
-        Ledger::new(&self.network, self.index, &self.database).paying_back_from(pay_back_from)
+        Ledger::new(&self.network, self.anchor.account(), &self.database)
     }
 }
 
-/// Returns how many orders or pieces of news the entry had.
-fn replay_entry(ledger: &mut Ledger<Database>, entry: Entry) -> Result<usize, Error> {
-    match entry {
-        Entry::Order(order) => (ledger.handle_order(&order)?.map(|()| 1))
-            .map_err(|_| Error::Inconsistent("the books refuse an order that was once accepted")),
-        Entry::News(news) => {
-            news.iter().try_for_each(|news| ledger.handle_news(news).map(drop)).map(|()| news.len())
-        }
+fn make_opening(
+    ledger: &mut Ledger<Database>,
+    bank: BankIndex,
+    deposit: &OpeningDeposit,
+) -> Result<(), Error> {
+    let &OpeningDeposit { account, amount } = deposit;
+    if account.bank != bank {
+        return Err(Error::OpeningDeposit(account, "the account is at another bank".to_owned()));
     }
+    for order in [Order::Open(account.key), Order::Deposit(account.key, OPENING.to_owned(), amount)] {
+        ledger
+            .handle_order(&order)?
+            .map_err(|refused| Error::OpeningDeposit(account, refused.to_string()))?;
+    }
+    Ok(())
 }

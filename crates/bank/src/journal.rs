@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record, copy_check};
+use tallyline_store::{MirrorError, MirroredLog, Options, Pair, RealDisk, Record};
 
 use crate::Error;
-use crate::ledger::{News, Order};
+use crate::ledger::News;
 
 /// Record 0 says whose the journal is.
 const FIRST_ENTRY: u64 = 1;
@@ -23,36 +23,15 @@ const UNREADABLE: Error = Error::Inconsistent("its journal has an entry that thi
 pub struct Journal {
     folders: [PathBuf; 2],
     log: MirroredLog,
-    may_be_behind: bool,
-    /// A record of the files that were the newest when they were last noted.
-    noted: u64,
-}
-
-/// An order is a record's head, and news is its payload.
-pub enum Entry {
-    Order(Order),
-    News(Vec<News>),
 }
 
 impl Journal {
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
-        let may_be_behind = !(copy_check::holds(&folders[0])? || copy_check::holds(&folders[1])?);
         let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
-        let journal = Self { noted: log.next() - 1, folders, log, may_be_behind };
+        let journal = Self { folders, log };
         journal.report_repairing([0; 2]);
         Ok(journal)
-    }
-
-    /// Whether it may lack entries that the bank once acted on: it is new, or both folders are copies.
-    pub fn may_be_behind(&self) -> bool {
-        self.may_be_behind
-    }
-
-    /// Notes that these very files are the journal. Whatever follows from [`Self::may_be_behind`] must be in it first.
-    pub fn note_files(&mut self) -> std::io::Result<()> {
-        self.noted = self.log.next() - 1;
-        self.folders.iter().try_for_each(|folder| copy_check::set(folder))
     }
 
     /// How many entries there are.
@@ -61,22 +40,13 @@ impl Journal {
     }
 
     /// The entry that had `earlier` entries before it.
-    pub fn read(&self, earlier: u64) -> Result<Entry, Error> {
-        let Record { head, payload } = self.log.read(FIRST_ENTRY + earlier)?;
-        let entry = match head.is_empty() {
-            true => wire::decode(&payload).map(Entry::News),
-            false => wire::decode(&head).map(Entry::Order),
-        };
-        entry.map_err(|_| UNREADABLE)
+    pub fn read(&self, earlier: u64) -> Result<Vec<News>, Error> {
+        wire::decode(&self.log.read(FIRST_ENTRY + earlier)?.payload).map_err(|_| UNREADABLE)
     }
 
-    pub fn append_order(&mut self, order: &Order) -> Result<(), Error> {
-        self.append(&[Record { head: wire::encode(order), payload: Default::default() }])
-    }
-
-    pub fn append_news(&mut self, news: &[News]) -> Result<(), Error> {
+    pub fn append(&mut self, news: &[News]) -> Result<(), Error> {
         let record = |news| Record { head: Default::default(), payload: wire::encode(&news) };
-        self.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())
+        Ok(self.log.append(&news.chunks(NEWS_PER_ENTRY).map(record).collect::<Vec<_>>())?)
     }
 
     /// See [`MirroredLog::pair_at`].
@@ -87,15 +57,6 @@ impl Journal {
     pub fn repair(&mut self, pair: &Pair) -> Result<(), MirrorError> {
         let before = self.log.repaired();
         self.log.repair(pair).inspect(|()| self.report_repairing(before))
-    }
-
-    fn append(&mut self, records: &[Record]) -> Result<(), Error> {
-        self.log.append(records)?;
-        let has_new_files = self.pair_at(self.noted).is_some_and(|pair| pair.end() < self.log.next());
-        if has_new_files {
-            self.note_files()?;
-        }
-        Ok(())
     }
 
     fn report_repairing(&self, before: [u64; 2]) {

@@ -3,6 +3,9 @@
 //! Money comes in two ways. The operator gives orders, which open accounts and make deposits. The archives'
 //! feeds bring proofs, which credit payments and release points. The [`ledger`] counts each exactly once, and
 //! the API signs an allowance for whatever is durable. A payment to an account that is not open is paid back.
+//!
+//! Its disks may be an old copy, and nothing shows that. So it answers nobody, carries out no order and pays nothing back
+//! until the validators have confirmed a [`ledger::Marker`] that says so, which they do only for a bank that is up to date.
 
 mod api;
 mod bank;
@@ -12,6 +15,7 @@ mod error;
 mod feed;
 mod journal;
 pub mod ledger;
+mod markers;
 mod pay_backs;
 mod scrub;
 
@@ -53,6 +57,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let follower = Follower::new(bank.clone(), http.clone(), monitor.clone());
     let mut tasks = JoinSet::new();
     follower.start(&mut tasks);
+    markers::start(&bank, &http, &monitor, &mut tasks);
     tasks.spawn(pay_backs::run(bank.clone(), http, monitor.clone()));
     tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
 

@@ -18,9 +18,9 @@ use tokio::time::sleep;
 use crate::bank::Bank;
 use crate::error::Error;
 
-/// Validators remember an account for each pay-back, and anyone can cause one for free. So only this many are sent in a
-/// round. The next round goes on with the next payer, so that one who causes many delays nobody else.
-const PER_ROUND: usize = 16;
+/// Well above the rate at which markers allow new ones, so only those that fail, or are sent again after a restore, fill a round.
+/// The next round goes on with the next payer.
+const PER_ROUND: usize = 64;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// Three times what a payment may take.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);

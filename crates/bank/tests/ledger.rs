@@ -5,12 +5,13 @@ use std::convert::Infallible;
 
 use proptest::prelude::*;
 use tallyline_bank::ledger::{
-    Books, Changes, Count, Credit, Incoming, Ledger, News, Order, Posting, Refused, Stretch, Totals,
+    Books, Changes, Count, Credit, Incoming, Ledger, News, Order, Pending, Posting, Progress, Refused,
+    Stretch, Totals, Unclaimed,
 };
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, PayBack, Payment, PaymentId, PublicKey,
-    Range, Receipt, Terms, Timestamp, ValidatorIndex, VoidVotes,
+    Account, Amount, BankIndex, Bundle, DeathProof, Endorsement, Offset, Payment, PaymentId, PublicKey,
+    Range, Receipt, Timestamp, ValidatorIndex, VoidVotes,
 };
 use tallyline_service::api::archive::Feed;
 
@@ -18,6 +19,10 @@ use tallyline_service::api::archive::Feed;
 const PAYER: u64 = 0;
 const PAYEE: u64 = 3;
 const POINTS: u64 = 12;
+
+fn anchor(bank: u16) -> Account {
+    Account { bank: BankIndex(bank), key: PublicKey([9; 32]) }
+}
 
 /// Payments of one account, and who stamped each.
 struct Race {
@@ -62,13 +67,13 @@ impl Race {
     }
 
     fn write(&self, books: &mut Changes, feeds: &[&Feed]) {
-        let mut ledger = Ledger::new(&self.sample.network, BankIndex(0), books);
-        let news: Vec<_> = feeds.iter().flat_map(|feed| ledger.handle_feed(feed).unwrap()).collect();
-        let changes = ledger.into_changes();
+        let mut ledger = Ledger::new(&self.sample.network, anchor(0), books);
+        feeds.iter().for_each(|feed| ledger.handle_feed(feed).unwrap());
+        let (news, changes) = ledger.into_changes();
 
-        let mut replayed = Ledger::new(&self.sample.network, BankIndex(0), books);
-        news.iter().for_each(|news| assert!(replayed.handle_news(news).unwrap()));
-        assert_eq!(replayed.into_changes(), changes, "the journal must rebuild the same books");
+        let mut replayed = Ledger::new(&self.sample.network, anchor(0), books);
+        news.into_iter().for_each(|news| assert!(replayed.handle_news(news).unwrap()));
+        assert_eq!(replayed.into_changes().1, changes, "the journal must rebuild the same books");
         books.extend(changes);
     }
 
@@ -92,7 +97,8 @@ impl Race {
 /// Books in which the payer has so much.
 fn funded(sample: &Sample, amount: u64) -> Changes {
     let totals = Totals { open: true, deposited: amount.into(), ..Totals::default() };
-    Changes { totals: [(sample.account(PAYER).key, totals)].into(), ..Changes::default() }
+    let payee = (sample.account(PAYEE).key, Totals { open: true, ..Totals::default() });
+    Changes { totals: [(sample.account(PAYER).key, totals), payee].into(), ..Changes::default() }
 }
 
 fn void(sample: &Sample, points: std::ops::Range<u64>, voters: impl IntoIterator<Item = u16>) -> News {
@@ -103,9 +109,9 @@ fn void(sample: &Sample, points: std::ops::Range<u64>, voters: impl IntoIterator
 /// Writes news in one batch, and returns the payer's limit and how many stretches were read.
 fn take(sample: &Sample, books: &mut Changes, news: impl IntoIterator<Item = News>) -> (u64, usize) {
     let counting = Counting(books, Cell::new(0));
-    let mut ledger = Ledger::new(&sample.network, BankIndex(0), &counting);
-    news.into_iter().for_each(|news| _ = ledger.handle_news(&news));
-    let (changes, reads) = (ledger.into_changes(), counting.1.get());
+    let mut ledger = Ledger::new(&sample.network, anchor(0), &counting);
+    news.into_iter().for_each(|news| _ = ledger.handle_news(news));
+    let (changes, reads) = (ledger.into_changes().1, counting.1.get());
     books.extend(changes);
     (books.totals[&sample.account(PAYER).key].limit().0, reads)
 }
@@ -130,6 +136,18 @@ impl Books for Counting<'_> {
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
         self.1.set(self.1.get() + 1);
         self.0.stretch(count, point)
+    }
+
+    fn pending(&self) -> Result<Pending, Infallible> {
+        self.0.pending()
+    }
+
+    fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Infallible> {
+        self.0.unclaimed_by(account)
+    }
+
+    fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Infallible> {
+        self.0.unclaimed_after(payer)
     }
 }
 
@@ -197,95 +215,53 @@ fn a_payment_that_bridges_two_releases_repeats_neither() {
     assert_eq!(race.outcome(), (0, 15));
 }
 
-/// Takes a receipt in a ledger that pays back from this time, and checks that its news rebuilds the same books.
-fn hear(sample: &Sample, books: &mut Changes, from: Timestamp, payment: Payment) {
-    let receipt = sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0);
-    let feed =
-        Feed { confirmed: vec![(receipt.verify(&sample.network).unwrap(), payment)], ..Feed::default() };
-    let mut ledger = Ledger::new(&sample.network, BankIndex(0), books).paying_back_from(Some(from));
-    let mut replayed = Ledger::new(&sample.network, BankIndex(0), books);
-    for news in ledger.handle_feed(&feed).unwrap() {
-        assert_eq!([(); 2].map(|()| replayed.handle_news(&news).unwrap()), [true, false]);
-    }
-    let changes = ledger.into_changes();
-    assert_eq!(replayed.into_changes(), changes);
-    books.extend(changes);
-}
-
-#[test]
-fn a_payment_is_paid_back_or_credited_and_never_both() {
-    let (sample, mut books) = (Sample::new(1, 6), Changes::default());
-    let (payee, [early, late]) =
-        (sample.account(PAYEE).key, [(0, 7), (7, 20)].map(|it| sample.payment(1, PAYEE, it.0, it.1)));
-    hear(&sample, &mut books, Timestamp::ZERO, early);
-    books.totals.entry(payee).or_default().open = true;
-    [early, late].into_iter().for_each(|payment| hear(&sample, &mut books, Timestamp::ZERO, payment));
-    assert_eq!((books.totals[&payee].limit(), books.misdirected.len()), (Offset(20), 1));
-
-    let make =
-        || books.misdirected.first().unwrap().pay_back(&sample.network, BankIndex(0), &sample.banks[0]);
-    let (payment @ Payment { terms, .. }, original) = (make(), early.id(&sample.network));
-    assert!(payment.verify(&sample.network).is_ok() && payment == make());
-    assert_eq!((terms.payee, terms.amount, terms.allowance.limit), (early.terms.payer, Amount(7), Offset(7)));
-    assert_eq!(
-        PayBack::from_reference(&terms.reference),
-        Some(PayBack { original, number: PayBack::AUTOMATIC })
-    );
-}
-
-#[test]
-fn a_pay_back_and_a_payment_from_before_the_journal_wait_for_their_account() {
-    let (sample, mut books) = (Sample::new(1, 6), Changes::default());
-    let reference = PayBack { original: PaymentId([1; 32]), number: 1 }.reference();
-    let pay_back =
-        Terms { reference, ..sample.terms(1, PAYEE, 0, 7) }.sign(&sample.network, &sample.wallet(1));
-    hear(&sample, &mut books, Timestamp::ZERO, pay_back);
-    hear(&sample, &mut books, Timestamp(Sample::EPOCH.0 + 1000), sample.payment(1, PAYEE, 7, 20));
-    assert_eq!((books.totals[&sample.account(PAYEE).key].received, books.misdirected.len()), (27, 0));
-}
-
 #[test]
 fn another_banks_news_changes_nothing() {
     let race = Race::of(&[(PAYER, 0, 10, QUORUM), (PAYEE, 10, 10, QUORUM)]);
     let books = Changes::default();
-    let mut ledger = Ledger::new(&race.sample.network, BankIndex(1), &books);
-    (0..2).for_each(|index| _ = ledger.handle_feed(&race.feed(index)).unwrap());
-    assert_eq!(ledger.into_changes(), Changes::default());
+    let mut ledger = Ledger::new(&race.sample.network, anchor(1), &books);
+    (0..2).for_each(|index| ledger.handle_feed(&race.feed(index)).unwrap());
+    assert_eq!(ledger.into_changes().1, Changes::default());
 }
 
 #[test]
 fn a_deposit_counts_once_for_its_name_and_the_limit_cannot_wrap() {
     let (sample, books) = (Sample::new(1, 6), Changes::default());
     let key = sample.account(PAYER).key;
-    let mut ledger = Ledger::new(&sample.network, BankIndex(0), &books);
+    let mut ledger = Ledger::new(&sample.network, anchor(0), &books);
     let deposit = |name: &str, amount| Order::Deposit(key, name.to_owned(), Amount(amount));
     assert_eq!(ledger.handle_order(&deposit("a", 5)), Ok(Err(Refused::NotOpen)));
-    for order in [Order::Open(key), deposit("a", 5), Order::Open(key), deposit("a", 5)] {
-        assert_eq!(ledger.handle_order(&order), Ok(Ok(())));
+    for progress in [Progress::Waiting, Progress::Done] {
+        for order in [Order::Open(key), deposit("a", 5), Order::Open(key), deposit("a", 5)] {
+            assert_eq!(ledger.handle_order(&order), Ok(Ok(progress)));
+        }
+        _ = ledger.handle_order(&deposit("a", 6));
+        _ = ledger.handle_news(News::CarriedOut(3));
     }
     let large = deposit("b", u64::MAX);
     assert_eq!(ledger.handle_order(&large), Ok(Err(Refused::TooLarge(Amount((1 << 63) - 6)))));
     assert_eq!(ledger.handle_order(&deposit("a", 6)), Ok(Err(Refused::Conflict(Amount(5)))));
-    let totals = &ledger.into_changes().totals[&key];
+    let totals = &ledger.into_changes().1.totals[&key];
     assert_eq!(*totals, Totals { open: true, deposited: 5, ..Totals::default() });
 }
 
 #[test]
 fn no_bank_can_use_up_the_room_for_another_banks_payments() {
     let (sample, books) = (Sample::new(1, 6), Changes::default());
-    let (to, mut ledger) = (sample.account(PAYEE).key, Ledger::new(&sample.network, BankIndex(0), &books));
+    let (to, mut ledger) = (sample.account(PAYEE).key, Ledger::new(&sample.network, anchor(0), &books));
     // Whatever room there is, these fill it to the last point.
     let flood = [u64::MAX].into_iter().chain((0..64).rev().flat_map(|bits| [1 << bits; 3]));
     let payments: Vec<_> = flood.map(|amount| (1, amount)).chain([(2, 1_000_000), (0, 7)]).collect();
     for (number, &(bank, amount)) in (0..).zip(&payments) {
         let credit = (Timestamp(number), PaymentId([0; 32]));
         let news = News::Paid(Incoming { credit, from: BankIndex(bank), to, amount: Amount(amount) });
-        assert_eq!([ledger.handle_news(&news), ledger.handle_news(&news)], [Ok(true), Ok(false)]);
+        assert_eq!([ledger.handle_news(news.clone()), ledger.handle_news(news)], [Ok(true), Ok(false)]);
     }
     for order in [Order::Open(to), Order::Deposit(to, "cash".to_owned(), Amount(1 << 60))] {
-        assert_eq!(ledger.handle_order(&order), Ok(Ok(())));
+        assert_eq!(ledger.handle_order(&order), Ok(Ok(Progress::Waiting)));
     }
-    let totals = &ledger.into_changes().totals[&to];
+    _ = ledger.handle_news(News::CarriedOut(2));
+    let totals = &ledger.into_changes().1.totals[&to];
     assert_eq!(totals.limit(), Offset((1 << 62) + (1 << 47) + 1_000_007 + (1 << 60)));
     assert_eq!(totals.received + totals.held, payments.iter().map(|it| u128::from(it.1)).sum());
 }

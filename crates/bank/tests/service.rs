@@ -1,22 +1,24 @@
-//! The bank on a real disk and real sockets, with archives that the test plays.
+//! The bank on a real disk and real sockets, with archives and a gateway that the test plays.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::routing::get;
+use axum::routing::{get, post};
 use parking_lot::Mutex;
-use tallyline_bank::ledger::Order;
+use tallyline_bank::ledger::{News, Order};
 use tallyline_bank::{Config, Error, OpeningDeposit};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
     Allowance, Amount, Bundle, Extract, Network, Offset, Payment, ProofFile, Receipt, ServiceInfo, Terms,
     Timestamp, wire,
 };
-use tallyline_service::api::archive::{FeedPage, History};
+use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::{AccountState, CreditQuery, Deposit};
 use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::gateway::{Confirmed, Submission};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Shutdown, write_private};
 use tallyline_store::{Log, Options, RealDisk};
@@ -64,12 +66,31 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         }))
     };
     let routes = axum::Router::new().route("/v1/banks/0/feed", get(feed));
-    let nothing_paid_back =
-        History { payments: Vec::new(), next: None, caught_up_to: Timestamp(u64::MAX), horizon: None };
-    let routes = routes.route("/v1/accounts/{account}/payments", get(Json(nothing_paid_back)));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }
+}
+
+/// It has the first marker at each offset confirmed.
+async fn serve_gateway(sample: Sample) -> ServiceInfo {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (http, line) =
+        (format!("http://{}", listener.local_addr().unwrap()), Arc::new(Mutex::new(BTreeMap::new())));
+    let submit = async move |Json(Submission { payment }): Json<Submission>| {
+        let (network, payment) = (&sample.network, wire::decode::<Payment>(&payment.0).unwrap());
+        let first = *line.lock().entry((payment.terms.payer, payment.terms.offset)).or_insert(payment);
+        let receipt = ProofFile::Receipt(sample.receipt(&Bundle::new(network, vec![first]), 0));
+        Json(Confirmed { id: first.id(network), receipt: Base64(receipt.encode(network)) })
+    };
+    tokio::spawn(async {
+        axum::serve(listener, axum::Router::new().route("/v1/payments", post(submit))).await
+    });
+    ServiceInfo {
+        name: "gateway".to_owned(),
+        link_key: key(1, "gateway", 0).public(),
+        address: String::new(),
+        http,
+    }
 }
 
 impl Rig {
@@ -80,6 +101,7 @@ impl Rig {
         for (index, archive) in archives.iter().enumerate() {
             file.archives.push(serve_archive(index, archive.clone()).await);
         }
+        file.gateways.push(serve_gateway(sample.clone()).await);
         // A loopback address of its own keeps the port free across restarts.
         let [a, b, c, ..] = NodeKeys::generate().link.public().0;
         let http = HttpConfig::new(([127, a | 1, b, c | 1], 7600).into());
@@ -326,7 +348,7 @@ async fn a_running_bank_finds_and_repairs_damage_to_an_old_file_of_its_mirror() 
     let mut mirror = Log::open(disk, Options { segment_bytes: 16 << 20 }).unwrap();
     for number in 0..300 {
         let order = Order::Deposit(rig.sample.account(0).key, format!("{number:60000}"), Amount(1));
-        mirror.append(&wire::encode(&order), &[]).unwrap();
+        mirror.append(&[], &[&wire::encode(&vec![News::Ordered(order), News::CarriedOut(1)])]).unwrap();
     }
     mirror.sync().unwrap();
     drop(mirror);
@@ -509,4 +531,34 @@ async fn a_bank_refuses_a_mirror_that_would_be_lost_with_its_data() {
     let config = Config { one_disk: false, ..rig.config.clone() };
     assert!(config.check_apart().unwrap_err().to_string().contains("same disk"));
     assert!(matches!(tallyline_bank::run(config, Shutdown::new()).await, Err(Error::Config(_))));
+}
+
+/// These archives have no marker, like any that have lost that part of their history.
+#[tokio::test]
+async fn a_bank_whose_markers_are_lost_waits_for_its_operator_and_then_holds_what_may_have_gone_back() {
+    let mut rig = Rig::start().await;
+    let order = async |rig: &Rig, name| {
+        let request = rig.http.post(format!("http://{}/v1/recovery/{name}", rig.config.http.listen));
+        client::open(request.bearer_auth(TOKEN)).await.map(drop).map_err(|error| code(Err(error)))
+    };
+    assert_eq!(order(&rig, "skip").await, Err("already_started".to_owned()));
+    rig.stop().await;
+    [&rig.config.data, &rig.config.mirror].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    rig.publish(0, (1, 3, 0, 7), 5);
+    let (sample, shutdown) = (rig.sample.clone(), Shutdown::new());
+    let later = Terms { issued_at: Sample::EPOCH + Duration::from_secs(31), ..sample.terms(1, 3, 7, 20) };
+    rig.publish_payment(0, later.sign(&sample.network, &sample.wallet(1)), 5);
+    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
+    while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(code(rig.open(3, TOKEN).await), "catching_up");
+    assert_eq!(code(rig.state(0).await), "catching_up");
+    assert_eq!(order(&rig, "complete").await, Err("catching_up".to_owned()));
+
+    order(&rig, "skip").await.unwrap();
+    let state = rig.until(3, |state| state.received > 0).await;
+    assert_eq!((state.limit, state.held, state.horizon.is_some()), (20, 7, true));
+    order(&rig, "complete").await.unwrap();
+    assert_eq!(rig.state(3).await.unwrap().horizon, None);
 }

@@ -6,14 +6,25 @@ mod tests;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, Timestamp, wire};
+use tallyline_protocol::{Account, Amount, BankIndex, NetworkId, Offset, PublicKey, wire};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::Error;
-use crate::ledger::{Books, Changes, Count, Credit, Misdirected, Posting, Stretch, Totals};
+use crate::ledger::{
+    Books, Changes, Count, Credit, Misdirected, Pending, Posting, Stretch, Totals, Unclaimed,
+};
 
 const LAYOUT: Layout = Layout {
-    names: &["totals", "deposits", "credits", "stretches", "positions", "misdirected"],
+    names: &[
+        "totals",
+        "deposits",
+        "credits",
+        "stretches",
+        "positions",
+        "misdirected",
+        "by payee",
+        "by payer",
+    ],
     log_bytes: 16 << 20,
 };
 const TOTALS: u8 = 0;
@@ -23,8 +34,13 @@ const STRETCHES: u8 = 3;
 const POSITIONS: u8 = 4;
 /// Those whose pay-backs are not yet known to be final, by payer.
 const MISDIRECTED: u8 = 5;
+/// These two have the payments that wait for their accounts to be opened.
+const UNCLAIMED_BY_PAYEE: u8 = 6;
+const UNCLAIMED_BY_PAYER: u8 = 7;
+/// No key is above this.
+const END: [u8; 128] = [0xff; 128];
 const ENTRIES_KEY: &[u8] = b"orders";
-const WHOLE_SINCE_KEY: &[u8] = b"whole since";
+const PENDING_KEY: &[u8] = b"pending";
 const OWNER_KEY: &[u8] = b"owner";
 
 /// How far into their sources a write brings the books.
@@ -60,11 +76,6 @@ impl Database {
         Ok(self.read(POSITIONS, ENTRIES_KEY)?.unwrap_or(0))
     }
 
-    /// The time since which the journal has lost nothing.
-    pub fn whole_since(&self) -> Result<Option<Timestamp>, Error> {
-        self.read(POSITIONS, WHOLE_SINCE_KEY)
-    }
-
     /// Where an archive's feed resumes.
     pub fn cursor(&self, feed: &str) -> Result<Option<String>, Error> {
         self.read(POSITIONS, feed.as_bytes())
@@ -91,8 +102,20 @@ impl Database {
         for (&(count, end), stretch) in &changes.stretches.written {
             batch.insert(STRETCHES, stretch_key(count, end), wire::encode(stretch));
         }
-        if let Some(time) = changes.whole_since {
-            batch.insert(POSITIONS, WHOLE_SINCE_KEY, wire::encode(&time));
+        for (unclaimed @ Unclaimed { to, payer, credit, .. }, &waits) in &changes.unclaimed {
+            for (table, prefix) in
+                [(UNCLAIMED_BY_PAYEE, to.0.to_vec()), (UNCLAIMED_BY_PAYER, payer_key(payer))]
+            {
+                let key = [prefix, credit_key(credit)].concat();
+                if waits {
+                    batch.insert(table, key, wire::encode(unclaimed))
+                } else {
+                    batch.remove(table, key)
+                }
+            }
+        }
+        if let Some(pending) = &changes.pending {
+            batch.insert(POSITIONS, PENDING_KEY, wire::encode(pending));
         }
         batch.insert(POSITIONS, ENTRIES_KEY, wire::encode(&position.entries));
         if let Some((feed, cursor)) = position.feed {
@@ -103,16 +126,7 @@ impl Database {
 
     /// Up to `most` payments that are still to be paid back, of the payers after this one.
     pub fn misdirected(&self, after: Option<Account>, most: usize) -> Result<Vec<Misdirected>, Error> {
-        const END: [u8; 128] = [0xff; 128];
-        let mut from = after.map_or(Vec::new(), |payer| [&payer_key(&payer)[..], &END[..64]].concat());
-        let mut found = Vec::new();
-        while found.len() < most
-            && let Some((key, value)) = self.0.first(MISDIRECTED, &from[..]..=&END[..])?
-        {
-            found.push(decode(&value)?);
-            from = [&key[..], &[0]].concat();
-        }
-        Ok(found)
+        self.rows(MISDIRECTED, after.map_or(Vec::new(), |payer| past(&payer_key(&payer))), &END, most)
     }
 
     /// The journal does not record this, so books that are rebuilt have these paid back again, by the same payments.
@@ -120,6 +134,23 @@ impl Database {
         let mut batch = Batch::default();
         paid_back.iter().for_each(|misdirected| batch.remove(MISDIRECTED, misdirected_key(misdirected)));
         Ok(self.0.write(&batch)?)
+    }
+
+    fn rows<T: DeserializeOwned>(
+        &self,
+        table: u8,
+        mut from: Vec<u8>,
+        to: &[u8],
+        most: usize,
+    ) -> Result<Vec<T>, Error> {
+        let mut found = Vec::new();
+        while found.len() < most
+            && let Some((key, value)) = self.0.first(table, &from[..]..=to)?
+        {
+            found.push(decode(&value)?);
+            from = [&key[..], &[0]].concat();
+        }
+        Ok(found)
     }
 
     fn read<T: DeserializeOwned>(&self, table: u8, key: &[u8]) -> Result<Option<T>, Error> {
@@ -147,6 +178,23 @@ impl Books for Database {
         let [first, last] = [after, u64::MAX].map(|end| stretch_key(count, Offset(end)));
         self.0.first(STRETCHES, &first..=&last)?.map(|(_, stretch)| decode(&stretch)).transpose()
     }
+
+    fn pending(&self) -> Result<Pending, Error> {
+        Ok(self.read(POSITIONS, PENDING_KEY)?.unwrap_or_default())
+    }
+
+    fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Error> {
+        self.rows(UNCLAIMED_BY_PAYEE, account.0.to_vec(), &past(&account.0), usize::MAX)
+    }
+
+    fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Error> {
+        Ok(self.rows(UNCLAIMED_BY_PAYER, past(&payer_key(&payer)), &END, 1)?.pop())
+    }
+}
+
+/// Above every key that has this prefix.
+fn past(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &END[..64]].concat()
 }
 
 fn deposit_key(account: &PublicKey, name: &str) -> Vec<u8> {

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_protocol::{Network, ServiceInfo, Timestamp};
 use tallyline_service::{Clock, Monitor, SystemClock};
+use tokio::sync::watch;
 
 use super::bookmark::Progress;
 use super::catch_up::CatchUp;
+use crate::bank::Status;
 
 /// A healthy feed ends every two seconds even when idle, and an archive restarts in a few.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
@@ -33,6 +35,7 @@ impl Kind {
 
 pub struct Health {
     monitor: Monitor,
+    status: watch::Receiver<Status>,
     catch_up: CatchUp,
     has_caught_up: bool,
     /// For each kind, when it was last taken whole and to its end at any archive. `None` if there is no archive.
@@ -42,7 +45,7 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(network: &Network, monitor: Monitor, now: Instant) -> Self {
+    pub fn new(network: &Network, status: watch::Receiver<Status>, monitor: Monitor, now: Instant) -> Self {
         let archives = &network.file().archives;
         let ended = ["feed", "exceptions"].map(|name| {
             let help = "How long ago this feed was last taken whole and to its end, at any archive";
@@ -51,6 +54,7 @@ impl Health {
         let mut health = Self {
             catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key)),
             has_caught_up: false,
+            status,
             ended,
             caught_up_to: monitor
                 .gauge("bank_caught_up_to_seconds", "The time up to which a feed has been taken"),
@@ -92,6 +96,9 @@ impl Health {
 
     pub fn check_caught_up(&self) -> Result<(), &'static str> {
         match self.horizon() {
+            _ if !self.status.borrow().has_started => Err(
+                "it has no receipt yet for the marker with which it starts; that needs a quorum of validators, and after a restore an archive that has its earlier markers",
+            ),
             _ if self.has_caught_up => Ok(()),
             Some(_) => Err("an archive has lost history, so it is waiting for another's feed"),
             None => Err("it has not reached the end of the archives' feeds yet"),

@@ -9,20 +9,17 @@
 mod bookmark;
 mod catch_up;
 mod health;
-mod precedent;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Payment, ServiceInfo, Timestamp};
+use tallyline_protocol::{ServiceInfo, Timestamp};
 use tallyline_service::Monitor;
 use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_service::api::client::{CallError, call};
@@ -33,14 +30,11 @@ use self::bookmark::{Bookmark, Progress};
 use self::health::{Health, Kind};
 use crate::Error;
 use crate::bank::Bank;
-use crate::ledger::Credit;
 
 /// Enough for the largest page on a slow line.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.
 const PAUSE: Duration = Duration::from_millis(50);
-/// How many payments in doubt a feed asks about at once.
-const QUESTIONS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Follower {
@@ -63,7 +57,12 @@ impl Follower {
         Self {
             credited: monitor.counter("bank_credited_payments", "Incoming payments credited"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
-            health: Arc::new(Mutex::new(Health::new(&bank.network, monitor, Instant::now()))),
+            health: Arc::new(Mutex::new(Health::new(
+                &bank.network,
+                bank.status.subscribe(),
+                monitor,
+                Instant::now(),
+            ))),
             bank,
             http,
         }
@@ -149,16 +148,10 @@ impl Subscription {
             }
         };
         let (Follower { bank, credited, .. }, name) = (self.follower.clone(), self.name());
-        let verify = move || {
-            let (feed, errors) = page.verify_each(&bank.network);
-            Ok::<_, Error>((bank.in_doubt(&feed)?, bank, page, feed, errors))
-        };
-        let (in_doubt, bank, page, feed, errors) =
-            spawn_blocking(verify).await.map_err(std::io::Error::other)??;
-        let paid_back = self.paid_back(in_doubt).await;
         let take = move || {
+            let (feed, errors) = page.verify_each(&bank.network);
             let resume = (saves_cursor && errors.is_empty()).then_some((&*name, &*page.cursor));
-            credited.inc_by(bank.take_feed(&feed, &paid_back, resume)? as u64);
+            credited.inc_by(bank.take_feed(&feed, resume)? as u64);
             Ok::<_, Error>((page, errors.first().copied()))
         };
         match spawn_blocking(take).await.map_err(std::io::Error::other)?? {
@@ -169,17 +162,6 @@ impl Subscription {
                 Ok(Progress::Flawed { next: cursor, more })
             }
         }
-    }
-
-    /// Those of the payments in doubt that the bank has paid back.
-    async fn paid_back(&self, in_doubt: Vec<(Credit, Payment)>) -> BTreeSet<Credit> {
-        let Follower { bank, http, .. } = &self.follower;
-        let (archives, until) = (&bank.network.file().archives, bank.whole_since);
-        let ask = |(credit, pay_back): (Credit, Payment)| async move {
-            precedent::was_sent(http, archives, &pay_back, until).await.then_some(credit)
-        };
-        let answers = stream::iter(in_doubt).map(ask).buffer_unordered(QUESTIONS_AT_ONCE);
-        answers.filter_map(std::future::ready).collect().await
     }
 
     async fn fetch(&self, query: FeedQuery) -> Result<FeedPage, CallError> {

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
-use tallyline_protocol::{Amount, Offset, PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Account, Amount, Offset, PublicKey};
 
+use super::Order;
+use super::anchor::Anchor;
 use super::line::{Count, Stretch, Stretches};
-use super::pay_back::Misdirected;
+use super::pay_back::{Misdirected, Unclaimed};
 use super::totals::{Credit, Posting, Totals};
 
 /// A bank's permanent state, to read.
@@ -22,6 +25,23 @@ pub trait Books {
     fn posting(&self, credit: &Credit) -> Result<Option<(PublicKey, Posting)>, Self::Error>;
     /// The first stretch of a count that ends after `point`.
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Self::Error>;
+    /// What is under way.
+    fn pending(&self) -> Result<Pending, Self::Error>;
+    /// The payments that wait for an account to be opened.
+    fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Self::Error>;
+    /// The earliest issued payment that waits for any account, of the first payer after this one that has any.
+    fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Self::Error>;
+}
+
+/// What is under way. It is small, and is written whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pending {
+    /// The markers.
+    pub anchor: Anchor,
+    /// The orders that wait for one, oldest first.
+    pub orders: Vec<Order>,
+    /// How many payments have ever been unclaimed.
+    pub unclaimed: u64,
 }
 
 /// Writes to the books, to be made all together or not at all. Gathered from the beginning, they are books too.
@@ -35,8 +55,10 @@ pub struct Changes {
     pub credits: BTreeMap<Credit, (PublicKey, Posting)>,
     /// Those of them that are to be paid back.
     pub misdirected: BTreeSet<Misdirected>,
-    /// The time of the latest [`super::Order::Resume`].
-    pub whole_since: Option<Timestamp>,
+    /// Whether each of these now waits for its account to be opened.
+    pub unclaimed: BTreeMap<Unclaimed, bool>,
+    /// What is now under way, if that has changed.
+    pub pending: Option<Pending>,
     /// Who has stamped void payments where.
     pub stretches: Stretches,
 }
@@ -48,8 +70,13 @@ impl Changes {
         self.deposits.extend(later.deposits);
         self.credits.extend(later.credits);
         self.misdirected.extend(later.misdirected);
-        self.whole_since = later.whole_since.or(self.whole_since);
+        self.unclaimed.extend(later.unclaimed);
+        self.pending = later.pending.or(self.pending.take());
         self.stretches.extend(later.stretches);
+    }
+
+    fn all_unclaimed(&self) -> impl Iterator<Item = Unclaimed> {
+        self.unclaimed.iter().filter_map(|(unclaimed, waits)| waits.then_some(*unclaimed))
     }
 }
 
@@ -70,5 +97,17 @@ impl Books for Changes {
 
     fn stretch(&self, count: Count, point: Offset) -> Result<Option<Stretch>, Infallible> {
         Ok(self.stretches.after(count, point))
+    }
+
+    fn pending(&self) -> Result<Pending, Infallible> {
+        Ok(self.pending.clone().unwrap_or_default())
+    }
+
+    fn unclaimed_by(&self, account: &PublicKey) -> Result<Vec<Unclaimed>, Infallible> {
+        Ok(self.all_unclaimed().filter(|it| it.to == *account).collect())
+    }
+
+    fn unclaimed_after(&self, payer: Account) -> Result<Option<Unclaimed>, Infallible> {
+        Ok(self.all_unclaimed().filter(|it| it.payer > payer).min_by_key(|it| (it.payer, it.credit)))
     }
 }

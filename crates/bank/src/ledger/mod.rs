@@ -9,24 +9,34 @@
 //! they were rolled back, can put void points above it, and releasing those would mint money. Each is released when the
 //! limit reaches it, so the points that an account can spend always come to its deposits and credits.
 //!
-//! A payment is either credited or paid back. That is settled when the bank first hears of it, under the same name. A bank
-//! whose journal is new or from a backup may have settled it already. So it starts no pay-back for a payment from before then, and
-//! credits one only when the log shows that it did not go back.
+//! A payment is either credited or paid back. The journal cannot be trusted with that choice, since it may be an old copy, and
+//! nothing shows that. So the validators order the two things that decide it, as [`Marker`]s:
+//!
+//! - An account is opened only under a confirmed marker. Its signer knew every lower one, and never credits a payment that
+//!   one of those may send back.
+//! - A payment goes back only under a confirmed marker. Its signer knew every lower one too. If it had signed them, it knew
+//!   that the account was not open. If not, it waited for the operator to say that no account is missing.
 
+mod anchor;
 mod books;
 mod line;
+mod marker;
 mod pay_back;
+mod signer;
 mod totals;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
-pub use books::{Books, Changes};
+pub use anchor::Anchor;
+pub use books::{Books, Changes, Pending};
 pub use line::{Count, Stretch, Stretches};
-pub use pay_back::Misdirected;
+pub use marker::{AnchorKey, Finding, Marker, Proved, Purpose};
+pub use pay_back::{Misdirected, Unclaimed};
 use serde::{Deserialize, Serialize};
+pub use signer::Signer;
 use tallyline_protocol::{
-    Amount, BankIndex, Network, Offset, Payment, PublicKey, Range, Timestamp, ValidatorSet,
+    Account, Amount, BankIndex, Network, Offset, Payment, PublicKey, Range, ValidatorSet,
 };
 use tallyline_service::api::archive::Feed;
 pub use totals::{Credit, Posting, Totals};
@@ -38,19 +48,36 @@ pub enum Order {
     Open(PublicKey),
     /// Adds to an open account, once for each name.
     Deposit(PublicKey, String, Amount),
-    /// Goes on from a journal that may lack some of what was done before this time. The bank gives this order itself.
-    Resume(Timestamp),
 }
 
-/// Something that a verified proof has shown, without the proof. Taking it twice changes nothing.
+/// How far an order has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// It takes effect once a marker is confirmed.
+    Waiting,
+    /// It has taken effect.
+    Done,
+}
+
+/// An entry of the journal. The books are a function of these, in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
-    /// A payment from someone else to one of the bank's accounts is confirmed.
+    /// A payment from someone else to one of the bank's accounts is confirmed, and cannot go back.
     Paid(Incoming),
     /// Validators have stamped a cancel or a dead payment on this range of an account's line.
     Void(PublicKey, Range, ValidatorSet),
-    /// A payment to this account is confirmed, and the account was not open.
-    Misdirected(PublicKey, Misdirected),
+    /// A payment to this account is confirmed, and may have to go back.
+    Doubtful(PublicKey, Misdirected),
+    /// The operator has given an order, which waits.
+    Ordered(Order),
+    /// The bank has signed a marker.
+    Signed(Marker),
+    /// Validators have voted for markers.
+    Found(Finding),
+    /// So many of the orders that wait have their marker, and take effect.
+    CarriedOut(usize),
+    /// The operator has said that no account and no deposit is missing.
+    Complete,
 }
 
 /// As much of a confirmed payment as its payee's bank needs.
@@ -82,146 +109,250 @@ pub enum Refused {
 #[derive(Debug)]
 pub struct Ledger<'a, B> {
     network: &'a Network,
-    bank: BankIndex,
+    anchor: Account,
     books: &'a B,
     changes: Changes,
-    pay_back_from: Option<Timestamp>,
-    paid_back: BTreeSet<Credit>,
+    /// The books' own, once it has been read.
+    pending: Option<Pending>,
+    news: Vec<News>,
 }
 
 impl<'a, B: Books> Ledger<'a, B> {
-    /// Starts from `books`, which nobody else may change meanwhile.
-    pub fn new(network: &'a Network, bank: BankIndex, books: &'a B) -> Self {
-        Self {
-            network,
-            bank,
-            books,
-            changes: Changes::default(),
-            pay_back_from: None,
-            paid_back: BTreeSet::new(),
+    /// Starts from the `books` of the bank that has this `anchor`. Nobody else may change them meanwhile.
+    pub fn new(network: &'a Network, anchor: Account, books: &'a B) -> Self {
+        Self { network, anchor, books, changes: Changes::default(), pending: None, news: Vec::new() }
+    }
+
+    /// Lets an order wait for a marker, unless it does so already or is done.
+    pub fn handle_order(&mut self, order: &Order) -> Result<Result<Progress, Refused>, B::Error> {
+        let (Order::Open(account) | Order::Deposit(account, ..)) = order;
+        if *account == self.anchor.key {
+            return Ok(Err(Refused::NotOpen));
         }
+        let (progress, waiting) = (self.check(order)?, &self.pending()?.orders);
+        if progress == Ok(Progress::Done) || waiting.contains(order) {
+            return Ok(Ok(progress.unwrap_or(Progress::Waiting)));
+        }
+        match progress {
+            Err(Refused::NotOpen) if waiting.contains(&Order::Open(*account)) => {}
+            Err(refused) => return Ok(Err(refused)),
+            Ok(_) => {}
+        }
+        self.handle_news(News::Ordered(order.clone()))?;
+        Ok(Ok(Progress::Waiting))
     }
 
-    /// Pays back what was confirmed from this time on for an account that is not open. Any other payment to such an
-    /// account is credited, and waits there.
-    pub fn paying_back_from(self, pay_back_from: Option<Timestamp>) -> Self {
-        Self { pay_back_from, ..self }
-    }
-
-    /// The payments of a feed that the bank may have paid back and forgotten, even if it pays nothing back now. Before it
-    /// takes the feed, it must learn which it did, for [`Self::knowing_paid_back`].
-    pub fn in_doubt(&self, feed: &Feed, whole_since: Timestamp) -> Result<Vec<Misdirected>, B::Error> {
-        let mut found = Vec::new();
+    /// Takes all that a verified feed shows, and ignores what concerns other banks.
+    pub fn handle_feed(&mut self, feed: &Feed) -> Result<(), B::Error> {
+        let (everyone, anchor) = (ValidatorSet::all(self.network.quorum()), self.anchor);
+        let mut void = Vec::new();
         for (confirmation, Payment { terms, .. }) in &feed.confirmed {
-            let credit = (terms.issued_at, confirmation.id());
-            if confirmation.timestamp() < whole_since
-                && terms.payee.bank == self.bank
-                && terms.can_be_paid_back()
-                && !self.is_posted(&credit)?
-            {
-                found.push(Misdirected { payer: terms.payer, credit, amount: terms.amount });
+            let (credit, to, amount) = ((terms.issued_at, confirmation.id()), terms.payee.key, terms.amount);
+            let news = if terms.payee.bank != anchor.bank {
+                continue;
+            } else if let Some(marker) = Marker::of(terms).filter(|_| terms.payer == anchor) {
+                News::Found(Finding(vec![(marker, Proved::Confirmed(confirmation.timestamp()))]))
+            } else if terms.is_self_payment() {
+                // A cancel comes back as a release, by points, which is what stops it from coming back twice.
+                void.push((terms.payer, terms.range(), everyone));
+                continue;
+            } else {
+                match self.posting(&credit)? {
+                    None if !terms.can_be_paid_back() || self.is_claimed(&to, &credit)? => {
+                        News::Paid(Incoming { credit, from: terms.payer.bank, to, amount })
+                    }
+                    None | Some(Posting::Marked) => {
+                        News::Doubtful(to, Misdirected { payer: terms.payer, credit, amount })
+                    }
+                    Some(_) => continue,
+                }
+            };
+            self.handle_news(news)?;
+        }
+        void.extend(feed.void.iter().map(|void| (void.payer, void.range, void.voters)));
+        for (payer, range, voters) in void {
+            if payer.bank == anchor.bank && payer != anchor {
+                self.handle_news(News::Void(payer.key, range, voters))?;
             }
         }
-        Ok(found)
+        Ok(())
     }
 
-    /// Credits none of these, whose pay-backs are in the log.
-    pub fn knowing_paid_back(self, paid_back: BTreeSet<Credit>) -> Self {
-        Self { paid_back, ..self }
+    /// Takes one piece of news, and says whether the books lacked it.
+    pub fn handle_news(&mut self, news: News) -> Result<bool, B::Error> {
+        let is_new = match &news {
+            News::Paid(incoming) if self.posting(&incoming.credit)?.is_some() => false,
+            News::Paid(incoming) => self.credit(*incoming).map(|()| true)?,
+            News::Doubtful(to, payment) => self.take_doubtful(*to, *payment)?,
+            News::Void(account, range, voters) => self.count_void(*account, *range, *voters)?,
+            News::Ordered(order) => self.change(|pending| pending.orders.push(order.clone()))?,
+            News::Signed(marker) => self.change(|pending| pending.anchor.handle_signed(*marker))?,
+            News::Found(finding) => self.take_finding(finding)?,
+            News::CarriedOut(count) => self.carry_out(*count)?,
+            News::Complete => self.change(|pending| pending.anchor.is_incomplete = false)?,
+        };
+        self.news.extend(is_new.then_some(news));
+        Ok(is_new)
     }
 
-    /// Carries out an order, unless that was done before.
-    pub fn handle_order(&mut self, order: &Order) -> Result<Result<(), Refused>, B::Error> {
-        match order {
-            Order::Open(account) if !self.totals(account)?.open => self.totals_mut(account)?.open = true,
-            Order::Open(_) => {}
-            Order::Resume(time) => self.changes.whole_since = Some(*time),
-            Order::Deposit(account, ..) if !self.totals(account)?.open => return Ok(Err(Refused::NotOpen)),
-            Order::Deposit(account, name, amount) => {
-                let Ok(unwritten) = self.changes.deposit(account, name);
-                match unwritten.or(self.books.deposit(account, name)?) {
-                    Some(made) if made != *amount => return Ok(Err(Refused::Conflict(made))),
-                    Some(_) => {}
-                    None => {
-                        let room = self.totals(account)?.room_for_deposits();
-                        if room < *amount {
-                            return Ok(Err(Refused::TooLarge(room)));
-                        }
-                        self.changes.deposits.insert((*account, name.clone()), *amount);
-                        self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
-                    }
+    /// What is under way.
+    pub fn pending(&mut self) -> Result<&Pending, B::Error> {
+        if self.pending.is_none() {
+            self.pending = Some(self.books.pending()?);
+        }
+        Ok(self.changes.pending.as_ref().or(self.pending.as_ref()).expect("it has been read"))
+    }
+
+    /// What to write: first the news that changed anything, with which alone [`Self::handle_news`] makes the same changes.
+    pub fn into_changes(self) -> (Vec<News>, Changes) {
+        (self.news, self.changes)
+    }
+
+    /// Says whether anything changed.
+    fn change(&mut self, change: impl FnOnce(&mut Pending)) -> Result<bool, B::Error> {
+        let before = self.pending()?;
+        let mut after = before.clone();
+        change(&mut after);
+        let has_changed = after != *before;
+        if has_changed {
+            self.changes.pending = Some(after);
+        }
+        Ok(has_changed)
+    }
+
+    /// What would come of an order if it took effect now.
+    fn check(&self, order: &Order) -> Result<Result<Progress, Refused>, B::Error> {
+        let (Order::Open(account) | Order::Deposit(account, ..)) = order;
+        let totals = self.totals(account)?;
+        let Order::Deposit(_, name, amount) = order else {
+            return Ok(Ok(if totals.open { Progress::Done } else { Progress::Waiting }));
+        };
+        let Ok(unwritten) = self.changes.deposit(account, name);
+        Ok(match unwritten.or(self.books.deposit(account, name)?) {
+            Some(made) if made != *amount => Err(Refused::Conflict(made)),
+            Some(_) => Ok(Progress::Done),
+            None if totals.room_for_deposits() < *amount => {
+                Err(Refused::TooLarge(totals.room_for_deposits()))
+            }
+            None if !totals.open => Err(Refused::NotOpen),
+            None => Ok(Progress::Waiting),
+        })
+    }
+
+    /// One that must now be refused is dropped. Its sender learns that by giving it again.
+    fn carry_out(&mut self, count: usize) -> Result<bool, B::Error> {
+        let mut orders = Vec::new();
+        self.change(|pending| orders.extend(pending.orders.drain(..count.min(pending.orders.len()))))?;
+        for order in &orders {
+            match order {
+                _ if self.check(order)? != Ok(Progress::Waiting) => {}
+                Order::Open(account) => self.open(account)?,
+                Order::Deposit(account, name, amount) => {
+                    self.changes.deposits.insert((*account, name.clone()), *amount);
+                    self.raise_limit(account, |totals| totals.deposited += u128::from(amount.0))?;
                 }
             }
         }
-        Ok(Ok(()))
+        Ok(!orders.is_empty())
     }
 
-    /// Credits and releases all that a verified feed shows, and ignores what concerns other banks. Returns the news
-    /// that changed the books, in order: with that alone, [`Self::handle_news`] makes the same changes.
-    pub fn handle_feed(&mut self, feed: &Feed) -> Result<Vec<News>, B::Error> {
-        let (network, bank, mut fresh) = (self.network, self.bank, Vec::new());
-        for (confirmation, Payment { terms, .. }) in &feed.confirmed {
-            let (credit, to, amount) = ((terms.issued_at, confirmation.id()), terms.payee.key, terms.amount);
-            // A cancel comes back as a release, by points, which is what stops it from coming back twice.
-            if terms.payee.bank != bank || terms.is_self_payment() || self.is_posted(&credit)? {
-                continue;
-            }
-            let is_recent = self.pay_back_from.is_some_and(|from| from <= confirmation.timestamp());
-            let is_misdirected = is_recent && terms.can_be_paid_back() && !self.totals(&to)?.open;
-            fresh.push(if is_misdirected || self.paid_back.contains(&credit) {
-                self.owe(to, Misdirected { payer: terms.payer, credit, amount })
-            } else {
-                self.credit(Incoming { credit, from: terms.payer.bank, to, amount })?
-            });
+    fn open(&mut self, account: &PublicKey) -> Result<(), B::Error> {
+        self.totals_mut(account)?.open = true;
+        let Ok(unwritten) = self.changes.unclaimed_by(account);
+        // In one order however the writes were batched, since it decides what is held if the line has too little room.
+        let mut unclaimed = [self.books.unclaimed_by(account)?, unwritten].concat();
+        unclaimed.sort_unstable_by_key(|it| it.number);
+        for unclaimed in unclaimed {
+            self.changes.unclaimed.insert(unclaimed, false);
+            self.review(&unclaimed.credit)?;
         }
-        let cancels =
-            feed.confirmed.iter().map(|(_, payment)| &payment.terms).filter(|it| it.is_self_payment());
-        let cancels = cancels.map(|terms| (terms.payer, terms.range(), ValidatorSet::all(network.quorum())));
-        let void = cancels.chain(feed.void.iter().map(|void| (void.payer, void.range, void.voters)));
-        let void = void.filter(|(payer, ..)| payer.bank == bank);
-        for news in void.map(|(payer, range, voters)| News::Void(payer.key, range, voters)) {
-            fresh.extend(self.handle_news(&news)?.then_some(news));
-        }
-        Ok(fresh)
+        Ok(())
     }
 
-    /// Takes news that a feed once brought, and says whether the books lacked it.
-    pub fn handle_news(&mut self, news: &News) -> Result<bool, B::Error> {
-        match *news {
-            News::Paid(Incoming { credit, .. }) | News::Misdirected(_, Misdirected { credit, .. })
-                if self.is_posted(&credit)? =>
-            {
-                return Ok(false);
+    /// Whether a payment that could be paid back, and has no confirmed marker, is to be credited.
+    fn is_claimed(&mut self, to: &PublicKey, credit: &Credit) -> Result<bool, B::Error> {
+        let anchor = &self.pending()?.anchor;
+        let is_free = !anchor.may_send_back(credit) && Some(credit.0) > anchor.skipped_until;
+        Ok(is_free && self.totals(to)?.open)
+    }
+
+    fn take_doubtful(&mut self, to: PublicKey, payment: Misdirected) -> Result<bool, B::Error> {
+        let Misdirected { payer, credit, amount } = payment;
+        match self.posting(&credit)? {
+            Some(Posting::Marked) => self.owe(to, payment),
+            Some(_) => return Ok(false),
+            None => {
+                let unclaimed = Unclaimed { to, payer, credit, amount, number: self.pending()?.unclaimed };
+                self.changes
+                    .pending
+                    .get_or_insert_with(|| self.pending.clone().expect("it has been read"))
+                    .unclaimed += 1;
+                self.changes.credits.insert(credit, (to, Posting::Waiting(unclaimed)));
+                if self.totals(&to)?.open {
+                    self.review(&credit)?;
+                } else {
+                    self.changes.unclaimed.insert(unclaimed, true);
+                }
             }
-            News::Paid(incoming) => self.credit(incoming)?,
-            News::Misdirected(to, misdirected) => self.owe(to, misdirected),
-            News::Void(account, range, voters) => return self.count_void(account, range, voters),
-        };
+        }
         Ok(true)
     }
 
-    /// What to write.
-    pub fn into_changes(self) -> Changes {
-        self.changes
+    fn take_finding(&mut self, finding: &Finding) -> Result<bool, B::Error> {
+        let mut decided = Vec::new();
+        let mut is_new = self.change(|pending| decided = pending.anchor.handle_finding(finding))?;
+        let confirmed = finding.0.iter().filter(|(_, proved)| matches!(proved, Proved::Confirmed(_)));
+        for credit in confirmed.filter_map(|(marker, _)| marker.sends_back()) {
+            is_new |=
+                self.change(|it| it.anchor.undecided.retain(|(it, _)| it.sends_back() != Some(credit)))?;
+            match self.posting(&credit)? {
+                None => _ = self.changes.credits.insert(credit, (self.anchor.key, Posting::Marked)),
+                Some(Posting::Waiting(unclaimed @ Unclaimed { to, payer, amount, .. })) => {
+                    self.changes.unclaimed.insert(unclaimed, false);
+                    self.owe(to, Misdirected { payer, credit, amount });
+                }
+                Some(_) => continue,
+            }
+            is_new = true;
+        }
+        decided.iter().try_for_each(|credit| self.review(credit))?;
+        Ok(is_new)
     }
 
-    fn credit(
-        &mut self,
-        incoming @ Incoming { credit, from, to, amount }: Incoming,
-    ) -> Result<News, B::Error> {
+    /// Ends a payment's wait, if its account is open and no marker that the bank knows can send it back.
+    fn review(&mut self, credit: &Credit) -> Result<(), B::Error> {
+        let Some(Posting::Waiting(Unclaimed { to, payer, amount, .. })) = self.posting(credit)? else {
+            return Ok(());
+        };
+        if self.is_claimed(&to, credit)? {
+            self.credit(Incoming { credit: *credit, from: payer.bank, to, amount })?;
+        } else if self.totals(&to)?.open && !self.pending()?.anchor.may_send_back(credit) {
+            self.totals_mut(&to)?.held += u128::from(amount.0);
+            self.changes.credits.insert(*credit, (to, Posting::Held));
+        }
+        Ok(())
+    }
+
+    fn is_unclaimed(&self, unclaimed: &Unclaimed) -> Result<bool, B::Error> {
+        Ok(self.posting(&unclaimed.credit)? == Some(Posting::Waiting(*unclaimed))
+            && !self.totals(&unclaimed.to)?.open)
+    }
+
+    fn credit(&mut self, Incoming { credit, from, to, amount }: Incoming) -> Result<(), B::Error> {
         let posting = self.raise_limit(&to, |totals| totals.receive(from, amount))?;
         self.changes.credits.insert(credit, (to, posting));
-        Ok(News::Paid(incoming))
+        Ok(())
     }
 
-    fn owe(&mut self, to: PublicKey, misdirected: Misdirected) -> News {
+    fn owe(&mut self, to: PublicKey, misdirected: Misdirected) {
         self.changes.credits.insert(misdirected.credit, (to, Posting::PaidBack));
         self.changes.misdirected.insert(misdirected);
-        News::Misdirected(to, misdirected)
     }
 
-    fn is_posted(&self, credit: &Credit) -> Result<bool, B::Error> {
-        Ok(self.changes.credits.contains_key(credit) || self.books.posting(credit)?.is_some())
+    fn posting(&self, credit: &Credit) -> Result<Option<Posting>, B::Error> {
+        let found =
+            self.changes.credits.get(credit).map_or_else(|| self.books.posting(credit), |it| Ok(Some(*it)));
+        Ok(found?.map(|(_, posting)| posting))
     }
 
     fn count_void(

@@ -7,12 +7,27 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, SecretKey, Terms,
+    Account, Allowance, Amount, BankIndex, Network, Offset, PayBack, Payment, PublicKey, SecretKey, Terms,
 };
 
 use super::totals::Credit;
 
 const KEY_LABEL: &[u8] = b"tl/pay-back-key";
+
+/// A confirmed payment that may yet be credited or paid back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Unclaimed {
+    /// The payee.
+    pub to: PublicKey,
+    /// Who paid.
+    pub payer: Account,
+    /// The payment's name.
+    pub credit: Credit,
+    /// How much.
+    pub amount: Amount,
+    /// How many were unclaimed before it.
+    pub number: u64,
+}
 
 /// A confirmed payment to an account that was not open, which is owed to its payer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

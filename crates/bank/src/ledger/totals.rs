@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, BankIndex, Offset, PaymentId, Timestamp};
 
+use super::pay_back::Unclaimed;
+
 /// No deposit takes a limit above this.
 const DEPOSIT_CEILING: u128 = (1 << 63) - 1;
 const COMMON_CREDITS: u128 = 1 << 62;
@@ -25,7 +27,7 @@ pub struct Totals {
     pub deposited: u128,
     /// Confirmed payments from others that have been credited.
     pub received: u128,
-    /// Confirmed payments from others for which the line had no room.
+    /// Confirmed payments from others for which the line had no room, or which may have gone back under a skipped marker.
     pub held: u128,
     /// The points below its limit that can never reach anyone else.
     pub released: u128,
@@ -43,10 +45,14 @@ pub type Credit = (Timestamp, PaymentId);
 pub enum Posting {
     /// It raised the limit.
     Credited,
-    /// The line had no room for it.
+    /// The line had no room for it, or it may have gone back under a skipped marker.
     Held,
     /// The account was not open, so it goes back to its payer.
     PaidBack,
+    /// Nothing yet: the account is not open, or a marker that would send it back is undecided.
+    Waiting(Unclaimed),
+    /// The bank has not heard of it, but knows a confirmed marker that sends it back.
+    Marked,
 }
 
 impl Totals {

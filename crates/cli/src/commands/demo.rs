@@ -74,12 +74,14 @@ async fn story(stage: &Stage<'_>, devnet: &Devnet, processes: &mut Processes) ->
 
     stage
         .say("An auditor rebuilds the log from signed output. The archives still have the dead validator's.");
-    let audit = stage.wait_for("audit --network network.toml", "confirmed", PAYMENTS).await?;
-    ensure!(audit["confirmed"] == PAYMENTS && audit["evidence"] == 0, "the audit is not clean: {audit}");
+    stage
+        .say("Beside the two payments it has the marker with which each bank started, which moves no money.");
+    let (audit, payments) = stage.audit().await?;
+    ensure!(payments == PAYMENTS && audit["evidence"] == 0, "the audit is not clean: {audit}");
     stage.show("audit --network network.toml").await?;
     stage.say("The banks settle, by a statement that anyone can recompute.");
     stage.show("settle --network network.toml --statements books").await?;
-    Ok(json!({"payments": PAYMENTS, "audit": audit}))
+    Ok(json!({"payments": payments, "audit": audit}))
 }
 
 /// Runs commands in the network's folder, and tells the audience.
@@ -115,6 +117,22 @@ impl Stage<'_> {
             sleep(Duration::from_millis(50)).await;
         }
         bail!("`tallyline {line}` never showed {at_least} {field}")
+    }
+
+    /// Audits out of sight until the log has the payments. Returns the summary, and how many it has between two accounts.
+    async fn audit(&self) -> Result<(Value, u64)> {
+        let deadline = Instant::now() + STEP_TIMEOUT;
+        loop {
+            let audit = self.run("audit --network network.toml --jsonl log.jsonl --json").await?;
+            let log = std::fs::read_to_string(self.dir.join("log.jsonl"))?;
+            let rows = log.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+            let paid = rows.iter().filter(|row| row["state"] == "confirmed" && row["payer"] != row["payee"]);
+            let paid = paid.count() as u64;
+            if paid >= PAYMENTS || Instant::now() >= deadline {
+                return Ok((serde_json::from_str(&audit)?, paid));
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
     }
 
     async fn run(&self, line: &str) -> Result<String> {

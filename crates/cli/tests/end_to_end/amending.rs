@@ -279,7 +279,7 @@ fn a_suspended_bank_pays_back_once_it_is_resumed_and_the_old_suspension_cannot_b
 #[test]
 fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_is_convicted_and_spoils_no_bundle_and_no_statement()
 {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     rig.run("member init --dir west --name west --bank host --one-disk").expect(0);
     enact(&rig, "--add west/public.toml").expect(0);
     enact(&rig, "--resume 2").expect(0);

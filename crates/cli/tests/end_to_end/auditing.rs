@@ -24,7 +24,7 @@ fn once_caught_up(attempt: impl Fn() -> Ran) -> Value {
 
 #[test]
 fn one_cut_gives_one_digest_from_every_source() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let [first, second] = [rig.payment(0, 10), rig.payment(10, 10)];
     rig.stamp_at(0..6, first);
     rig.stamp_at(0..6, second);
@@ -58,7 +58,7 @@ fn one_cut_gives_one_digest_from_every_source() {
 
 #[test]
 fn statements_chain_while_a_validator_is_away_and_anyone_rechecks_them() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     rig.stamp_at(0..6, rig.payment(0, 10));
     let first = settle(&rig, "").json();
     rig.kill(Role::Validator, 5..6);

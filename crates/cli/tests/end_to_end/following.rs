@@ -30,10 +30,13 @@ fn a_payee_sees_only_its_own_payments_and_keeps_following_through_restarts() {
     }
 
     let mut late = Background::start(rig.devnet.dir(), "follow --network network.toml --json --summary");
+    // The two payments, and the banks' markers.
+    let all = rig.run("audit --network network.toml --json").json()["confirmed"].as_u64().unwrap();
     let mut confirmed = 0;
     late.events().find(|event| {
         confirmed += event["confirmed"].as_u64().unwrap_or(0);
-        confirmed >= 2
+        confirmed >= all
     });
-    assert_eq!(confirmed, 2);
+    assert_eq!(confirmed, all);
+    rig.assert_audit(2);
 }

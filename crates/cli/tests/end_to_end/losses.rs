@@ -29,7 +29,7 @@ fn read(rig: &Rig, file: &str) -> Value {
 
 #[test]
 fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
     let liar = Liar::start(&mut rig, &[], &[]);
     let [early, late] = [0, 10].map(|at| Terms { payee: bob, ..rig.terms(at, 10) }.sign(&network, &payer()));
@@ -79,7 +79,7 @@ fn false_loss_notices_hide_no_payment_and_stop_no_archive() {
 /// A payment has four honest votes, and the liar's in a bundle of its own. The bank `east` is told that this bundle is lost,
 /// and `west` is given it. Each has settled once.
 fn two_banks_that_were_told_differently() -> (Rig, Liar) {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let liar = Liar::start(&mut rig, &[], &[]);
     rig.kill(Role::Archive, 0..2);
     let payment = rig.payment(0, 10);
@@ -117,7 +117,7 @@ fn the_statements_hold_just_what_the_last_cut_confirms_whoever_was_given_a_body(
 
 #[test]
 fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let liar = Liar::start(&mut rig, &[], &[]);
     let (payment, rival) = (rig.payment(0, 10), rig.payment(0, 10));
     let id = payment.id(rig.devnet.network());
@@ -137,7 +137,7 @@ fn a_liars_notice_does_not_keep_a_contested_payment_pending() {
 
 #[test]
 fn each_statement_takes_a_bounded_number_of_new_notices_until_the_log_counts_again() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let liar = Liar::start(&mut rig, &[], &[]);
     for round in 0..6 {
         let lost = |at| (BundleRoot([5 * round + at; 32]), vec![PaymentId([at; 32]); 1000], Timestamp::ZERO);

@@ -30,7 +30,7 @@ pub fn offences(mut rig: Rig, folder: &str) -> Vec<Value> {
 
 #[test]
 fn a_fork_whose_sides_went_to_different_readers_is_saved_as_evidence() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let sides = [0, 10].map(|offset| [alone(&rig, rig.payment(offset, 10))]);
     let _liar = Liar::start(&mut rig, &sides[0], &sides[1]);
     let mut reader =
@@ -42,7 +42,7 @@ fn a_fork_whose_sides_went_to_different_readers_is_saved_as_evidence() {
 
 #[test]
 fn an_audit_saves_evidence_of_each_offence_in_a_log() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let (payment, rival) = (rig.payment(0, 10), rig.payment(5, 10));
     let forged = Payment { signature: Signature([9; 64]), ..rig.payment(100, 1) };
     let again = Bundle::new(rig.devnet.network(), vec![rig.payment(200, 1), payment]);
@@ -61,7 +61,7 @@ fn one_vote_short(rig: &Rig, payment: Payment) -> Endorsement {
 
 #[test]
 fn payments_that_are_final_on_votes_outside_every_cut_are_each_settled_once() {
-    let mut rig = Rig::whole();
+    let mut rig = Rig::without_banks();
     let (forked, hidden) = (rig.payment(0, 10), rig.payment(10, 7));
     let to_archives = [alone(&rig, forked)];
     // No archive may spread a payment while the votes are being arranged.

@@ -31,6 +31,7 @@ mod power_cuts;
 mod program;
 mod readme;
 mod receipts;
+mod restoring_banks;
 mod rig;
 mod settling;
 mod status;

@@ -225,62 +225,6 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     assert_eq!(named.collect::<BTreeSet<_>>(), originals);
 }
 
-/// Carol is paid 7 before her account is opened and 3 after. Then `harm` strikes both of her bank's folders, each of which has
-/// a backup from before all that, and the bank starts with these `settings` added. Only the 7 may have gone back, and only the 3 may be hers.
-fn assert_paid_back_or_credited_after(settings: &str, harm: impl Fn(&Path)) {
-    let mut rig = Rig::exactly(&Plan::default());
-    let carol = rig.wallet("carol", "create --bank 1").remove(0)["account"].take();
-    let (carol, bank) = (carol.as_str().unwrap(), rig.node(Role::Bank.node(1)).clone());
-    let folders = [bank.data.clone(), rig.devnet.dir().join("mirrors/bank-1")];
-    rig.kill(Role::Bank, 1..2);
-    for folder in &folders {
-        let copied = Command::new("cp").arg("-a").args([folder, &folder.with_extension("old")]).status();
-        assert!(copied.unwrap().success());
-    }
-    rig.restart(Role::Bank, 1..2);
-    let (http, url) = (client::new().unwrap(), format!("{}/v1/accounts/{carol}", bank.http));
-    let open = |rig: &Rig| {
-        let request = http.put(&url).bearer_auth(rig.devnet.operator_token(1).unwrap());
-        rig.runtime.block_on(async { call::<AccountState>(request, PATIENCE).await }).ok().map(|it| it.limit)
-    };
-    rig.wait_ready();
-    rig.run(&format!("pay --dir . --from alice --to {carol} --amount 7")).expect(0);
-    rig.assert_spendable("alice", START);
-    assert_eq!(eventually("it opens", || open(&rig)), 0);
-    rig.run(&format!("pay --dir . --from alice --to {carol} --amount 3")).expect(0);
-    rig.assert_spendable("carol", 3);
-
-    rig.kill(Role::Bank, 1..2);
-    folders.iter().for_each(|folder| harm(folder));
-    fs::write(&bank.config, settings.to_owned() + &fs::read_to_string(&bank.config).unwrap()).unwrap();
-    // One archive's silence does not show that the 3 never went back.
-    rig.kill(Role::Archive, 1..2);
-    rig.restart(Role::Bank, 1..2);
-    std::thread::sleep(Duration::from_secs(3));
-    let early = open(&rig);
-    rig.restart(Role::Archive, 1..2);
-    assert_eq!((eventually("it opens again", || open(&rig)), early), (3, None));
-    rig.assert_spendable("alice", START - 3);
-    rig.assert_audit(3);
-}
-
-#[test]
-fn a_bank_that_has_lost_both_copies_of_its_journal_credits_nothing_that_it_paid_back() {
-    assert_paid_back_or_credited_after("", |folder| fs::remove_dir_all(folder).unwrap());
-}
-
-#[test]
-fn a_bank_that_is_restored_with_paying_back_turned_off_credits_nothing_that_it_paid_back() {
-    assert_paid_back_or_credited_after("pay_back = false\n", |folder| fs::remove_dir_all(folder).unwrap());
-}
-
-#[test]
-fn a_bank_with_both_copies_from_a_backup_pays_back_nothing_that_it_credited() {
-    assert_paid_back_or_credited_after("", |folder| {
-        fs::remove_dir_all(folder).and_then(|()| fs::rename(folder.with_extension("old"), folder)).unwrap();
-    });
-}
-
 #[test]
 fn a_cancelled_payment_is_proved_dead_and_released_once() {
     let mut rig = Rig::whole();
@@ -335,7 +279,7 @@ fn a_vote_that_splits_unevenly_is_shown_as_contested_and_is_neither_paid_nor_rel
         (rig.wallet("alice", "list")[0]["state"] == "contested").then_some(())
     });
     rig.run(&format!("wallet proof {id} release --release --dir . --name alice")).expect(1);
-    let audit = rig.run("audit --network network.toml --json").json();
+    let audit = rig.audit_without_markers();
     assert_eq!([&audit["confirmed"], &audit["contested"], &audit["dead"]], [0, 1, 1]);
     rig.pay("--amount 5").expect(0);
     rig.assert_spendable("bob", START + 5);

@@ -3,7 +3,9 @@
 use std::fs;
 use std::ops::Range;
 
+use tallyline_bank::ledger::AnchorKey;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
+use tallyline_protocol::{Account, BankIndex};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -21,6 +23,11 @@ impl Rig {
     /// With archives and banks.
     pub fn whole() -> Self {
         Self::start(&Plan::default())
+    }
+
+    /// With archives, and no bank to put markers in the logs.
+    pub fn without_banks() -> Self {
+        Self::start(&Plan { banks: 0, key_only_banks: 2, ..Plan::default() })
     }
 
     /// With validators and gateways alone, so that no archive can cover for them.
@@ -94,11 +101,34 @@ impl Rig {
     #[track_caller]
     pub fn assert_audit(&self, confirmed: u64) {
         let audit = eventually("the audit has every payment", || {
-            let audit = self.run("audit --network network.toml --json").json();
+            let audit = self.audit_without_markers();
             (audit["confirmed"].as_u64().unwrap() >= confirmed).then_some(audit)
         });
         assert_eq!(audit["confirmed"], confirmed, "{audit}");
         assert!(audit["evidence"] == 0 || audit["evidence"] == serde_json::json!([]), "{audit}");
+    }
+
+    /// An audit's summary, with the banks' markers taken out of its counts. Their number depends on timing.
+    pub fn audit_without_markers(&self) -> serde_json::Value {
+        let mut audit = self.run("audit --network network.toml --json --jsonl audited.jsonl").json();
+        let key = |bank| {
+            Some(AnchorKey::new(
+                BankIndex(bank),
+                &self.devnet.keys(Role::Bank.node(bank.into())).ok()?.signing,
+            ))
+        };
+        let anchors: Vec<_> = (0..).map_while(key).map(|key| key.account()).collect();
+        for line in fs::read_to_string(self.devnet.dir().join("audited.jsonl")).unwrap().lines() {
+            let row: serde_json::Value = serde_json::from_str(line).unwrap();
+            let payer: Account = row["payer"].as_str().unwrap().parse().unwrap();
+            // The devnet has no key for a bank that was added.
+            let is_added = payer.bank.as_usize() >= anchors.len() && row["payee"] == row["payer"];
+            if anchors.contains(&payer) || is_added {
+                let count = &mut audit[row["state"].as_str().unwrap()];
+                *count = (count.as_u64().unwrap() - 1).into();
+            }
+        }
+        audit
     }
 }
 

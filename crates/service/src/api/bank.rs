@@ -6,8 +6,11 @@
 //! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its limit; 404 `not_credited` |
 //! | `PUT /v1/accounts/{account}` | the operator | opens it → [`AccountState`] |
 //! | `PUT /v1/accounts/{account}/deposits/{name}` | the operator | [`Deposit`] → [`AccountState`]; 409 `deposit_conflict`, `deposit_too_large` |
+//! | `POST /v1/recovery/complete` | the operator | says after a restore that no account or deposit is missing → [`Recovery`] |
+//! | `POST /v1/recovery/skip` | the operator | starts it without the markers that no archive has → [`Recovery`]; 409 `already_started` |
 //!
-//! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing.
+//! The operator sends `Authorization: Bearer <token>`. Repeating a `PUT` changes nothing. One that gets 503 may be saved, and
+//! take effect later.
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Allowance, Invalid, Network, Offset, Signature, Timestamp};
@@ -29,8 +32,8 @@ pub struct AccountState {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub received: u128,
-    /// The sum of the confirmed payments to it that were too large for what is left of its line. The bank owes them to
-    /// the account's holder, and they are not in `received` or the limit.
+    /// The sum of the confirmed payments to it that were too large for what is left of its line, or that are older than markers
+    /// which the bank had to skip. They are not in `received` or the limit, and the operator has to make them good.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub held: u128,
@@ -48,6 +51,8 @@ pub struct AccountState {
     pub signature: Signature,
     /// If present, every archive that the bank has read to its end has lost history. Credits and releases for payments
     /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
+    ///
+    /// It is also present while a restored bank waits for its operator to repeat the deposits made by this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
@@ -70,6 +75,13 @@ pub struct Deposit {
     #[serde(with = "text")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]{0,18}$")]
     pub amount: u64,
+}
+
+/// The answer to an order about a restore, which is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recovery {
+    /// How many openings and deposits are saved, and have yet to take effect.
+    pub waiting_orders: usize,
 }
 
 impl AccountState {

@@ -1,0 +1,533 @@
+//! A payment is credited or paid back, and never both, whichever journal the bank wakes up with.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::prelude::*;
+use tallyline_bank::ledger::{
+    Anchor, AnchorKey, Books, Changes, Credit, Finding, Ledger, Marker, Misdirected, News, Order, Posting,
+    Proved, Purpose, Refused, Signer,
+};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Bundle, DeathProof, Offset, PayBack, Payment, PaymentId, ProofFile,
+    PublicKey, Receipt, Reference, Terms, Timestamp,
+};
+use tallyline_service::api::archive::Feed;
+
+/// An account at bank 0.
+const SHOP: PublicKey = PublicKey([1; 32]);
+const NOW: Timestamp = Timestamp(1_000_000_000);
+const EVERYONE: std::ops::Range<usize> = 0..6;
+
+/// Six validators, of which five confirm and three kill, and one process of bank 0.
+struct World {
+    sample: Sample,
+    anchor: Account,
+    /// What each validator stamped at each offset.
+    line: BTreeMap<Offset, [Option<Marker>; 6]>,
+    disk: Disk,
+    signer: Signer,
+    random: u64,
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    journal: Vec<News>,
+    books: Changes,
+}
+
+impl World {
+    fn new() -> Self {
+        let sample = Sample::new(1, 6);
+        let anchor = AnchorKey::new(BankIndex(0), &sample.banks[0]).account();
+        Self {
+            sample,
+            anchor,
+            line: BTreeMap::new(),
+            disk: Disk::default(),
+            signer: Signer::new(true),
+            random: 0,
+        }
+    }
+
+    fn started() -> Self {
+        let mut world = Self::new();
+        world.run();
+        world
+    }
+
+    fn write<T>(&mut self, work: impl FnOnce(&mut Ledger<Changes>, &mut Signer, [u8; 32]) -> T) -> T {
+        let mut random = [0; 32];
+        self.random += 1;
+        random[..8].copy_from_slice(&self.random.to_le_bytes());
+        let mut ledger = Ledger::new(&self.sample.network, self.anchor, &self.disk.books);
+        let outcome = work(&mut ledger, &mut self.signer, random);
+        let (news, changes) = ledger.into_changes();
+        self.disk.journal.extend(news);
+        self.disk.books.extend(changes);
+        outcome
+    }
+
+    fn tell(&mut self, news: News) {
+        self.write(|ledger, _, _| _ = ledger.handle_news(news));
+    }
+
+    fn open(&mut self, account: PublicKey) {
+        self.write(|ledger, _, _| ledger.handle_order(&Order::Open(account))).unwrap().unwrap();
+    }
+
+    fn hear(&mut self, payee: PublicKey, payment: Misdirected) {
+        self.tell(News::Doubtful(payee, payment));
+    }
+
+    fn poll(&mut self) -> Option<Marker> {
+        self.write(|ledger, signer, random| signer.poll(ledger, random)).unwrap()
+    }
+
+    fn stamp(&mut self, marker: Marker, validators: impl IntoIterator<Item = usize>) {
+        let stamps = self.line.entry(marker.offset).or_default();
+        validators.into_iter().for_each(|validator| _ = stamps[validator].get_or_insert(marker));
+    }
+
+    /// What an archive proves of a marker from the votes of these validators. Where it could prove either, it `prefers_death`.
+    fn find(
+        &self,
+        marker: Marker,
+        shown: impl IntoIterator<Item = usize>,
+        prefers_death: bool,
+    ) -> Option<Finding> {
+        let stamps = self.line.get(&marker.offset)?;
+        let stamps: Vec<_> = shown.into_iter().filter_map(|validator| stamps[validator]).collect();
+        let weigh = |marker| match stamps.iter().filter(|it| **it == marker).count() {
+            0..3 => (marker, Proved::Signed),
+            3..5 => (marker, Proved::Unrivalled),
+            _ => (marker, Proved::Confirmed(NOW)),
+        };
+        let mut rivals: Vec<_> = stamps.iter().copied().filter(|it| *it != marker).collect();
+        let is_dead = rivals.len() >= 3;
+        rivals.sort_by_key(|it| (it.subject, it.purpose as u8));
+        rivals.dedup();
+        let death =
+            is_dead.then(|| Finding(rivals.into_iter().map(weigh).chain([(marker, Proved::Dead)]).collect()));
+        let own = Some(weigh(marker)).filter(|it| it.1 != Proved::Signed).map(|it| Finding(vec![it]));
+        if prefers_death { death.or(own) } else { own.or(death) }
+    }
+
+    fn learn(&mut self, marker: Marker) {
+        self.tell(News::Found(self.find(marker, EVERYONE, true).unwrap()));
+    }
+
+    /// Lets the bank work, with every validator up and an honest archive, until it has nothing to do.
+    fn run(&mut self) {
+        for _ in 0..1000 {
+            let Some(marker) = self.poll() else { return };
+            self.stamp(marker, EVERYONE);
+            self.learn(marker);
+        }
+        panic!("it never comes to rest");
+    }
+
+    fn restart_on(&mut self, disk: &Disk) {
+        (self.disk, self.signer) = (disk.clone(), Signer::new(true));
+    }
+
+    fn anchor(&self) -> Anchor {
+        self.disk.books.pending().unwrap().anchor
+    }
+
+    fn posting(&self, payment: Misdirected) -> Option<Posting> {
+        self.disk.books.credits.get(&payment.credit).map(|(_, posting)| *posting)
+    }
+
+    fn is_open(&self, account: PublicKey) -> bool {
+        self.disk.books.totals(&account).unwrap().open
+    }
+}
+
+fn payment(number: u8) -> Misdirected {
+    payment_from(1, number, number)
+}
+
+fn payment_from(bank: u16, payer: u8, number: u8) -> Misdirected {
+    let payer = Account { bank: BankIndex(bank), key: PublicKey([payer; 32]) };
+    Misdirected { payer, credit: (Timestamp(number.into()), PaymentId([number; 32])), amount: Amount(7) }
+}
+
+#[test]
+fn a_payment_is_paid_back_or_credited_and_never_both() {
+    let mut world = World::started();
+    world.hear(SHOP, payment(1));
+    world.run();
+    world.hear(SHOP, payment(2));
+    world.open(SHOP);
+    world.run();
+    (1..=3).for_each(|number| world.hear(SHOP, payment(number)));
+    assert_eq!(world.disk.books.totals[&SHOP].limit(), Offset(14));
+    assert_eq!(world.disk.books.misdirected, [payment(1)].into());
+
+    let (network, bank) = (&world.sample.network, &world.sample.banks[0]);
+    let owed = Misdirected { payer: world.sample.account(1), ..payment(1) };
+    let make = || owed.pay_back(network, BankIndex(0), bank);
+    let pay_back @ Payment { terms, .. } = make();
+    assert!(pay_back.verify(network).is_ok() && pay_back == make());
+    assert_eq!((terms.payee, terms.amount, terms.allowance.limit), (owed.payer, Amount(7), Offset(7)));
+    let named = PayBack { original: owed.credit.1, number: PayBack::AUTOMATIC };
+    assert_eq!(PayBack::from_reference(&terms.reference), Some(named));
+}
+
+#[test]
+fn a_pay_back_waits_for_its_account_and_the_anchor_is_no_customer() {
+    let mut world = World::started();
+    let (sample, anchor) = (world.sample.clone(), world.anchor);
+    let reference = PayBack { original: PaymentId([1; 32]), number: 1 }.reference();
+    let pay_back = Terms { reference, ..sample.terms(1, 3, 0, 7) }.sign(&sample.network, &sample.wallet(1));
+    let key = AnchorKey::new(BankIndex(0), &sample.banks[0]);
+    let own = key.sign(&sample.network, &world.anchor().confirmed.unwrap().0);
+    // A customer's cancel in the form of a marker is only a cancel.
+    let reference = Reference::new(&[&[0xfe, 1][..], &[0; 32]].concat()).unwrap();
+    let mimic = Terms { reference, ..sample.terms(0, 0, 1, 1) }.sign(&sample.network, &sample.wallet(0));
+    let confirm = |payment| {
+        let receipt = sample.receipt(&Bundle::new(&sample.network, vec![payment]), 0);
+        (receipt.verify(&sample.network).unwrap(), payment)
+    };
+    let feed = Feed { confirmed: [pay_back, own, mimic].map(confirm).into(), ..Feed::default() };
+    world.write(|ledger, _, _| ledger.handle_feed(&feed)).unwrap();
+    assert_eq!((world.poll(), world.anchor().next(), world.anchor().is_incomplete), (None, Offset(1), false));
+    assert_eq!(world.disk.books.totals[&sample.account(3).key].received, 7);
+    assert!(!world.disk.books.totals.contains_key(&anchor.key));
+    assert_eq!(
+        world.write(|ledger, _, _| ledger.handle_order(&Order::Open(anchor.key))),
+        Ok(Err(Refused::NotOpen))
+    );
+}
+
+#[test]
+fn a_restored_bank_pays_nothing_back_until_its_accounts_are_complete() {
+    let mut world = World::started();
+    let snapshot = world.disk.clone();
+    world.open(SHOP);
+    world.run();
+    for disk in [snapshot, Disk::default()] {
+        world.restart_on(&disk);
+        world.hear(SHOP, payment(1));
+        world.run();
+        // Nor after another start, when the markers are no longer news.
+        world.restart_on(&world.disk.clone());
+        world.run();
+        assert!(
+            world.anchor().is_incomplete && matches!(world.posting(payment(1)), Some(Posting::Waiting(_)))
+        );
+    }
+    world.hear(PublicKey([2; 32]), payment(2));
+    world.open(SHOP);
+    world.tell(News::Complete);
+    world.run();
+    assert_eq!([1, 2].map(|it| world.posting(payment(it)).unwrap()), [Posting::Credited, Posting::PaidBack]);
+}
+
+#[test]
+fn a_bank_that_has_missed_no_orders_needs_no_operator() {
+    let mut world = World::started();
+    world.open(SHOP);
+    world.run();
+    let snapshot = world.disk.clone();
+    world.hear(PublicKey([2; 32]), payment(1));
+    world.run();
+    world.restart_on(&snapshot);
+    world.hear(PublicKey([2; 32]), payment(2));
+    world.run();
+    world.hear(PublicKey([2; 32]), payment(1));
+    assert_eq!(world.disk.books.misdirected, [payment(1), payment(2)].into());
+}
+
+#[test]
+fn a_receipt_for_a_marker_that_a_snapshot_had_in_flight_opens_no_account() {
+    let mut world = World::started();
+    world.hear(SHOP, payment(1));
+    world.open(SHOP);
+    let in_flight = world.poll().unwrap();
+    let snapshot = world.disk.clone();
+    world.stamp(in_flight, EVERYONE);
+
+    // The opening was never acknowledged, so the operator of a bank with no disks leaves it out.
+    world.restart_on(&Disk::default());
+    world.hear(SHOP, payment(1));
+    world.run();
+    world.tell(News::Complete);
+    world.run();
+    assert_eq!(world.posting(payment(1)), Some(Posting::PaidBack));
+
+    world.restart_on(&snapshot);
+    assert_eq!(world.poll(), Some(in_flight));
+    world.run();
+    assert_eq!((world.is_open(SHOP), world.posting(payment(1))), (true, Some(Posting::PaidBack)));
+}
+
+#[test]
+fn a_receipt_opens_nothing_once_a_higher_marker_is_known_or_for_orders_that_came_after_its_marker() {
+    let mut world = World::started();
+    world.open(SHOP);
+    let first = world.poll().unwrap();
+    let higher = Marker { offset: Offset(first.offset.0 + 2), purpose: Purpose::Start, ..first };
+    [first, higher].into_iter().for_each(|marker| world.stamp(marker, EVERYONE));
+    [higher, first].into_iter().for_each(|marker| world.learn(marker));
+    assert!(world.poll().is_some() && !world.is_open(SHOP));
+    world.run();
+
+    world.open(PublicKey([2; 32]));
+    let marker = world.poll().unwrap();
+    world.open(PublicKey([3; 32]));
+    world.stamp(marker, EVERYONE);
+    world.learn(marker);
+    assert_eq!(world.poll().unwrap().purpose, Purpose::Orders);
+    assert_eq!([1, 2, 3].map(|key| world.is_open(PublicKey([key; 32]))), [true, true, false]);
+}
+
+#[test]
+fn orders_that_wait_are_not_passed_over_after_a_restart() {
+    let mut world = World::started();
+    world.open(SHOP);
+    let marker = world.poll().unwrap();
+    world.stamp(marker, EVERYONE);
+    world.learn(marker);
+    let snapshot = world.disk.clone();
+    world.hear(SHOP, payment(1));
+    world.run();
+    assert_eq!(world.posting(payment(1)), Some(Posting::Credited));
+
+    world.restart_on(&snapshot);
+    world.hear(SHOP, payment(1));
+    world.run();
+    assert_eq!((world.posting(payment(1)), world.anchor().is_incomplete), (Some(Posting::Credited), false));
+}
+
+#[test]
+fn an_archive_that_shows_only_some_votes_of_a_confirmed_marker_gets_nothing_credited() {
+    let mut world = World::started();
+    let snapshot = world.disk.clone();
+    world.hear(SHOP, payment(1));
+    world.run();
+
+    world.restart_on(&snapshot);
+    world.open(SHOP);
+    let rival = world.poll().unwrap();
+    world.tell(News::Found(world.find(rival, 0..3, true).unwrap()));
+    world.run();
+    world.hear(SHOP, payment(1));
+    assert_eq!((world.is_open(SHOP), world.posting(payment(1))), (true, Some(Posting::PaidBack)));
+}
+
+#[test]
+fn a_split_marker_under_a_confirmed_opening_is_not_repeated() {
+    let mut world = World::started();
+    let snapshot = world.disk.clone();
+    world.hear(SHOP, payment(1));
+    let back = world.poll().unwrap();
+    world.stamp(back, 0..3);
+
+    // Each of the two is dead, and each has enough votes to kill.
+    world.restart_on(&snapshot);
+    world.open(SHOP);
+    let rival = world.poll().unwrap();
+    world.stamp(rival, EVERYONE);
+    world.tell(News::Found(world.find(rival, EVERYONE, false).unwrap()));
+    world.run();
+    world.hear(SHOP, payment(1));
+    assert_eq!(world.posting(payment(1)), Some(Posting::Credited));
+
+    let opening = world.anchor().confirmed.unwrap().0;
+    world.restart_on(&snapshot);
+    world.hear(SHOP, payment(1));
+    world.open(SHOP);
+    let probe = world.poll().unwrap();
+    world.tell(News::Found(world.find(probe, 0..3, true).unwrap()));
+    world.run();
+    assert!(world.anchor().next() > opening.offset);
+    assert!(matches!(world.posting(payment(1)), Some(Posting::Waiting(_))), "it has seen no proof of death");
+    world.learn(back);
+    world.run();
+    assert_eq!(world.posting(payment(1)), Some(Posting::Credited));
+}
+
+#[test]
+fn a_marker_that_is_held_back_keeps_its_payment_from_being_credited_until_it_is_dead() {
+    for (votes, outcome) in [(2, Posting::Credited), (4, Posting::PaidBack)] {
+        let mut world = World::started();
+        let snapshot = world.disk.clone();
+        world.hear(SHOP, payment(1));
+        let back = world.poll().unwrap();
+        world.stamp(back, 0..votes);
+        world.restart_on(&snapshot);
+        world.hear(SHOP, payment(1));
+        world.open(SHOP);
+        world.run();
+        assert_eq!(world.posting(payment(1)), Some(outcome));
+    }
+}
+
+#[test]
+fn after_markers_are_skipped_older_payments_are_held_and_later_ones_credited() {
+    let mut world = World::started();
+    assert_eq!(world.write(|ledger, signer, random| signer.skip(ledger, random)), Ok(false));
+    world.hear(SHOP, payment(1));
+    world.run();
+
+    world.restart_on(&Disk::default());
+    world.open(SHOP);
+    world.poll().unwrap();
+    assert_eq!(world.write(|ledger, signer, random| signer.skip(ledger, random)), Ok(true));
+    world.run();
+    let later = Misdirected { credit: (Timestamp(2 * NOW.0), PaymentId([2; 32])), ..payment(2) };
+    [payment(1), later].into_iter().for_each(|payment| world.hear(SHOP, payment));
+    assert_eq!([payment(1), later].map(|it| world.posting(it).unwrap()), [Posting::Held, Posting::Credited]);
+    assert!(world.anchor().is_incomplete && world.disk.books.totals[&SHOP].held == 7);
+}
+
+/// How many go back before `victim`, while the bank hears of `more` for each that does.
+fn turn_of(victim: Misdirected, before: Vec<Misdirected>, more: impl Fn(u8) -> Vec<Misdirected>) -> u8 {
+    let mut world = World::started();
+    before.into_iter().for_each(|payment| world.hear(SHOP, payment));
+    for turn in 0..50 {
+        let marker = world.poll().unwrap();
+        if marker.sends_back() == Some(victim.credit) {
+            return turn;
+        }
+        more(turn).into_iter().chain([victim]).for_each(|payment| world.hear(SHOP, payment));
+        world.stamp(marker, EVERYONE);
+        world.learn(marker);
+    }
+    panic!("it never goes back");
+}
+
+#[test]
+fn no_bank_and_no_payer_keeps_another_from_being_paid_back() {
+    let (victim, none) = (payment_from(1, 1, 255), |_| Vec::new());
+    assert!(turn_of(victim, (2..99).map(|number| payment_from(1, 2, number)).collect(), none) <= 2);
+    assert!(turn_of(victim, (2..99).map(|number| payment_from(0, number, number)).collect(), none) <= 2);
+    let ahead = |turn| (0..3).map(|more| payment(10 + 3 * turn + more)).collect();
+    assert!(turn_of(victim, vec![payment(2), payment(3)], ahead) <= 2);
+}
+
+#[test]
+fn only_enough_true_votes_for_the_very_marker_are_a_finding() {
+    let (sample, marker) = (Sample::new(1, 6), World::new().poll().unwrap());
+    let (network, key) = (&sample.network, AnchorKey::new(BankIndex(0), &sample.banks[0]));
+    let rival = Marker { purpose: Purpose::Back, ..marker };
+    let [own, other] = [marker, rival].map(|marker| key.sign(network, &marker));
+    assert_eq!(
+        [own, other].map(|it| Marker::of(&it.terms).filter(|_| it.verify(network).is_ok())),
+        [Some(marker), Some(rival)]
+    );
+    let votes = |payment, voters| sample.endorsement(&Bundle::new(network, vec![payment]), 0, 0..voters);
+    let found = |proof| Finding::from_proof(network, &own, proof).map(|finding| finding.0);
+    let death = |payment, rival| found(ProofFile::Death(DeathProof::new(payment, vec![rival])));
+
+    assert_eq!(found(ProofFile::Receipt(Receipt(votes(other, 5)))), None);
+    assert_eq!(Finding::from_votes(network, &own, &votes(own, 2)), None);
+    assert_eq!(Finding::from_votes(network, &own, &votes(own, 4)).unwrap().0, [(marker, Proved::Unrivalled)]);
+    assert_eq!([death(own, votes(other, 2)), death(other, votes(own, 5))], [None, None]);
+    assert_eq!(death(own, votes(other, 3)).unwrap(), [(rival, Proved::Unrivalled), (marker, Proved::Dead)]);
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    Open(u8),
+    Hear(u8),
+    /// The bank's marker reaches the first set of validators, and an archive shows it the votes of the second.
+    Work(u8, u8, bool),
+    /// A marker that was held back reaches these validators.
+    Late(usize, u8),
+    /// A feed brings a marker, if that is confirmed.
+    Feed(usize),
+    Snapshot,
+    Restore(usize),
+    /// The operator repeats every opening that ever took effect, and says that they are complete.
+    Complete,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let set = || prop_oneof![Just(63), Just(63), 0..64u8];
+    prop_oneof![
+        2 => (0..3u8).prop_map(Event::Open),
+        4 => (1..7u8).prop_map(Event::Hear),
+        16 => (set(), set(), any::<bool>()).prop_map(|(reached, shown, death)| Event::Work(reached, shown, death)),
+        1 => (0..99usize, set()).prop_map(|(marker, reached)| Event::Late(marker, reached)),
+        2 => (0..99usize).prop_map(Event::Feed),
+        2 => Just(Event::Snapshot),
+        2 => (0..99usize).prop_map(Event::Restore),
+        2 => Just(Event::Complete),
+    ]
+}
+
+fn members(set: u8) -> impl Iterator<Item = usize> {
+    EVERYONE.filter(move |validator| set >> validator & 1 == 1)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn no_payment_is_both_credited_and_paid_back_whatever_is_restored(events in prop::collection::vec(event(), 0..150)) {
+        let (mut world, mut disks, mut signed) = (World::new(), vec![Disk::default()], Vec::new());
+        let (account, mut opened) = (|number: u8| PublicKey([number % 3 + 1; 32]), BTreeSet::new());
+        let mut outcomes = BTreeMap::<Credit, Posting>::new();
+        let mut check = |world: &World, opened: &mut BTreeSet<PublicKey>| {
+            opened.extend(world.disk.books.totals.iter().filter(|(_, it)| it.open).map(|(key, _)| *key));
+            for (credit, (_, posting)) in &world.disk.books.credits {
+                let posting = if *posting == Posting::Marked { Posting::PaidBack } else { *posting };
+                if !matches!(posting, Posting::Waiting(_)) {
+                    assert_eq!(*outcomes.entry(*credit).or_insert(posting), posting);
+                }
+            }
+        };
+        for event in events {
+            match event {
+                Event::Open(number) => world.open(account(number)),
+                Event::Hear(number) => world.hear(account(number), payment(number)),
+                Event::Work(reached, shown, prefers_death) => if let Some(marker) = world.poll() {
+                    signed.push(marker);
+                    world.stamp(marker, members(reached));
+                    world.find(marker, members(shown), prefers_death).into_iter().for_each(|it| world.tell(News::Found(it)));
+                },
+                Event::Late(..) | Event::Feed(_) if signed.is_empty() => {}
+                Event::Late(marker, reached) => world.stamp(signed[marker % signed.len()], members(reached)),
+                Event::Feed(marker) => {
+                    let found = world.find(signed[marker % signed.len()], EVERYONE, false);
+                    found.filter(|it| it.0.len() == 1 && it.is_final()).into_iter().for_each(|it| world.tell(News::Found(it)));
+                }
+                Event::Snapshot => disks.push(world.disk.clone()),
+                Event::Restore(disk) => {
+                    disks.push(world.disk.clone());
+                    world.restart_on(&disks[disk % disks.len()]);
+                }
+                Event::Complete if world.signer.has_started() => {
+                    opened.iter().for_each(|account| world.open(*account));
+                    world.tell(News::Complete);
+                }
+                Event::Complete => {}
+            }
+            check(&world, &mut opened);
+        }
+
+        // Once the faults end, every payment has an outcome.
+        world.run();
+        check(&world, &mut opened);
+        opened.iter().for_each(|account| world.open(*account));
+        world.tell(News::Complete);
+        (1..7).for_each(|number| world.hear(account(number), payment(number)));
+        world.run();
+        for (marker, _) in world.anchor().undecided {
+            world.stamp(marker, EVERYONE);
+            world.learn(marker);
+        }
+        check(&world, &mut opened);
+        for number in 1..7 {
+            prop_assert!(matches!(world.posting(payment(number)), Some(Posting::Credited | Posting::PaidBack)), "{number}");
+        }
+
+        let empty = Changes::default();
+        let mut replayed = Ledger::new(&world.sample.network, world.anchor, &empty);
+        world.disk.journal.iter().for_each(|news| assert_eq!(replayed.handle_news(news.clone()), Ok(true)));
+        prop_assert_eq!(replayed.into_changes().1, world.disk.books);
+    }
+}
