@@ -159,6 +159,32 @@ impl Segment {
         Ok(self.extent(number)?.start + HEADER_BYTES as u64)
     }
 
+    /// Where the index ends at a damaged header, writes those of a copy that is indexed further over each that is damaged,
+    /// for as long as the two agree. Returns how many it wrote. Open the file again to index them.
+    pub fn mend_headers_from(&self, copy: &Self) -> Result<u64> {
+        let (first, len, mut mended) = (self.next(), self.file.len()?, 0);
+        if first >= copy.next() || self.link()? != copy.link_before(first)? {
+            return Ok(0);
+        }
+        // A killed predecessor may not have synced what is about to be relied on.
+        copy.file.sync()?;
+        for number in first..copy.next() {
+            let (extent, mut own) = (copy.extent(number)?, [0; HEADER_BYTES]);
+            if extent.end > len {
+                break;
+            }
+            let whole = copy.read_extent(number, extent.start..extent.start + HEADER_BYTES as u64)?;
+            self.file.read_at(extent.start, &mut own)?;
+            match read_header(&*self.file, extent.start, self.id.epoch, number)? {
+                Some(_) if whole == own[..] => continue,
+                Some(_) => break,
+                None => self.file.write_at(extent.start, &whole)?,
+            }
+            mended += 1;
+        }
+        Ok(self.file.sync().map(|()| mended)?)
+    }
+
     /// Writes a record over itself if it is whole, and says whether it was.
     pub fn rewrite_if_whole(&self, number: u64) -> Result<bool> {
         match self.read(number).and_then(|_| self.attachment(number)) {

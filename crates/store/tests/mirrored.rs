@@ -94,6 +94,40 @@ fn each_copy_repairs_the_other_though_both_are_damaged_in_one_file() {
     assert_each_does_alone(&disks, RECORDS);
 }
 
+/// Each record's header, and its contents, is whole in one copy or the other.
+#[test]
+fn a_damaged_header_in_one_copy_hides_nothing_that_the_other_has_lost() {
+    const HEADER: u64 = 48;
+    // In the first file, which has record 0 and then four of these.
+    let start = |number| HEADER + 4 + (1..number).map(|it| HEADER + 8 + it % 9).sum::<u64>();
+    let name = files(&filled().0[0]).remove(0).0;
+    let parts: Vec<_> = (1..4).flat_map(|number| [start(number) + 9, start(number) + HEADER + 1]).collect();
+    for (hurt_in_first, is_open) in (0..1 << parts.len()).flat_map(|set| [(set, false), (set, true)]) {
+        let (disks, mut log) = filled();
+        for (part, &at) in parts.iter().enumerate() {
+            flip(&disks[hurt_in_first >> part & 1], &name, at);
+        }
+        if !is_open {
+            log = open(&disks).unwrap();
+        }
+        scrub(&mut log).unwrap();
+        assert_each_does_alone(&disks, RECORDS);
+    }
+}
+
+#[test]
+fn an_old_backup_mends_a_header_of_the_only_copy_that_has_what_follows() {
+    let disks = [FaultyDisk::new(), FaultyDisk::new()];
+    let mut log = open(&disks).unwrap();
+    extend(&mut log, 2).unwrap();
+    let backup = disks[1].snapshot();
+    extend(&mut log, 4).unwrap();
+    disks[1].restore(&backup);
+    flip(&disks[0], &files(&disks[0])[0].0, 52 + 9);
+    open(&disks).unwrap();
+    assert_each_does_alone(&disks, 4);
+}
+
 #[test]
 fn what_neither_copy_has_is_named() {
     for (name, _) in files(&filled().0[0]) {

@@ -1,6 +1,6 @@
 //! The two copies of one file of a log: checking them, and repairing each from the other.
 //!
-//! Nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
+//! But for a header that is damaged, nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
 //! is never written over, so a crash part-way loses nothing.
 
 use std::io::ErrorKind;
@@ -41,7 +41,17 @@ impl Pair {
 
     /// Leaves both files with every record up to the first that neither has, and counts those written to each.
     pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<()> {
-        let halves = self.halves()?;
+        let mut halves = self.halves()?;
+        // A damaged header hides the records after it, which may be the only whole ones. Both copies have the same headers.
+        while let [Half(Some(one)), Half(Some(other))] = &halves {
+            let (side, short, long) =
+                if one.next() < other.next() { (0, one, other) } else { (1, other, one) };
+            match short.mend_headers_from(long)? {
+                0 => break,
+                mended => repaired[side] += mended,
+            }
+            halves = self.halves()?;
+        }
         let (mut end, mut damaged) = (self.id.first, Vec::new());
         loop {
             match [halves[0].read(end)?, halves[1].read(end)?] {
@@ -62,7 +72,7 @@ impl Pair {
             halves[side].overwrite(number, &record)?;
             repaired[side] += 1;
         }
-        // Headers are chained, so from a damaged one onward only the other file's bytes will do.
+        // Headers are chained, so where a file is short only the other's bytes will do.
         for side in 0..2 {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
